@@ -28,9 +28,38 @@ type Card struct {
 // too, and never goes back to an earlier one. At the intake it is empty: ask the node.
 func (s *Session) Card() (card Card) {
 	if source, ok := s.driver().End().(*source); ok {
-		s.locked(func(*driver.Tx) { card = Card{Serial: source.charter.Serial, Text: slices.Clone(source.charter.Card)} })
+		s.locked(func(*driver.Tx) {
+			card = Card{Serial: source.charter.CardSerial, Text: slices.Clone(source.charter.Card)}
+		})
 	}
 	return card
+}
+
+// A Charter is the list of a service's cells, as its root has signed it. Both lists are empty if it has signed none.
+type Charter struct {
+	// Serial is greater on a later charter. A node that has an earlier one may not know of every cell.
+	Serial           uint64
+	Serving, Retired []Cell
+}
+
+// Charter returns the latest charter that the source has seen. It is kept as [Session.Card] is.
+func (s *Session) Charter() (list Charter) {
+	source, ok := s.driver().End().(*source)
+	if !ok {
+		return list
+	}
+	var latest *charter.Charter
+	s.locked(func(*driver.Tx) { latest = source.charter })
+	list.Serial = latest.Serial
+	for number, standing := range latest.Cells {
+		switch standing {
+		case charter.Serving:
+			list.Serving = append(list.Serving, Cell(number))
+		case charter.Retired:
+			list.Retired = append(list.Retired, Cell(number))
+		}
+	}
+	return list
 }
 
 // savedCharter reads the folder's charter. If there is none, the next view brings it.

@@ -187,11 +187,15 @@ func (c *planCmd) keyFile(i int) string {
 }
 
 func (c *planCmd) certify(identities []string) error {
-	if !c.Certified {
-		return nil
-	}
+	root := filepath.Join(c.Dir, rootFile)
 	for i, identity := range identities {
-		err := command(c.Wick, "key", "certify", filepath.Join(c.Dir, rootFile), filepath.Join(c.Dir, c.keyFile(i)), "--add", identity)
+		var err error
+		if c.Certified || !c.isLate(i) { // a root that the first cells run on lists a late one only when that is added
+			err = command(c.Wick, "key", "cells", root, "--add", fmt.Sprint(c.cellOf(i)))
+		}
+		if err == nil && c.Certified {
+			err = command(c.Wick, "key", "certify", root, filepath.Join(c.Dir, c.keyFile(i)), "--add", identity)
+		}
 		if err != nil {
 			return err
 		}

@@ -135,6 +135,7 @@ func (w *world) addLateCell(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.must(command(w.mark.Wick, "key", "cells", filepath.Join(w.mark.Plan, rootFile), "--add", fmt.Sprint(w.cells-1)))
 	var late []*machine
 	for _, m := range w.machines {
 		if m.spare {

@@ -23,6 +23,7 @@ func TestACellOutlastsItsDesks(t *testing.T) {
 	w.net = testnet.Start(t, testnet.Options{Authorities: 3, Intakes: 1, Cells: 2, Service: w.address, Hold: 20 * time.Millisecond})
 	desks := []*desk{w.desk(0, "service.key"), w.desk(1, "service.key")}
 	w.run("wick", "key", "certify", "root.key", "service.key", "--add", desks[0].identity, "--add", desks[1].identity)
+	w.run("wick", "key", "cells", "root.key", "service.key", "--add", "1")
 	for cell, d := range desks {
 		file := w.path(d.intakeFile)
 		must.Succeed(t, os.WriteFile(file, fmt.Appendf(must.Get(os.ReadFile(file))(t), "cell=%d\n", cell), 0o600))
@@ -41,7 +42,7 @@ func TestACellOutlastsItsDesks(t *testing.T) {
 
 	desks[1].stop()
 	desks[0].stop()
-	w.run("wick", "key", "revoke", "root.key", "service.key", "--remove", desks[1].identity)
+	w.run("wick", "key", "revoke", "root.key", "service.key", "--above", "0", "--remove", desks[1].identity)
 	w.start(desks[0])
 	w.net.Await(t, func(v *directory.View) bool { return v.Refusal(w.node(1).ID) == directory.ErrRevoked })
 	w.awaitWorking(0)

@@ -15,7 +15,6 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -240,12 +239,9 @@ func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
 	}
 }
 
-// The backup is older than the other cell, which then has a session, and leaves the roster. There is no archive to recall it from.
+// The backup is older than the other cell, which then has a session, and leaves the roster.
 func TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 213) {
-		return
-	}
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	spool := must.Get(spoolconfig.Of(s.Configs[0]))(t)
 	admin := must.Get(replica.NewAdmin(spool))(t)
@@ -262,8 +258,8 @@ func TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
 	}
 }
 
-// Were it to take one, and then leave the roster, the cell that was away would never hear of that session.
-func TestANewCellTakesNoSessionUntilTheOthersKnowOfIt(t *testing.T) {
+// The other may be in the middle of an upgrade.
+func TestANewCellTakesNoSessionUntilAnotherHasAnswered(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	s.Stop(0)
@@ -283,27 +279,6 @@ func TestANewCellTakesNoSessionUntilTheOthersKnowOfIt(t *testing.T) {
 	s.Stop(1)
 	s.StartNodes([]int{1})
 	must.Get(s.Dial(sourceFor(s, 1)))(t) // from then on it stands alone
-}
-
-// The new cell has the newest level already, as an earlier build made it.
-func TestANewCellTakesNoSessionUntilTheOthersHaveFinishedTheirUpgrade(t *testing.T) {
-	t.Parallel()
-	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
-	level := s.Nodes[0].Level()
-	s.Nodes[0].FeignLevel(level - 1)
-	s.AddCell()
-	spool := must.Get(replica.Open(t.Context(), must.Get(spoolconfig.Of(s.Configs[1]))(t)))(t)
-	must.Succeed(t, spool.Close())
-	s.StartNodes([]int{1})
-	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 2 })
-	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if session, err := wick.Dial(briefly, s.Address, sourceFor(s, 1)); err == nil {
-		session.Close()
-		t.Error("it takes one that the earlier release could not read")
-	}
-	s.Nodes[0].FeignLevel(level)
-	testnet.Eventually(t, "it takes one", func() bool { return len(dialAll(t, s, sourceFor(s, 1))) == 1 })
 }
 
 func TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
@@ -338,32 +313,37 @@ func TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T)
 	}
 }
 
-func TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade(t *testing.T) {
+func TestANewCellWithTheNumberZeroHasTheLevelOfTheOthers(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	earlier := s.Nodes[1].Level() - 1
 	s.Nodes[1].FeignLevel(earlier)
 	remakeCellZero(t, s)
-	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if session, err := wick.Dial(briefly, s.Address, sourceFor(s, 0)); err == nil {
-		session.Close()
-		t.Error("it takes one that the earlier release could not read")
+	must.Get(s.Dial(sourceFor(s, 0)))(t)
+	if level := s.Nodes[0].Level(); level != earlier {
+		t.Errorf("it takes sessions at level %d, which the earlier release could not read", level)
 	}
+
 	s.Nodes[1].FeignLevel(earlier + 1)
-	testnet.Eventually(t, "it to take sessions", s.Nodes[0].IsIntroduced)
+	s.Stop(0)
+	s.Start()
+	if level := s.Nodes[0].Level(); level != earlier {
+		t.Errorf("it has finished its own upgrade, and has level %d", level)
+	}
 }
 
 func TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 705) {
-		return
-	}
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	s.Stop(1)
 	remakeCellZero(t, s)
 	if s.Nodes[0].IsIntroduced() && s.Nodes[0].Level() > replica.SpoolFormat.Oldest {
 		t.Error("it takes sessions at a level that the other may lack")
+	}
+	s.Start()
+	must.Get(s.Dial(sourceFor(s, 0)))(t)
+	if level := s.Nodes[0].Level(); level != s.Nodes[1].Level() {
+		t.Errorf("once the other is back, it has level %d", level)
 	}
 }
 
@@ -446,7 +426,7 @@ func TestARetiredCellStaysSoAfterARevocation(t *testing.T) {
 	testnet.Eventually(t, "the cells to know each other", func() bool { return knows(s.Nodes[1], 0) && knows(s.Nodes[0], 1) })
 	must.Get(admit.Ask(ctx, s.Nodes[1], 1, directory.Closed))(t)
 	must.Get(admit.Ask(ctx, s.Nodes[1], 1, directory.Retired))(t)
-	testnet.Eventually(t, "the retirement to be on record", func() bool { return s.Nodes[0].HasAsGone(1) })
+	must.Succeed(t, intake.ListCells(s.Configs[0].Key, intake.CellOrder{Retire: []wick.Cell{1}}))
 	s.Stop(1)
 	s.Stop(0)
 	must.Succeed(t, intake.Certify(s.Configs[0].Key, filepath.Join(t.TempDir(), "service.key"), intake.Order{Add: []intake.Identity{{1}}, Revoke: true}))

@@ -82,11 +82,8 @@ func (n *Node) openHello(message []byte) (*session.Hello, error) {
 
 // Card returns the card that sources see, or the one in this node's file if that is later.
 func (n *Node) Card() wick.Card {
-	latest := n.keyring.keys.Charter
-	if published := n.port.View().Charter(n.address); charter.Compare(published, latest) > 0 {
-		latest = published
-	}
-	return wick.Card{Serial: latest.Serial, Text: slices.Clone(latest.Card)}
+	latest := n.neighbours.latestCharter()
+	return wick.Card{Serial: latest.CardSerial, Text: slices.Clone(latest.Card)}
 }
 
 // refusal says why sources send this node nothing, and what to do, or is empty. Like them it goes by the view.
@@ -99,6 +96,9 @@ func (n *Node) refusal() string {
 		return "its keys are revoked: give it the file that `wick key revoke` wrote, and restart it"
 	case !n.keyring.certificate.Until.After(v.Began()):
 		return "its certificate has run out, and sessions wait until it is renewed: " + howToRenew
+	}
+	if err := checkListed(n.neighbours.latestCharter(), n.cfg.Cell); err != nil {
+		return err.Error()
 	}
 	return ""
 }
@@ -140,6 +140,9 @@ func CheckKey(cfg Config) (string, error) {
 		return "", err
 	}
 	_, certificate, err := keys.Certificate(identity.Key())
+	if err == nil {
+		err = checkListed(keys.Charter, cfg.Cell)
+	}
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", cfg.Key, err)
 	}

@@ -25,12 +25,3 @@ func TestGoldenTally(t *testing.T) {
 		}
 	}
 }
-
-func TestGoldenRegister(t *testing.T) {
-	want := register{0: inService, 7: gone, 255: inService}
-	for _, sample := range golden.Samples(t, "register", registerFormat, func() []byte { return encodeRegister(want) }) {
-		if got := must.Get(decodeRegister(sample))(t); got != want {
-			t.Errorf("read %v", got)
-		}
-	}
-}

@@ -124,6 +124,8 @@ func (n *Node) warnings(state pressure.State) (warnings []string) {
 	warn(state.Price > n.cfg.WorkBits, "so many sessions are opening that each costs work: if it is a flood, purge it afterwards")
 	advice := n.keyAdvice()
 	warn(advice != "", "this node needs new keys, since "+advice)
+	advice = listAdvice(n.neighbours.latestCharter(), n.cfg.Cell)
+	warn(advice != "", advice)
 	warn(state.Overloaded, "commits have long been slow, so few newcomers are let in: give the nodes more cores or faster disks, or add a cell")
 	return warnings
 }

@@ -17,7 +17,6 @@ const (
 	recordSpace = "r/"    // r/<table>/<session><the rest of the record's key>
 	sharedSpace = "e/"    // e/<the entry's key>
 	seatsKey    = "seats" // the operator's order, and seats/<shard>: see ledger.go
-	registerKey = "cells" // see register.go
 )
 
 // idDigits is the length of a session's ID in a key.

@@ -16,7 +16,7 @@ import (
 var (
 	// ErrCellSilent means that no node of a cell answered. The request may have been served all the same.
 	ErrCellSilent = peer.ErrSilent
-	// ErrNoCell means that the roster has no such cell, or that it is retired.
+	// ErrNoCell means that neither the charter nor the roster has such a cell, or that it is retired.
 	ErrNoCell = errors.New("the service has no such cell")
 )
 

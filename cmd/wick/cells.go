@@ -185,30 +185,5 @@ type clusterRetire struct{ cellOrder }
 
 func (c *clusterRetire) Run(ctx context.Context) error {
 	return c.give(ctx, directory.Retired,
-		"It holds nothing. Take its nodes off the authorities' roster, stop them, and erase their spools and their copies of the service's key.")
-}
-
-type clusterForget struct{ cellOrder }
-
-// Run tells every other cell, since each keeps a register of its own.
-func (c *clusterForget) Run(ctx context.Context) error {
-	s, err := c.findService(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	var failures error
-	for _, cell := range s.cells {
-		if cell.Admission == directory.Retired || cell.Number == c.Cell && !s.isOwn(cell) {
-			continue
-		}
-		if _, err := ask(ctx, s, cell, cells.MethodForget, c.Cell); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("cell %d has not forgotten it: %w", cell.Number, err))
-		}
-	}
-	if failures == nil {
-		fmt.Printf("Cell %d is forgotten. Its codenames are now called unknown. Keep the last backup that has it.\n", c.Cell)
-	}
-	return failures
+		"It holds nothing. Have the root say so, with `wick key cells --retire`. Then take its nodes off the authorities' roster, stop them, and erase their spools and their copies of the service's key.")
 }

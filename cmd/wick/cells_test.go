@@ -20,7 +20,6 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
-	"example.org/wick/internal/service/cells"
 )
 
 func fileOf(t *testing.T, cfg intake.Config) intakeFile {
@@ -148,29 +147,29 @@ func TestACellIsNotRetiredWithBytesThatTheServiceHasYetToRead(t *testing.T) {
 	testnet.Eventually(t, "the retirement", func() bool { return retire.Run(ctx) == nil })
 }
 
-func TestACellThatIsLostForGoodIsForgotten(t *testing.T) {
+func TestACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
 	t.Parallel()
-	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
 	s.AddCell()
 	s.Start()
 	must.Get(dialCell(s, 1))(t)
 	s.Stop(1)
-	forget := &clusterForget{cellOrder{fileOf(t, s.Configs[0]), 1}}
-	testnet.Eventually(t, "the node to see the cell on the roster", func() bool {
-		return slices.ContainsFunc(cells.Load(s.Configs[0].Dir), func(c cells.Cell) bool { return c.Number == 1 && len(c.Nodes) > 0 })
-	})
-	wantError(t, forget.Run(ctx), "still on the roster")
-
 	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
-	testnet.Eventually(t, "the order to be taken", func() bool { return forget.Run(ctx) == nil })
-	before := s.Nodes[0].Cells()
-	s.Stop(0)
-	s.StartNodes([]int{0})
-	if after := s.Nodes[0].Cells(); len(before) != 1 || len(after) != 1 {
-		t.Errorf("the cells are %v, and after a restart %v", before, after)
+	file := fileOf(t, s.Configs[0])
+	statusSays(t, file, false, "Cell 1: none of its nodes")
+
+	root := s.Configs[0].Key
+	must.Succeed(t, (&keyCells{Root: root, Retire: []wick.Cell{1}}).Run())
+	for range 2 {
+		s.Stop(0)
+		s.StartNodes([]int{0})
+		if cells := s.Nodes[0].Cells(); len(cells) != 1 {
+			t.Errorf("the cells are %v", cells)
+		}
 	}
+	statusSays(t, file, true)
+	wantError(t, (&keyCells{Root: root, Add: []wick.Cell{1}}).Run(), "never used again")
 }
 
 // startEmpty starts nodes whose disks are gone, and returns a function that waits until they serve.

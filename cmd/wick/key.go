@@ -11,6 +11,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/deploy"
 	"example.org/wick/internal/command/netplan"
+	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/service/keyfile"
 )
 
@@ -20,6 +21,7 @@ const maxDays = 366
 type keyCmd struct {
 	Certify keyCertify `cmd:"" help:"Certify the intake nodes, or renew their certificates, and write the file for them."`
 	Revoke  keyRevoke  `cmd:"" help:"After a theft: void all that the nodes hold, and write a new file for them."`
+	Cells   keyCells   `cmd:"" help:"Add a cell to the service's list, or retire one."`
 	Show    keyShow    `cmd:"" help:"Say what a key file holds, without its secrets."`
 }
 
@@ -56,6 +58,8 @@ type keyRevoke struct {
 	// Revokes with no node to replace; the gain was not measured. Off because a thief who holds a node's identity would be certified
 	// again. Use it only if no identity got out. See journal/root-key.md.
 	KeepAll bool `help:"Remove no node, because only the key file got out, and no node's identity."`
+	// Nil means that the network is asked.
+	Above *uint32 `placeholder:"N" help:"The count of revocations that 'wick key show' gives on a node. It is needed if the network cannot be asked."`
 }
 
 func (c *keyRevoke) Run(ctx context.Context) error {
@@ -74,7 +78,7 @@ func (c *keyRevoke) Run(ctx context.Context) error {
 }
 
 // checkLatest fails if the network knows of a revocation that neither file does. They would count to that one again,
-// and derive the secrets that have now been stolen. A revocation must not wait for the network, so silence only earns a warning.
+// and derive the secrets that have now been stolen. A revocation must not wait for the network, so the operator may give the count instead.
 func (c *keyRevoke) checkLatest(ctx context.Context) error {
 	root, err := keyfile.Load(c.Root)
 	if err != nil {
@@ -88,10 +92,12 @@ func (c *keyRevoke) checkLatest(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("nothing was revoked: %w", ctx.Err())
 	}
-	if err != nil {
-		fmt.Printf("The network cannot be asked whether these files are the latest: %v.\n", err)
-		fmt.Printf("If `wick key show` on a node gives more than %d revocations, they are not, and this revokes nothing: see docs/keys.md.\n", known)
-		return nil
+	if err != nil && c.Above == nil {
+		return fmt.Errorf("nothing was revoked, since the network cannot be asked whether these files are the latest: %w. "+
+			"Run `wick key show` on the key file of a node that was not stolen, and give its count of revocations with --above", err)
+	}
+	if c.Above != nil {
+		published = max(published, *c.Above)
 	}
 	if published > known {
 		return fmt.Errorf("%s and %s are old copies, from before revocation %d, and would revoke nothing. Use the latest of either, "+
@@ -118,8 +124,9 @@ func showKeys(path string) error {
 	}
 	fmt.Printf("address      %s\n", wick.Address(keys.Charter.Address))
 	fmt.Printf("revocations  %d\n", keys.Charter.Revocations)
-	if keys.Charter.Serial > 0 {
-		signed := time.Unix(int64(keys.Charter.Serial), 0).UTC()
+	showCells(keys.Charter.Cells)
+	if keys.Charter.CardSerial > 0 {
+		signed := time.Unix(int64(keys.Charter.CardSerial), 0).UTC()
 		fmt.Printf("card         of %d bytes, signed %s UTC\n", len(keys.Charter.Card), signed.Format(time.DateTime))
 	}
 	for _, identity := range keys.Nodes() {
@@ -130,4 +137,12 @@ func showKeys(path string) error {
 		fmt.Printf("node         %v, until %s\n", identity, certificate.Until.UTC().Format(time.DateOnly))
 	}
 	return nil
+}
+
+func showCells(list charter.Cells) {
+	if !list.IsList() {
+		fmt.Println("cells        not listed: name them all with `wick key cells`")
+		return
+	}
+	fmt.Printf("cells        %v serving, %v retired\n", list.Numbers(charter.Serving), list.Numbers(charter.Retired))
 }

@@ -12,7 +12,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -195,7 +194,7 @@ func TestOldCopiesOfTheRootAndTheFolderRevokeNothing(t *testing.T) {
 	o.Start()
 	o.echo(must.Get(o.Dial(o.Source()))(t))
 
-	revoke := keyRevoke{keyCertify{Root: spare, Out: copied, Days: 90}, true}
+	revoke := keyRevoke{keyCertify{Root: spare, Out: copied, Days: 90}, true, nil}
 	wantError(t, revoke.Run(ctx), "old copies")
 	if string(must.Get(os.ReadFile(copied))(t)) != string(before) {
 		t.Error("the file has been changed")
@@ -213,7 +212,7 @@ func TestARevocationThatIsInterruptedSignsNothing(t *testing.T) {
 	must.Get(intake.NewKey(root))(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	interrupt()
-	revoke := keyRevoke{keyCertify{Root: root, Out: root + ".nodes", Add: []intake.Identity{{1}}, Days: 90}, true}
+	revoke := keyRevoke{keyCertify{Root: root, Out: root + ".nodes", Add: []intake.Identity{{1}}, Days: 90}, true, nil}
 	wantError(t, revoke.Run(ctx), "nothing was revoked")
 	if _, err := os.Stat(revoke.Out); err == nil {
 		t.Error("it has written the nodes' file")
@@ -222,22 +221,18 @@ func TestARevocationThatIsInterruptedSignsNothing(t *testing.T) {
 
 func TestOldCopiesRevokeNothingWhereNoNetworkCanBeAsked(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 845) {
-		return
-	}
 	root := filepath.Join(t.TempDir(), "root.key")
 	spare := filepath.Join(t.TempDir(), "root.key")
 	must.Get(intake.NewKey(root))(t)
 	must.Succeed(t, os.WriteFile(spare, must.Get(os.ReadFile(root))(t), 0o600))
-	revoke := func(root string) error {
+	revoke := func(root string, above *uint32) error {
 		certify := keyCertify{Root: root, Out: root + ".nodes", Add: []intake.Identity{{1}}, Days: 90}
-		return (&keyRevoke{certify, true}).Run(t.Context())
+		return (&keyRevoke{certify, true, above}).Run(t.Context())
 	}
-	must.Succeed(t, revoke(root))
-	if revoke(spare) != nil {
-		return
+	must.Succeed(t, revoke(root, new(uint32(0))))
+	wantError(t, revoke(spare, nil), "--above")
+	if _, err := os.Stat(spare + ".nodes"); err == nil {
+		t.Error("it has written the nodes' file")
 	}
-	if must.Get(intake.DeriveKey(spare+".nodes", "test"))(t) == must.Get(intake.DeriveKey(root+".nodes", "test"))(t) {
-		t.Error("it succeeds, and the secret is the one that was stolen")
-	}
+	wantError(t, revoke(spare, new(uint32(1))), "old copies")
 }

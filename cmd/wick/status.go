@@ -29,7 +29,8 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	states := s.inspectAll(ctx)
-	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
+	defer s.noteMissingList(w)
+	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has asked the others, which it may not know of yet
 		defer upgradeOf(states).print(w)
 	}
 	return cmp.Or(printCells(w, states), s.checkMembers(states))
@@ -128,7 +129,7 @@ func (c cellStatus) printAlone(w io.Writer) error {
 func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 	switch {
 	case c.Admission == directory.Retired:
-		fmt.Fprintf(w, "Cell %d: retired. Take its nodes off the roster.\n", c.Number)
+		fmt.Fprintf(w, "Cell %d: retired. Once `wick key show` says so too, take its nodes off the roster.\n", c.Number)
 		return true
 	case c.err != nil:
 		fmt.Fprintf(w, "Cell %d: %v\n", c.Number, c.err)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/lab/scenario"
 )
 
@@ -23,6 +24,15 @@ func (l *Layout) cells() [][]Process {
 		cells[p.Cell] = append(cells[p.Cell], p)
 	}
 	return cells
+}
+
+// listCells has the service's root sign the list of cells.
+func (l *Layout) listCells() error {
+	var order intake.CellOrder
+	for cell := range l.cells() {
+		order.Add = append(order.Add, wick.Cell(cell))
+	}
+	return intake.ListCells(l.path(serviceFile), order)
 }
 
 // admit is a cell's part of the scenario's limit, which is for the whole service.

@@ -70,3 +70,7 @@ So does a cell that retired without leaving word in the archive, as one does tha
 One `forget` ended that at all three desks, and it outlasted their restarts. The status names such a cell, but says only to start its nodes: that it may need forgetting is in the manual.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions and the line.
+
+## Closed
+
+The root's charter now lists the cells, and the register, the meetings and the recall from the archive are gone: see [listed-cells](../listed-cells.md). `TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster` has lost its mark.

@@ -66,3 +66,7 @@ If no other cell answers when it starts, it takes sessions at once. `TestANewCel
 
 - **Start it low too.** A service's first cell has nobody to ask, so it would have to rise by itself. But its spool is then just like that of an empty cell which the earlier release made, and which must not. To tell them apart takes a new field.
 - **Have it wait for cells that are down.** A new service's first cell would then wait for all the others, which it is promised not to.
+
+## Closed
+
+Cell 0 starts low too, the spool records that it is new, and the charter says whether there is anyone to ask: see [listed-cells](../listed-cells.md). `TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown` has lost its mark.

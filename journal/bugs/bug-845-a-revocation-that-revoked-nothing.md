@@ -23,3 +23,7 @@ Two old files hold nothing that tells them from the latest. Two cures were weigh
 
 **Attacked** on the real programs. The latest files were not refused. A paused gateway, or both, cost 5 s. An interruption during that wait still signed, which is 846.
 An operator who had only old copies was refused, and told no way on. `docs/keys.md` now gives one, and three desks then served with its keys. The test fails without the fix.
+
+## Closed
+
+If the network cannot be asked, `revoke` fails unless it is given `--above N`, the count on a node. It then treats that as it does the gateways' count. So a thief who keeps the gateways away costs the operator one more command. A wrong number still gets through: no file can show that it is the latest. `TestOldCopiesRevokeNothingWhereNoNetworkCanBeAsked` has lost its mark.

@@ -160,20 +160,7 @@ func (n *Newsroom) recallCells(ctx context.Context) error {
 	if n.recalled.Load() {
 		return nil
 	}
-	restored, err := n.MemosWait(ctx)
-	var cells []wick.Cell
-	if restored {
-		err = n.archive(ctx, func(ctx context.Context, a Archive) (err error) {
-			cells, err = findTenants(ctx, a)
-			if err == nil {
-				_, err = n.checkMark(ctx) // or they were missing with all the rest
-			}
-			return err
-		})
-	}
-	if err == nil {
-		err = n.node.Recall(ctx, cells...)
-	}
+	_, err := n.MemosWait(ctx)
 	if err == nil || errors.Is(err, ErrOtherArchive) {
 		n.cellsInDoubt.Store(false)
 	}

@@ -250,10 +250,8 @@ func followGuide(t *testing.T, checkout string) {
 	testnet.Eventually(t, "the closed cell to be retired", func() bool { return exec.Command("sh", "-ec", m.blocks["Cells"][0]).Run() == nil })
 	m.blocks["Cells"] = m.blocks["Cells"][1:]
 	wipe(t, "desk5")
-	do(t, `
-		head -c -$(wc -c <~/cell1/stanza.toml) hosts.toml >rest && mv rest hosts.toml
-		wick network init
-		sh install.sh`)
+	do(t, "head -c -$(wc -c <~/cell1/stanza.toml) hosts.toml >rest && mv rest hosts.toml")
+	m.follow(t, "Cells", 1, "desk1 desk2 desk4")
 	checkMistakes(t)
 	for heading, left := range m.blocks {
 		if len(left) > 0 {

@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/service/keyfile"
@@ -64,6 +66,9 @@ func (f *folder) certifyDesks(root string) error {
 	if keys.HoldsRoot() {
 		return fmt.Errorf("%s is the root key, which must not go to any server; move it to a safe place, and name it with --root", f.path(serviceFile))
 	}
+	if keys.Charter.Cells.Lacks(f.hosts.Cell) {
+		return fmt.Errorf("%s does not list cell %d; run this again with --root and the newsroom's root key", f.path(serviceFile), f.hosts.Cell)
+	}
 	for _, desk := range desks {
 		if !slices.Contains(keys.Nodes(), desk.Identity) {
 			return fmt.Errorf(needsRoot, desk.host)
@@ -103,7 +108,16 @@ func (f *folder) signDesks(root string, desks []*machine) error {
 			order.Remove = append(order.Remove, intake.Identity(identity))
 		}
 	}
-	return intake.Certify(root, f.path(serviceFile), order)
+	// A root with no list gets none from here: this folder may not know of all the service's cells.
+	cell := f.hosts.Cell
+	isNew := !slices.ContainsFunc(desks, func(desk *machine) bool { return slices.Contains(certified, desk.Identity) })
+	if keys.Charter.Cells[cell] == charter.Retired && isNew {
+		return fmt.Errorf("%s has retired cell %d, and a number is never used again: set cell to a new one", root, cell)
+	}
+	if err := intake.Certify(root, f.path(serviceFile), order); err != nil || !keys.Charter.Cells.Lacks(cell) {
+		return err
+	}
+	return intake.ListCells(root, intake.CellOrder{Add: []wick.Cell{wick.Cell(cell)}}, f.path(serviceFile))
 }
 
 // formerIdentities returns those of the machines that the last run wrote.

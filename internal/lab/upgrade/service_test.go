@@ -113,6 +113,11 @@ func startService(t *testing.T, b build, cells, nodesPerCell int) *service {
 	key := filepath.Join(s.dir, "service.key")
 	said := must.Get(s.run(b, "wick", "keygen", "--service", key))(t)
 	s.address = must.Get(wick.ParseAddress(regexp.MustCompile(`wick1\w+`).FindString(said)))(t)
+	if strings.Contains(must.Get(s.run(b, "wick", "key", "show", key))(t), "\ncells ") { // an earlier release has no list
+		for cell := range cells {
+			must.Get(s.run(b, "wick", "key", "cells", key, "--add", fmt.Sprint(cell)))(t)
+		}
+	}
 	s.net = testnet.Start(t, testnet.Options{Service: s.address, Cells: cells, Intakes: nodesPerCell})
 
 	for tier, nodes := range s.net.Tiers[:directory.IntakeTier] {

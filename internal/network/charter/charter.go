@@ -2,7 +2,7 @@
 // service's address, so anyone can check both.
 //
 //	root ─┬─▶ a Certificate for each intake node: its identity, and the key that hellos are sealed to
-//	      └─▶ the Charter: how often the root has revoked all its certificates, and the service's card
+//	      └─▶ the Charter: how often the root has revoked all its certificates, the service's card, and its cells
 //
 // Both travel in the authorities' view. They grow only at their ends, which a reader ignores: every
 // source reads every service's, and one service's upgrade must not strand the others' sources.
@@ -66,9 +66,12 @@ type Charter struct {
 	Address [32]byte
 	// Revocations counts the times that the root has revoked. Only certificates with the same count stand.
 	Revocations uint32
-	// Card is what the service tells every source, and Serial numbers it. Zero means that there is none.
+	// Serial rises whenever the card or the list of cells changes.
 	Serial uint64
-	Card   []byte
+	// Card is what the service tells every source. CardSerial is the Serial that brought it, or zero if there is none.
+	Card       []byte
+	CardSerial uint64
+	Cells      Cells
 	// Signed is all of the above as [Parse] takes it.
 	Signed string
 }
@@ -88,6 +91,11 @@ func Parse(signed string) (*Charter, error) {
 	c.Serial = r.Uint()
 	c.Card = r.Blob()
 	r.Require(len(c.Card) <= MaxCard)
+	c.CardSerial = c.Serial
+	if r.More() {
+		c.CardSerial = r.Max(c.Serial)
+		c.Cells = readCells(r)
+	}
 	if r.Err() != nil {
 		return nil, r.Err()
 	}

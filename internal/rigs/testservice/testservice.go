@@ -72,7 +72,7 @@ func newWithoutGateways(t testnet.T, options testnet.Options, common intake.Conf
 	return s
 }
 
-// create lays out the spools of nodes that make up whole cells.
+// create lists whole cells in the charter, and lays out their nodes' spools.
 func (s *Service) create(nodes []*testnet.Node) {
 	s.t.Helper()
 	first := len(s.Nodes)
@@ -88,6 +88,7 @@ func (s *Service) create(nodes []*testnet.Node) {
 		cfg.Cluster = cluster(i)
 		cfg.Peers = nil
 		cfg.Cell = wick.Cell(nd.Cell)
+		must.Succeed(s.t, intake.ListCells(cfg.Key, intake.CellOrder{Add: []wick.Cell{cfg.Cell}}))
 		for j, peer := range nodes {
 			if j != i && peer.Cell == nd.Cell {
 				cfg.Peers = append(cfg.Peers, cluster(j))

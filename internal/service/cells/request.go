@@ -14,8 +14,6 @@ const (
 	// MethodAdmit has the cell take on an admission.
 	MethodAdmit peer.Method[directory.Admission, peer.None] = "wick.admit/1"
 	MethodState peer.Method[peer.None, State]               = "wick.state/1"
-	// MethodForget has the cell forget another, which is off the roster and lost for good.
-	MethodForget peer.Method[uint8, peer.None] = "wick.forget/1"
 )
 
 // A State is what a cell itself says, and the view may not show yet.

@@ -1,7 +1,7 @@
 package keyfile
 
 // A file's first line says which kind it is, and in the root's holds the root secret. The rest is
-// TOML. A root that has signed nothing yet has no rest.
+// TOML. A root's first line is enough by itself, and then stands for a root that has signed nothing.
 
 import (
 	"encoding/hex"
@@ -123,9 +123,6 @@ func (k *Keys) marshal() []byte {
 	} else {
 		c.Shared = k.shared
 		c.Handshakes = k.handshakes
-	}
-	if k.HoldsRoot() && k.issue == 0 && k.Charter.Serial == 0 {
-		return []byte(first + "\n")
 	}
 	rest, _ := toml.Marshal(c) // numbers and hex always encode
 	return append([]byte(first+"\n"), rest...)

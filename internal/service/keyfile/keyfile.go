@@ -38,7 +38,7 @@ func (s secret) derive(purpose string) secret {
 
 // Keys is what either kind of file holds.
 type Keys struct {
-	// Charter has the address, the count of revocations and the card.
+	// Charter has the address, the count of revocations, the card and the list of cells.
 	Charter *charter.Charter
 
 	root       *secret // nil in the nodes' file

@@ -17,11 +17,11 @@ import (
 // A Root is the keys of the root's file, which alone can sign.
 type Root struct{ Keys }
 
-// New draws a new service's root.
+// New draws a new service's root, which lists cell 0.
 func New() *Root {
 	k := &Root{Keys{root: new(secret)}}
 	rand.Read(k.root[:])
-	k.Charter = k.signer().Charter(0, 0, nil)
+	k.Charter = k.signer().Sign(charter.Charter{Cells: charter.Cells{0: charter.Serving}})
 	k.deriveAll()
 	return k
 }
@@ -74,19 +74,39 @@ func (k *Root) Revoke() error {
 	if k.Charter.Revocations == charter.MaxRevocations {
 		return fmt.Errorf("a root can revoke only %d times: start a new service", charter.MaxRevocations)
 	}
-	k.Charter = k.signer().Charter(k.Charter.Revocations+1, k.Charter.Serial, k.Charter.Card)
+	next := *k.Charter
+	next.Revocations++
+	k.Charter = k.signer().Sign(next)
 	k.deriveAll()
 	return nil
 }
 
-// SignCard replaces the card. Its serial is the time, so that two copies of the root agree which is the later.
+// nextSerial is the time, so that two copies of the root agree which charter is the later.
+func (k *Root) nextSerial(now time.Time) uint64 {
+	return max(k.Charter.Serial+1, uint64(max(now.Unix(), 0)))
+}
+
+// SignCard replaces the card.
 func (k *Root) SignCard(card []byte, now time.Time) error {
 	if len(card) > charter.MaxCard {
 		return fmt.Errorf("the card has %d bytes, and may have %d: shorten it", len(card), charter.MaxCard)
 	}
-	serial := max(k.Charter.Serial+1, uint64(max(now.Unix(), 0)))
-	k.Charter = k.signer().Charter(k.Charter.Revocations, serial, card)
+	next := *k.Charter
+	next.Serial = k.nextSerial(now)
+	next.Card = card
+	next.CardSerial = next.Serial
+	k.Charter = k.signer().Sign(next)
 	return nil
+}
+
+// SignCells adds what a list says to the charter's. If that is nothing new, the charter stays as it is.
+func (k *Root) SignCells(list charter.Cells, now time.Time) {
+	next := *k.Charter
+	next.Cells = next.Cells.Merge(list)
+	if next.Cells != k.Charter.Cells {
+		next.Serial = k.nextSerial(now)
+		k.Charter = k.signer().Sign(next)
+	}
 }
 
 // CatchUp takes from another file of the same service whatever the root has signed since this one
@@ -100,18 +120,31 @@ func (k *Root) CatchUp(other *Keys) error {
 	if later && !other.listIsSigned() {
 		return errors.New("its list of nodes is not one that the root signed, so someone has edited it: use the file of another node, or the latest copy of the root's")
 	}
-	// One copy may have revoked, and the other signed a card.
-	card := k.Charter
-	if other.Charter.Serial > card.Serial {
-		card = other.Charter
-	}
-	k.Charter = k.signer().Charter(max(k.Charter.Revocations, other.Charter.Revocations), card.Serial, card.Card)
+	k.Charter = k.signer().Sign(merge(k.Charter, other.Charter))
 	if later {
 		k.issue = other.issue
 		k.nodes = other.nodes
 	}
 	k.deriveAll()
 	return nil
+}
+
+// merge returns all that two copies of the root have signed. One may have revoked, and the other signed a card or listed a cell.
+func merge(a, b *charter.Charter) charter.Charter {
+	merged := *a
+	if b.CardSerial > a.CardSerial {
+		merged = *b
+	}
+	merged.Revocations = max(a.Revocations, b.Revocations)
+	merged.Cells = a.Cells.Merge(b.Cells)
+	for _, c := range []*charter.Charter{a, b} {
+		serial := c.Serial
+		if c.CardSerial != merged.CardSerial || c.Cells != merged.Cells {
+			serial++ // it may have been published, and must give way
+		}
+		merged.Serial = max(merged.Serial, serial)
+	}
+	return merged
 }
 
 // listIsSigned reports whether the root vouches for the file's issue and for each of its nodes. The

@@ -25,13 +25,21 @@ func (r Key) sign(context, body []byte) string {
 	return string(body) + string(signature)
 }
 
-// Charter signs a Charter.
+// Charter signs a Charter that has no list of cells.
 func (r Key) Charter(revocations uint32, serial uint64, card []byte) *charter.Charter {
-	c := &charter.Charter{Address: r.Address(), Revocations: revocations, Serial: serial, Card: card}
-	body := wire.AppendUints(charter.Format.Append(nil), uint64(revocations), serial)
-	body = wire.AppendBlob(body, card)
+	return r.Sign(charter.Charter{Revocations: revocations, Serial: serial, Card: card, CardSerial: serial})
+}
+
+// Sign returns c with this key's address and signature.
+func (r Key) Sign(c charter.Charter) *charter.Charter {
+	c.Address = r.Address()
+	body := wire.AppendUints(charter.Format.Append(nil), uint64(c.Revocations), c.Serial)
+	body = wire.AppendBlob(body, c.Card)
+	if c.Cells.IsList() {
+		body = c.Cells.Append(wire.AppendUints(body, c.CardSerial))
+	}
 	c.Signed = string(c.Address[:]) + r.sign([]byte(charter.Label), body)
-	return c
+	return &c
 }
 
 // Certify signs c for the node with that identity.
