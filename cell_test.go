@@ -1,6 +1,8 @@
 package wick_test
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"example.org/wick"
@@ -33,4 +35,29 @@ func TestASourceThatWasAwayIsToldThatItsCellIsRetired(t *testing.T) {
 
 	back := must.Get(s.Dial(cfg))(t)
 	testnet.Eventually(t, "the session to fail", func() bool { return back.Status().State == wick.Failed })
+}
+
+func TestASourceIsToldWhenTheRootRetiresACellThatIsOffTheRoster(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{Handle: testservice.Echo})
+	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	s.AddCell()
+	s.Start()
+	cfg := s.Source()
+	cfg.Cell = new(wick.Cell(1))
+	session := must.Get(s.Dial(cfg))(t)
+	s.Stop(1)
+	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
+	s.Net.Tiers[directory.GatewayTier][0].Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 1 })
+	if state := session.Status().State; state != wick.Open {
+		t.Fatalf("while its cell is only missing, the session is %v", state)
+	}
+
+	must.Succeed(t, intake.ListCells(s.Configs[0].Key, intake.CellOrder{Retire: []wick.Cell{1}}))
+	s.Stop(0)
+	s.StartNodes([]int{0})
+	testnet.Eventually(t, "the session to fail", func() bool { return session.Status().State == wick.Failed })
+	if c := session.Charter(); !slices.Equal(c.Retired, []wick.Cell{1}) {
+		t.Errorf("the source has %+v", c)
+	}
 }

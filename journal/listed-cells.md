@@ -9,6 +9,7 @@ A standing only rises, from unlisted to serving to retired, so two copies of the
 The list takes at most 65 bytes, and fits under the old limit on a charter's size, so earlier authorities carry it. The choices below were argued, and not measured.
 
 The view gives no source a node whose cell the published list lacks. So a cell has no session before it is listed, which is what the meetings were for.
+Nor does a source guess any longer, after two minutes, that a cell which is off the roster is gone. It waits until the charter says so.
 
 ## Keys that have no list
 
