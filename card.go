@@ -44,12 +44,17 @@ type Charter struct {
 
 // Charter returns the latest charter that the source has seen. It is kept as [Session.Card] is.
 func (s *Session) Charter() (list Charter) {
-	source, ok := s.driver().End().(*source)
+	s.locked(func(tx *driver.Tx) { list = (*Tx)(tx).Charter() })
+	return list
+}
+
+// Charter is [Session.Charter].
+func (tx *Tx) Charter() (list Charter) {
+	source, ok := tx.Session().driver().End().(*source)
 	if !ok {
 		return list
 	}
-	var latest *charter.Charter
-	s.locked(func(*driver.Tx) { latest = source.charter })
+	latest := source.charter
 	list.Serial = latest.Serial
 	for number, standing := range latest.Cells {
 		switch standing {

@@ -104,7 +104,7 @@ func (c Codename) Secret(address string) Secret {
 	return Secret(stretch([]byte(c), salt, stretchPasses, stretchKiB, stretchLanes, uint32(len(Secret{}))))
 }
 
-// ID returns the name that the newsroom knows the secret's conversation by.
+// ID returns the lookup key, by which the newsroom finds the secret's conversation. Editors know that by [Conversation.ID].
 func (s Secret) ID() ID { return s.proof(0).ID() }
 
 // proof returns what the source shows after so many revocations.

@@ -3,31 +3,27 @@ package lanternpost
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 // Config is what a source needs to open a conversation.
 type Config struct {
-	// Wick is the session's configuration. Its Dir holds the whole conversation.
-	// Open sets Key, Returning and Handle. Earlier is a conversation's folder too.
+	// Wick is the configuration of its sessions. Its Dir holds the whole conversation, and its Cell is only for
+	// the first. Open sets Key, Returning, CellOrder, Shard, Replace and Handle.
 	Wick   wick.Config
 	Secret Secret
-	// Return asks for the conversation that the newsroom already has under the
-	// secret, and fails its old session. It matters only if Dir is empty.
-	// Without Return, a secret that is taken fails the new session, and the newsroom
-	// keeps what that has delivered apart, where no return will find it.
+	// Return asks for the conversation that the newsroom already has under the secret, and ends its old session.
+	// It matters only if Dir is empty. Leave it false only for a secret that has just been drawn, and never for one that
+	// a person has typed. A beginning asks only its own cell, and returns if that has the secret's conversation.
 	Return bool
 	Events Events
 }
@@ -49,45 +45,48 @@ type Events struct {
 type Conversation struct {
 	cfg      Config
 	address  wick.Address
-	run      string // tells this Open from earlier ones
-	session  atomic.Pointer[wick.Session]
+	run      string   // tells this Open from earlier ones
+	veil     [32]byte // the device's key
 	outdated atomic.Bool
-	voiding  atomic.Int32 // calls of Void that have yet to return
-	links    wick.Links   // unless cfg has its own
+	links    wick.Links // unless cfg has its own
 	recent   recent
+	// lastIDs has, by kind, the last ID that this Open has given out. A folder that kept them could be copied.
+	lastIDs [format.Document + 1]atomic.Uint64
 
-	life     context.Context // ends at Close
-	endLife  context.CancelFunc
-	dialled  chan struct{} // closed once Open has its session
-	mover    sync.WaitGroup
-	move     atomic.Pointer[move] // nil if there has been none
-	patience time.Duration        // see firstPatience; it belongs to whoever dials
+	life    context.Context // ends at Close
+	endLife context.CancelFunc
+
+	swap     sync.RWMutex // held for writing while the session is opened or replaced, and for reading during a step
+	session  atomic.Pointer[wick.Session]
+	patience time.Duration // see firstPatience; under swap
+	move     atomic.Pointer[move]
+	stranded atomic.Bool // a return has left a cell that was down
 
 	mu      sync.Mutex
 	feeding feederState
 	closed  bool
-	feeder  sync.WaitGroup
+	workers sync.WaitGroup // the feeder, and the moves
 }
 
 // Open resumes the conversation in cfg.Wick.Dir, at once and even offline. If
 // there is none it opens a session, which may end in [wick.ErrRefused], and then
 // begins a conversation or returns to one; [Conversation.WaitReady] tells how
 // that went. A folder made with another secret gives [wick.ErrWrongKey].
+// One from an earlier release is converted, and returns by itself.
 func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
-	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), dialled: make(chan struct{}), patience: firstPatience}
+	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), veil: cfg.Secret.derive("original"), patience: firstPatience}
+	for kind := range c.lastIDs {
+		c.lastIDs[kind].Store(uint64(format.NewEntryID()))
+	}
 	if cfg.Wick.Links == nil {
 		c.cfg.Wick.Links = &c.links
 	}
 	c.life, c.endLife = context.WithCancel(context.Background())
-	err := c.dial(ctx)
-	close(c.dialled)
-	if err != nil {
-		c.endLife()
-		c.stopFeeder()
-		c.links.Close()
-		return nil, err
+	err := c.resume(ctx)
+	if err == nil {
+		err = c.sweepOutbox(ctx)
 	}
-	if err := c.sweepOutbox(ctx); err != nil {
+	if err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -108,39 +107,6 @@ func Erase(dir string) error {
 	return nil
 }
 
-// Read returns the history in a folder. It changes nothing and sends nothing.
-func Read(dir string, secret Secret) ([]Entry, error) {
-	_, entries, err := read(dir, secret)
-	return entries, err
-}
-
-func read(dir string, secret Secret) (h head, entries []Entry, err error) {
-	records, err := wick.ReadRecords(sessionDir(dir), secret.folderKey())
-	if err == nil && records[ledger.Head] != nil {
-		err = json.Unmarshal(records[ledger.Head], &h)
-	}
-	if err != nil {
-		return h, nil, err
-	}
-	// A stream that is not listed would count as saved to its end.
-	status := wick.Status{State: wick.Open, Away: true, Streams: []wick.StreamStatus{{ID: h.Chat}}}
-	entries, err = history(func(key string) []byte { return records[key] }, status)
-	return h, entries, err
-}
-
-// Irreplaceable returns the replies in a folder that no later return would bring again: the history is
-// withheld, and the newsroom may have heard that they are saved. It changes nothing and sends nothing.
-func Irreplaceable(dir string, secret Secret) ([]Entry, Tally, error) {
-	h, entries, err := read(dir, secret)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, Tally{}, nil
-	}
-	if _, withheld := h.Choices[format.NoHistory]; !withheld { // which is noted no sooner than the welcome
-		return nil, Tally{}, err
-	}
-	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Kind != FromEditor }), h.Tally, err
-}
-
 // HasOutbox reports whether dir holds a copy of any document.
 func HasOutbox(dir string) bool {
 	files, _ := os.ReadDir(outboxDir(dir))
@@ -150,63 +116,38 @@ func HasOutbox(dir string) bool {
 // EraseOutbox frees the room of the documents in dir, which must be closed. Any that is resumed does not arrive whole.
 func EraseOutbox(dir string) error { return os.RemoveAll(outboxDir(dir)) }
 
-// History returns all the entries, with how far the source's own have got.
-func (c *Conversation) History(ctx context.Context) (entries []Entry, err error) {
-	err = c.transact(ctx, func(tx *wick.Tx) error {
-		entries, err = history(tx.Get, tx.Status())
-		return err
-	})
-	return entries, err
-}
-
-func history(get func(key string) []byte, status wick.Status) ([]Entry, error) {
-	var h head
-	if b := get(ledger.Head); b != nil {
-		if err := json.Unmarshal(b, &h); err != nil {
-			return nil, err
-		}
-	}
-	entries := make([]Entry, h.Entries)
-	for i := range entries {
-		if err := json.Unmarshal(get(ledger.Key(i)), &entries[i]); err != nil {
-			return nil, err
-		}
-		h.noteDelivery(&entries[i], status)
-	}
-	return entries, nil
-}
-
-// noteDelivery sets how far e has got.
-func (h *head) noteDelivery(e *Entry, status wick.Status) {
-	switch e.Kind {
-	case FromSource:
-		e.Delivery = h.Out.Delivery(status, h.Chat, e.Seq)
-	case FromEditor:
-		e.Delivery = wick.DeliverySaved
-	case Upload:
-		h.progress(e, status)
-	}
-}
-
 // Send puts a message on its way, and returns once it is on this disk. It never
 // waits for the network. If id is not empty and was given before, Send returns
-// that entry and sends nothing.
+// that entry and sends nothing. It takes the place of a missing message with the same words.
 func (c *Conversation) Send(ctx context.Context, id string, text []byte) (Entry, error) {
+	return c.send(ctx, device.Entry{Label: id}, text)
+}
+
+// SendCovering is Send for a message that speaks of the documents before it. It waits
+// until the newsroom has begun to take each of those, or until another message is sent.
+func (c *Conversation) SendCovering(ctx context.Context, id string, text []byte) (Entry, error) {
+	return c.send(ctx, device.Entry{Label: id, Covering: true}, text)
+}
+
+func (c *Conversation) send(ctx context.Context, draft device.Entry, text []byte) (e Entry, err error) {
 	if err := CheckText(text); err != nil {
-		return Entry{}, err
+		return e, err
 	}
-	e := Entry{Kind: FromSource, ID: id, Text: text}
-	err := c.update(ctx, func(s *step) error {
-		if fresh, err := s.admit(&e); !fresh {
-			return err
-		}
-		if s.Weight[FromSource]+format.Weight(text) > format.MaxChat {
-			return ErrFull
-		}
-		s.append(&e, time.Now())
-		return nil
+	err = c.update(ctx, func(s *step) (err error) {
+		e, _, err = s.add(draft.Label, func() (device.Entry, error) { return s.Say(s.moment(), draft, text) })
+		return err
 	})
 	return e, err
+}
+
+// Resend sends again the entry at a position, if that is missing and [Entry.Kept]. Asking twice sends it once.
+func (c *Conversation) Resend(ctx context.Context, position int) error {
+	return c.update(ctx, func(s *step) error {
+		if err := s.ended(); err != nil {
+			return err
+		}
+		return s.Resend(s.moment(), position)
+	})
 }
 
 func (c *Conversation) update(ctx context.Context, fn func(*step) error) error {
@@ -214,7 +155,12 @@ func (c *Conversation) update(ctx context.Context, fn func(*step) error) error {
 }
 
 func (c *Conversation) transact(ctx context.Context, fn func(*wick.Tx) error) error {
-	return c.withSession(ctx, func(session *wick.Session) error { return session.Update(ctx, fn) })
+	c.swap.RLock()
+	defer c.swap.RUnlock()
+	if c.Session() == nil {
+		return wick.ErrClosed // Open has failed
+	}
+	return c.Session().Update(ctx, fn)
 }
 
 // WaitReady waits until the newsroom has the conversation, so that editors can
@@ -224,38 +170,45 @@ func (c *Conversation) WaitReady(ctx context.Context) error {
 }
 
 func (s *step) isReady() (bool, error) {
-	if s.Stage == unknown {
-		return false, ErrUnknown
+	if s.Stage == device.Unknown {
+		return false, unknownError(s.Denial)
 	}
-	return s.Stage == ready, nil
+	return s.Stage == device.Ready, nil
 }
 
-// WaitSent waits until every message is saved by the newsroom, and every document has its receipt.
+func unknownError(u *format.Unknown) *UnknownError {
+	return &UnknownError{Restored: u.Restored, Voided: u.Voided}
+}
+
+// WaitSent waits until every message that is on its way is saved by the newsroom, and every document has its receipt.
 func (c *Conversation) WaitSent(ctx context.Context) error {
 	return c.wait(ctx, func(s *step) (bool, error) {
-		return s.Out.Saved == s.Count[FromSource] && len(s.Uploads) == 0, nil
+		_, err := s.isReady()
+		return s.AllSent(), err
 	})
 }
 
+// wait runs check at each piece of news, through any moves, until it is done or the session is over.
 func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)) error {
-	return c.withSession(ctx, func(session *wick.Session) error { return c.waitIn(ctx, session, check) })
-}
-
-func (c *Conversation) waitIn(ctx context.Context, session *wick.Session, check func(*step) (bool, error)) error {
 	for {
+		session := c.Session()
 		changed := session.Changed()
 		over := session.Err()
 		var done bool
-		look := func(s *step) (err error) {
+		err := c.update(ctx, func(s *step) (err error) {
 			done, err = check(s)
 			return err
-		}
-		err := session.Update(ctx, func(tx *wick.Tx) error { return c.step(tx, look) })
+		})
 		if err != nil || done {
 			return err
 		}
-		if over != nil {
+		if m := c.move.Load(); m != nil && m.from == session {
+			changed = m.done
+		} else if over != nil && c.Session() == session {
 			return over
+		}
+		if c.Session() != session {
+			continue
 		}
 		select {
 		case <-changed:
@@ -265,9 +218,8 @@ func (c *Conversation) waitIn(ctx context.Context, session *wick.Session, check 
 	}
 }
 
-// Session returns the session underneath, for its ID, Status, Changed and Err.
-// Changed also tells when the history may have changed. A return that is sent to another cell
-// gets another session, so after a return call this once WaitReady has returned.
+// Session returns the session underneath, for its ID, Status, Changed and Err. Changed also tells when the history may
+// have changed. A return that is sent elsewhere gets another session, so after a return call this once WaitReady has returned.
 func (c *Conversation) Session() *wick.Session { return c.session.Load() }
 
 // Outdated reports that the newsroom has sent something that only a later release can read. Nothing more is
@@ -284,12 +236,19 @@ func (c *Conversation) End(ctx context.Context) error {
 }
 
 // Close lets go of the conversation exactly as a crash would. Open resumes it.
-func (c *Conversation) Close() error {
+func (c *Conversation) Close() (err error) {
 	c.endLife()
-	err := c.Session().Close()
-	c.stopFeeder()
-	c.mover.Wait()
-	c.Session().Close() // a move may have ended with a new one
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	hangUp := func() {
+		if session := c.Session(); session != nil {
+			err = session.Close()
+		}
+	}
+	hangUp()
+	c.workers.Wait()
+	hangUp() // a move may have ended with a new one
 	c.links.Close()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -22,16 +23,30 @@ var (
 	ErrTooLong  = fmt.Errorf("a message holds up to %d bytes: send this one in parts", MaxText)
 	ErrTooLarge = errors.New("a document may be up to 500 MB: split it, and send the parts")
 	ErrBadName  = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
-	ErrFull     = errors.New("this conversation holds all that one can: begin another")
-	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know.
-	ErrUnknown = errors.New("the newsroom has no conversation under this codename: check the words and their order, or begin a new one")
-	// ErrReturning means that the history is still on its way back.
-	ErrReturning = errors.New("the conversation is still being brought back: wait a moment, then try again")
-	// ErrVoid means that [Conversation.Void] has been asked for, so nothing may follow.
-	ErrVoid = errors.New("this codename is being voided, so nothing more can be sent under it: begin another conversation")
+	// ErrFull means that the source has written all that one conversation takes.
+	ErrFull = device.ErrFull
+	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is an [UnknownError] where that can say more.
+	ErrUnknown = device.ErrUnknown
+	// ErrReturning means that the history is still on its way to a device that has never had it.
+	ErrReturning = device.ErrReturning
+	// ErrVoid means that the codename is void, or that [Conversation.Void] has been asked for, so nothing may follow.
+	ErrVoid = device.ErrVoid
 	// ErrTooLate means that there is nothing left to cancel.
-	ErrTooLate = errors.New("this document is no longer on its way, so it cannot be cancelled: ask the editors to delete it")
+	ErrTooLate = device.ErrTooLate
+	// ErrNoCopy means that a document can be sent again only from its original.
+	ErrNoCopy = device.ErrNoCopy
 )
+
+// An UnknownError is [ErrUnknown], with what the newsroom has said of the cause.
+type UnknownError struct {
+	// Restored is the last day on which the newsroom was restored from a backup, or zero.
+	Restored time.Time
+	// Voided says that the codename of the conversation that this device has was voided.
+	Voided bool
+}
+
+func (*UnknownError) Error() string { return ErrUnknown.Error() }
+func (*UnknownError) Unwrap() error { return ErrUnknown }
 
 // A Kind says what an entry is.
 type Kind uint8
@@ -57,7 +72,10 @@ type Entry struct {
 	// the kinds differently.
 	Position int
 	Kind     Kind
-	// Seq counts from 0 within its kind, and is the same at both ends.
+	// EntryID is its permanent name, at both ends. Refers is that of the entry which it was sent again for, if any.
+	EntryID, Refers EntryID `json:"-"`
+	// Seq counts from 0 within its kind. It is the same at both ends, unless a return has left something out or has
+	// brought something else first. It names nothing.
 	Seq int
 	// Time is when this end first had it.
 	Time time.Time
@@ -72,7 +90,36 @@ type Entry struct {
 	Document *Document `json:",omitempty"`
 	// Delivery says how far something sent from this end has got.
 	Delivery wick.Delivery `json:"-"`
+	// Unseen says, at the newsroom, that the source voided its codename without being shown this reply.
+	Unseen bool `json:"-"`
+
+	// At the source, Standing is what the newsroom's answers come to. Replaced says that a later entry was sent in its
+	// place, and Kept that this device has what [Conversation.Resend] needs.
+	Standing       Standing `json:"-"`
+	Replaced, Kept bool     `json:"-"`
 }
+
+// An EntryID names an entry of one conversation for good. Zero names none.
+type EntryID uint64
+
+// A Standing is what a source can truly be told of an entry.
+type Standing uint8
+
+// The standings.
+const (
+	Waiting     = Standing(device.Waiting)     // it goes by itself, in this session or the next
+	Arrived     = Standing(device.Arrived)     // the newsroom has it; a document, whole
+	Settled     = Standing(device.Settled)     // a document that was cancelled, or that editors have deleted
+	Failed      = Standing(device.Failed)      // a document that was declined, or did not arrive whole
+	Undelivered = Standing(device.Undelivered) // the newsroom lacks it, and it was never shown as saved
+	Forgotten   = Standing(device.Lost)        // the newsroom had it, and lacks it now
+	Unconfirmed = Standing(device.Unconfirmed) // it was saved, and the newsroom cannot be asked whether it still has it
+	Doubtful    = Standing(device.Doubtful)    // the same, but the newsroom has been restored since
+	Uncertain   = Standing(device.Uncertain)   // it was never shown as saved, and nothing can say whether it arrived
+)
+
+// Missing reports whether the person has reason to send such an entry again.
+func (s Standing) Missing() bool { return device.Standing(s).Missing() }
 
 // A Document describes an upload.
 type Document struct {
@@ -82,13 +129,13 @@ type Document struct {
 	Hash Hash
 	// Sealed says that those bytes are in the age format. At the newsroom this is the source's word.
 	Sealed bool `json:",omitempty"`
-	// Original is the hash of a sealed document before it was sealed. It never leaves the source.
+	// Original is the hash of a sealed document before it was sealed. The newsroom cannot read it.
 	Original Hash `json:",omitzero"`
 	// Saved is how many of its bytes the newsroom has.
 	Saved   int64
 	Verdict Verdict
 	// Cancelled says that its source stopped it. At the source, MayHaveArrived then says that its
-	// last bytes may already have left, in this session or another, so the newsroom may have all of it.
+	// last bytes may have left, and that the newsroom has not said that it has dropped them. If the verdict is Verified, it has all of it.
 	Cancelled      bool `json:",omitempty"`
 	MayHaveArrived bool `json:",omitempty"`
 	// Deleted says that the newsroom no longer has its bytes, name, size or hash. A source that had those keeps them.

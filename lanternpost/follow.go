@@ -1,17 +1,21 @@
 package lanternpost
 
-// A newsroom may have several cells, and a returning source does not know which has its
-// conversation. If it has picked another it is told which, and opens a session there in place of
-// the first. Nothing is lost with the first, since a source cannot write until its history is back.
-// It also moves, to any other, if the cell that it picked goes down before answering.
-// Each of those happens at most once. Until it has been told where to go, it also leaves for the next cell whenever it has
-// waited long, since its own may be cut off from that one. With constant pacing the connections stay, so no move shows on the link.
+// A conversation has one folder, and one session at a time. A move replaces the session there, and keeps the records.
+//
+// A device that has been welcomed returns to that cell and shard. One that has only the codename tries the cells in
+// the codename's own order, as its beginning did, so the first is usually right. Otherwise it is told where to go.
+// Until it has been told, it leaves a cell that is down, and leaves for the next whenever it has waited long,
+// since its own may be cut off from that one. With constant pacing the connections stay, so no move shows on the link.
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"slices"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/internal/device"
 )
 
 // farewell is how long a source waits for the wrong cell to hear that its seat is free: about two round trips.
@@ -21,15 +25,47 @@ const farewell = 3 * time.Second
 // takes on slow disks. It grows by a quarter at each move, in case every cell is slower still.
 var firstPatience = 40 * time.Second
 
-// dial resumes the session in the folder, or opens one.
-func (c *Conversation) dial(ctx context.Context) error {
+func (c *Conversation) firstRoute() device.Route {
+	return device.Route{Return: c.cfg.Return, Cell: (*uint8)(c.cfg.Wick.Cell), Guess: c.cfg.Return}
+}
+
+// resume takes up the session in the folder, or opens the one that is due.
+func (c *Conversation) resume(ctx context.Context) error {
+	c.swap.Lock()
+	defer c.swap.Unlock()
+	records, err := convert(c.cfg.Wick.Dir, c.cfg.Secret, nil, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.dial(ctx, c.firstRoute(), false)
+	}
+	if err != nil {
+		return err
+	}
+	d, err := device.Load(records, c.veil)
+	switch {
+	case err != nil:
+		return err
+	case d.New():
+		return c.dial(ctx, c.firstRoute(), false)
+	}
+	return c.dial(ctx, d.Next, d.Stage == device.Leaving)
+}
+
+// dial is for whoever holds swap.
+func (c *Conversation) dial(ctx context.Context, route device.Route, replace bool) error {
 	wc := c.cfg.Wick
 	wc.Dir = sessionDir(c.cfg.Wick.Dir)
 	if wc.Earlier != "" {
 		wc.Earlier = sessionDir(wc.Earlier)
 	}
 	wc.Key = c.cfg.Secret.folderKey()
-	wc.Returning = c.cfg.Return
+	wc.Returning = route.Return
+	wc.Replace = replace
+	wc.Cell = (*wick.Cell)(route.Cell)
+	wc.CellOrder = c.cfg.Secret.derive("cells")
+	wc.Shard = (*wick.Shard)(route.Shard)
+	if wc.Shard == nil {
+		wc.Shard = new(wick.SessionID(c.cfg.Secret.ID()).Shard())
+	}
 	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }
 	wc.HandleEarly = true // the first step writes only the hello
 	session, err := wick.Dial(ctx, c.address, wc)
@@ -40,103 +76,135 @@ func (c *Conversation) dial(ctx context.Context) error {
 	return err
 }
 
-// limitWait has a return go on to the next cell, if it is still waiting after a time.
+// searching reports that a return has had no word from a cell which it has only picked.
+func (s *step) searching() bool {
+	st, _ := s.tx.Stream(wick.StreamID(s.Chat))
+	picked := s.Next.Cell == nil || s.Next.Guess
+	return s.Stage == device.Returning && picked && st.Received == 0 && !s.over
+}
+
+// limitWait has a session replaced, if after a time it is still waiting where that is in vain.
 func (c *Conversation) limitWait(session *wick.Session, patience time.Duration) {
-	leave := func(s *step) error {
+	look := func(s *step) error {
+		if s.tx.Session() != session || s.Stage == device.Ready || s.Stage == device.Unknown || s.over {
+			return nil
+		}
 		status := s.tx.Status()
+		opening := s.Stage == device.Leaving && s.Next.Cell != nil
 		switch {
-		case s.Stage != returning || s.Entries > 0 || s.over || c.move.Load().directed():
-		case status.Gateways == 0 || status.NextCell == session.ID().Cell():
-			c.limitWait(session, patience)
+		case s.Stale:
+			s.leave(s.Next)
+		case opening && (s.Next.Guess || s.retired(*s.Next.Cell)):
+			s.leave(device.Route{Return: s.Next.Return})
+		case s.searching() && status.Gateways > 0 && status.NextCell != session.ID().Cell():
+			s.leave(device.Route{Return: true, Cell: new(uint8(status.NextCell)), Guess: true})
 		default:
-			s.Stage = stranded
-			s.dirty = true
-			s.tx.OnSaved(func() { c.startMove(&move{from: session, first: &status.NextCell}) })
+			c.limitWait(session, patience)
 		}
 		return nil
 	}
-	time.AfterFunc(patience, func() {
-		session.Update(c.life, func(tx *wick.Tx) error { return c.step(tx, leave) }) // it fails only if the session is closed
+	time.AfterFunc(patience, func() { c.update(c.life, look) }) // it fails only if the session is closed
+}
+
+func (s *step) retired(cell uint8) bool {
+	return slices.Contains(s.tx.Charter().Retired, wick.Cell(cell))
+}
+
+func (s *step) leave(next device.Route) {
+	s.Leave(next)
+	s.c.startMove(s.tx.Session())
+}
+
+// Reconnect replaces a session that is over with a return, and leaves alone one that is not. It does not wait: see
+// [Conversation.WaitReady]. What was on its way then goes on by itself, if the newsroom has the same conversation.
+// The rest stays in the history as missing. A reconnection never begins a conversation.
+func (c *Conversation) Reconnect(ctx context.Context) error {
+	return c.replace(ctx, func(s *step) error {
+		if s.over || s.tx.Status().State == wick.Ending {
+			s.noteGone()
+			s.Reconnect()
+			s.c.startMove(s.tx.Session())
+		}
+		return nil
 	})
 }
 
-// A move is the replacing of a session by one in another cell.
-type move struct {
-	from  *wick.Session
-	to    *wick.Cell // nil if any will do
-	first *wick.Cell // to be tried before any other, if not nil
-	done  chan struct{}
-	err   error // set before done is closed
+// BeginAgain begins a conversation under a codename that has had [ErrUnknown], in the cell where it was before. Otherwise it does
+// nothing. The codename then works again for anyone who has it, so leave this to the person. A void one gives [ErrVoid].
+func (c *Conversation) BeginAgain(ctx context.Context) error {
+	return c.replace(ctx, func(s *step) error { return s.BeginAgain() })
 }
 
-// directed reports whether there has been a move, and the newsroom said where to.
-func (m *move) directed() bool { return m != nil && m.to != nil }
-
-func (c *Conversation) startMove(m *move) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	last := c.move.Load()
-	if c.closed || last.directed() || last != nil && last.from == m.from {
-		return
-	}
-	dialled := c.dialled
-	if last != nil {
-		dialled = last.done
-	}
-	m.done = make(chan struct{})
-	c.move.Store(m)
-	c.mover.Go(func() {
-		defer close(m.done)
-		<-dialled // a session's first steps may come before the dial that made it has returned
-		m.err = c.makeMove(m)
-	})
-}
-
-func (c *Conversation) makeMove(m *move) error {
-	from := c.Session()
-	if from == nil {
-		return wick.ErrClosed // Open has failed
-	}
-	ctx, cancel := context.WithTimeout(c.life, farewell)
-	defer cancel()
-	if m.to != nil || m.first != nil {
-		from.End(ctx) // if this fails, the cell frees the seat later
-	}
-	from.Close()
-	if err := wick.Erase(sessionDir(c.cfg.Wick.Dir)); err != nil {
+// replace runs a step, and waits for any move that it has begun.
+func (c *Conversation) replace(ctx context.Context, fn func(*step) error) error {
+	if err := c.update(ctx, fn); err != nil {
 		return err
 	}
-	c.cfg.Return = true
-	c.patience += c.patience / 4
-	if m.first != nil { // it may be full, or go down meanwhile
-		briefly, cancel := context.WithTimeout(c.life, c.patience)
-		defer cancel()
-		c.cfg.Wick.Cell = m.first
-		if c.dial(briefly) == nil {
-			return nil
-		}
+	m := c.move.Load()
+	if m == nil {
+		return nil
 	}
-	c.cfg.Wick.Cell = m.to
-	return c.dial(c.life)
+	select {
+	case <-m.done:
+		return m.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
-// withSession runs fn on the conversation's session, and again if that was replaced meanwhile.
-func (c *Conversation) withSession(ctx context.Context, fn func(*wick.Session) error) error {
-	for {
-		m := c.move.Load()
-		if m != nil {
-			select {
-			case <-m.done:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if m.err != nil {
-				return m.err
-			}
-		}
-		err := fn(c.Session())
-		if err == nil || c.move.Load() == m {
-			return err
-		}
+// A move is the replacing of a session.
+type move struct {
+	from *wick.Session
+	done chan struct{}
+	err  error // set before done is closed
+}
+
+// leaves reports whether there is a move, and it is from that session.
+func (m *move) leaves(session *wick.Session) bool { return m != nil && m.from == session }
+
+// startMove is called within the step that leaves a session, so that nobody sees that session end before the move has begun.
+func (c *Conversation) startMove(from *wick.Session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || c.move.Load().leaves(from) {
+		return
 	}
+	m := &move{from: from, done: make(chan struct{})}
+	c.move.Store(m)
+	c.workers.Go(func() {
+		m.err = c.makeMove(from)
+		c.move.CompareAndSwap(m, nil)
+		close(m.done)
+	})
+}
+
+func (c *Conversation) makeMove(from *wick.Session) error {
+	var route device.Route
+	leaving := false
+	err := c.update(c.life, func(s *step) error {
+		leaving = s.Stage == device.Leaving // unless that step was dropped
+		if s.Next.Cell != nil && s.retired(*s.Next.Cell) {
+			s.Next = device.Route{Return: s.Next.Return}
+		}
+		route = s.Next
+		return nil
+	})
+	if err != nil || !leaving {
+		return err
+	}
+	if status := from.Status(); status.State == wick.Open && !status.Stranded {
+		briefly, cancel := context.WithTimeout(c.life, farewell)
+		defer cancel()
+		from.End(briefly) // if this fails, the cell frees the seat later
+	}
+	c.swap.Lock()
+	defer c.swap.Unlock()
+	from.Close()
+	if c.life.Err() != nil {
+		return wick.ErrClosed
+	}
+	if route.Guess {
+		c.patience += c.patience / 4
+	}
+	return c.dial(c.life, route, true)
 }

@@ -7,7 +7,7 @@ import (
 	"example.org/wick/lanternpost/internal/format"
 )
 
-// An ID names a conversation. It is a hash of what the source proves, so it can be shown and logged
+// An ID names a conversation, and is never used for another. It can be shown and logged
 // without letting anyone take the conversation over. As text it is 32 hexadecimal digits.
 type ID [16]byte
 

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 // The recent replies are the last so many, or more if those weigh less than this: some hundred of the usual length.
@@ -16,76 +16,50 @@ const (
 	recentWeight = 48 << 10
 )
 
-// recent is what [Conversation.Recent] has read of the history. No entry changes its kind, and no reply changes at all.
+// recent is what [Conversation.Recent] has read of the history. No entry changes its kind, and no reply its words.
 type recent struct {
 	sync.Mutex
 	read    int   // entries
-	own     []int // the positions of those that are not replies
-	replies []Entry
+	own     []int // the positions of the source's own
+	replies []int // and of the newest of the rest
 	weight  int64 // of replies
-	omitted int
 }
 
 // Recent is History without the older of the replies before the position unseen, and says how many those are. It does not
 // read them. So a newsroom cannot, by having sent many, keep busy a program that shows the conversation, and keeps a clock too.
 func (c *Conversation) Recent(ctx context.Context, unseen int) (entries []Entry, omitted int, err error) {
 	r := &c.recent
-	err = c.transact(ctx, func(tx *wick.Tx) error {
+	err = c.look(ctx, func(d *device.Device, tx *wick.Tx) error {
 		r.Lock()
 		defer r.Unlock()
-		var h head
-		if _, err := ledger.Get(tx, ledger.Head, &h); err != nil {
-			return err
+		r.catchUp(d)
+		shown := slices.Concat(r.own, r.replies)
+		for position := unseen; len(r.replies) > 0 && position < r.replies[0]; position++ {
+			shown = append(shown, position)
 		}
-		if err := r.catchUp(tx, h.Entries); err != nil {
-			return err
+		slices.Sort(shown)
+		shown = slices.Compact(shown)
+		omitted = d.Entries - len(shown)
+		status := c.statusOf(tx)
+		for _, position := range d.Arrange(shown) {
+			entries = append(entries, describe(d, d.Entry(position), status))
 		}
-		entries = slices.Clone(r.replies)
-		omitted = r.omitted
-		for _, position := range r.own {
-			var e Entry
-			if err := ledger.Entry(tx, position, &e); err != nil {
-				return err
-			}
-			entries = append(entries, e)
-		}
-		for position := unseen; len(r.replies) > 0 && position < r.replies[0].Position; position++ {
-			var e Entry
-			if err := ledger.Entry(tx, position, &e); err != nil {
-				return err
-			}
-			if e.Kind == FromEditor {
-				entries = append(entries, e)
-				omitted--
-			}
-		}
-		status := tx.Status()
-		for i := range entries {
-			h.noteDelivery(&entries[i], status)
-		}
-		return nil
+		return d.Err()
 	})
-	slices.SortFunc(entries, func(a, b Entry) int { return a.Position - b.Position })
 	return entries, omitted, err
 }
 
-func (r *recent) catchUp(tx *wick.Tx, entries int) error {
-	for ; r.read < entries; r.read++ {
-		var e Entry
-		if err := ledger.Entry(tx, r.read, &e); err != nil {
-			return err
-		}
-		if e.Kind != FromEditor {
+func (r *recent) catchUp(d *device.Device) {
+	for ; r.read < d.Entries; r.read++ {
+		if d.Entry(r.read).Own() {
 			r.own = append(r.own, r.read)
 			continue
 		}
-		r.replies = append(r.replies, e)
-		r.weight += format.Weight(e.Text)
+		r.replies = append(r.replies, r.read)
+		r.weight += format.Weight(d.Body(r.read))
 		for len(r.replies) > leastRecent && r.weight > recentWeight {
-			r.weight -= format.Weight(r.replies[0].Text)
+			r.weight -= format.Weight(d.Body(r.replies[0]))
 			r.replies = r.replies[1:]
-			r.omitted++
 		}
 	}
-	return nil
 }

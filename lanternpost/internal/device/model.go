@@ -1,0 +1,250 @@
+// Package device is the rules of the tip line at a source's end. It has no clock, goroutine or I/O: it is given
+// frames and what the person does, keeps its records, and says what to write. Package lanternpost joins it to a session.
+//
+// Every entry has a permanent ID, so a device never guesses what the newsroom has. It asks, and keeps three rules.
+//
+//  1. An entry is saved only once the newsroom has both welcomed the session and acknowledged the entry, or has said so.
+//  2. An entry that the newsroom lacks goes again by itself only if it was never shown as saved, and the conversation
+//     is the one that it was written for. If the device knew of no conversation, nothing must have left before.
+//  3. Otherwise the person decides. What they send again is a new entry, which refers to the old.
+//
+// No entry ever leaves the log, or changes its position. This file has all that is stored.
+package device
+
+import (
+	"encoding/hex"
+	"time"
+
+	"example.org/wick/internal/base/version"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// Format stands for the whole of a source's folder: its settings, these records and the outbox.
+var Format = version.Format{Name: "source's folder", Newest: 4}
+
+// The records' keys and prefixes.
+const (
+	headKey     = "device/" // the Head
+	entryPrefix = "entry/"  // by position: an Entry
+	bodyPrefix  = "body/"   // by position: a message's or a reply's bytes
+	idPrefix    = "name/"   // by an entry's ID: its position
+	labelPrefix = "id/"     // by the hash of an entry's label: its position
+)
+
+// A Stage is how far the present session has got.
+type Stage uint8
+
+// The stages.
+const (
+	Leaving   Stage = iota // there is no session yet, or it is to be replaced; Head.Next says by what
+	Beginning              // the hello is on its way, and entries may follow it
+	Returning              // the history is on its way back
+	Ready                  // the newsroom has welcomed the session
+	Unknown                // the newsroom has no conversation under the codename
+)
+
+// A Place is where a session opens.
+type Place struct{ Cell, Shard uint8 }
+
+// A Route is how to open a session.
+type Route struct {
+	Return bool `json:",omitempty"`
+	// Cell and Shard are nil if the codename's own order of cells, and its own shard, will do.
+	Cell, Shard *uint8 `json:",omitempty"`
+	// Guess says that the cell is only the next to try.
+	Guess bool `json:",omitempty"`
+}
+
+// The Head is the one record that says where the conversation stands.
+type Head struct {
+	Version int
+	Stage   Stage
+	Next    Route `json:",omitzero"`  // of the present session, or at the stage Leaving of the next
+	Hops    int   `json:",omitempty"` // how often the newsroom has sent this return elsewhere
+	// Home is where the codename began, or was last welcomed. It is saved with a beginning's hello, and so before that leaves.
+	Home *Place `json:",omitempty"`
+	// Conversation is the one that last welcomed this device, or zero.
+	Conversation ConversationID `json:",omitzero"`
+	// Converted says that the folder is from before entries had IDs.
+	Converted bool `json:",omitempty"`
+	// Early says that something has left in a session that was never welcomed.
+	Early bool `json:",omitempty"`
+
+	Entries int
+	Count   [kinds]int     // by kind: the next Number
+	Weight  [kinds]int64   // by kind: what the newsroom counts against format.MaxChat, as far as this session has shown
+	LastID  format.EntryID `json:",omitempty"` // of the source's latest message
+	Splices []Splice       `json:",omitempty"`
+
+	// Entries before the position Held never go by themselves.
+	Held int `json:",omitempty"`
+	// Absent has the entries that the newsroom lacks, and Unconfirmed those of the source's on which it could not be asked.
+	Absent, Unconfirmed Set `json:",omitempty"`
+
+	Chat    uint32 // the present session's stream
+	Outbox  Outbox
+	Uploads []Upload                `json:",omitempty"` // on their way, oldest first
+	Kept    []Upload                `json:",omitempty"` // copies of the documents on which the person is to decide
+	Cancels []Cancel                `json:",omitempty"`
+	Choices [format.Void + 1]Choice `json:",omitzero"` // by option
+
+	Census Census `json:",omitzero"` // at the stage Returning
+	// Stale says that the newsroom has denied this session under an older charter than the source's.
+	Stale bool `json:",omitempty"`
+	// Gap is what the last return left out. Holed says that any return has left something out.
+	Gap   *format.Gap `json:",omitempty"`
+	Holed bool        `json:",omitempty"`
+	// Restore is the last that the newsroom has told of.
+	Restore *Restore `json:",omitempty"`
+	// Denial is the newsroom's word that it has no such conversation, until a session is welcomed.
+	Denial *format.Unknown `json:",omitempty"`
+}
+
+// kinds is the size of an array that is indexed by the kinds that this release knows. Index 0 serves all others.
+const kinds = format.Document + 1
+
+// An Entry is one item of the log. A message's or a reply's bytes are in a record of their own.
+type Entry struct {
+	Position int `json:"-"`
+	ID       format.EntryID
+	Kind     format.Kind
+	Format   format.BodyFormat `json:",omitempty"`
+	Refers   format.EntryID    `json:",omitempty"`
+	Number   int
+	Time     time.Time
+	DayOnly  bool   `json:",omitempty"`
+	Label    string `json:",omitempty"` // the application's own name for it
+	// Foreign says that it came in a history: it was not written in this folder.
+	Foreign bool `json:",omitempty"`
+	// Saved says that it has been shown as saved, whatever has become of it since.
+	Saved bool `json:",omitempty"`
+	// Replaced says that a later entry was sent in its place.
+	Replaced bool `json:",omitempty"`
+	// Covering says that a message waits until the newsroom has heard of the documents before it.
+	Covering bool      `json:",omitempty"`
+	Document *Document `json:",omitempty"`
+}
+
+// A Document is the part of an entry that describes a file.
+type Document struct {
+	Name string
+	Size int64
+	// Hash is that of the bytes that are sent, and Original that of a sealed document before it was sealed.
+	Hash     Hash
+	Original Hash `json:",omitzero"`
+	Sealed   bool `json:",omitempty"`
+	// Fate is the newsroom's last word on it.
+	Fate format.Fate `json:",omitzero"`
+	// Offered says that its offer may have left, and Gone that all its bytes may have, with no word on them since.
+	Offered bool `json:",omitempty"`
+	Gone    bool `json:",omitempty"`
+	// Withdrawn says that the person has cancelled it on this device.
+	Withdrawn bool `json:",omitempty"`
+}
+
+// A Copy is a document's bytes in the outbox.
+type Copy struct {
+	File string
+	Key  format.DocumentKey
+	Size int64
+}
+
+// An Upload is a document of which there is a copy.
+type Upload struct {
+	Position int
+	Copy
+	Stream uint32
+	Start  int64  // where the document starts on the stream; 0 until there is one
+	Run    string // of the program that opened the stream
+	// Filed says that the newsroom has it from an earlier session, and had yet to judge that.
+	Filed bool `json:",omitempty"`
+	// Reset says that it is cancelled, and keeps its turn until the newsroom has heard, or that would count one too many.
+	Reset bool `json:",omitempty"`
+}
+
+// An Outbox tracks the source's messages from the log to the newsroom's disk.
+type Outbox struct {
+	Next    int      `json:",omitempty"` // entries before this position need no writing in this session
+	Waiting int      `json:",omitempty"` // how many later ones do
+	Flight  []Flight `json:",omitempty"`
+}
+
+// A Flight is a message that is written to the chat, and not yet saved.
+type Flight struct {
+	Position int
+	End      int64
+}
+
+// A Cancel is a cancellation that the newsroom has yet to answer.
+type Cancel struct {
+	Position int
+	Written  bool `json:",omitempty"` // in this session
+}
+
+// A Choice is how far one of the source's choices has got.
+type Choice struct {
+	Wanted bool           `json:",omitempty"`
+	Shown  format.EntryID `json:",omitempty"`
+	End    int64          `json:",omitempty"` // on this session's chat
+	// Saved says that the newsroom has it, and Lasting that no restore could undo it.
+	Saved   bool `json:",omitempty"`
+	Lasting bool `json:",omitempty"`
+}
+
+// A Census is what a return has said so far of the entries that this device has.
+type Census struct {
+	// Asked is the position from which the newsroom was asked about the source's own.
+	Asked  int `json:",omitempty"`
+	Listed Set `json:",omitempty"` // in the history
+	Stated Set `json:",omitempty"` // by a state
+	// Run is how many new entries have come since the last that this device had.
+	Run int `json:",omitempty"`
+}
+
+// A Splice shows the entries from one position up to another before an entry that this device had sooner.
+type Splice struct{ From, To, Before int }
+
+// A Restore says that the newsroom has gone back to a backup, and where in the log this device heard of that.
+type Restore struct {
+	format.Restored
+	Position int
+}
+
+// A Set has positions in the log, as bits.
+type Set []byte
+
+// Has reports whether a position is in the set.
+func (s Set) Has(position int) bool {
+	return position/8 < len(s) && s[position/8]&(1<<(position%8)) != 0
+}
+
+func (s *Set) add(position int) {
+	for len(*s) <= position/8 {
+		*s = append(*s, 0)
+	}
+	(*s)[position/8] |= 1 << (position % 8)
+}
+
+func (s Set) remove(position int) {
+	if s.Has(position) {
+		s[position/8] &^= 1 << (position % 8)
+	}
+}
+
+// A ConversationID is the newsroom's name for a conversation, and a Hash is a SHA-256. Records have both in hexadecimal.
+type (
+	ConversationID [16]byte
+	Hash           [32]byte
+)
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ConversationID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ConversationID) UnmarshalText(text []byte) error { return format.Unhex(id[:], text) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return format.Unhex(h[:], text) }

@@ -1,0 +1,176 @@
+package device
+
+// What a device makes of the newsroom's frames.
+
+import (
+	"slices"
+	"time"
+
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const (
+	// maxHops allows for a wrong cell, and then for a conversation that is not in its codename's shard. Each
+	// hop dials the gateways again unless the pacing is constant, so a newsroom must not have many.
+	maxHops = 3
+	// maxDocuments is above what a newsroom takes, and bounds one that lies.
+	maxDocuments = 1 << 16
+	// maxSplices is more than gaps that come and go will ever need.
+	maxSplices = 64
+)
+
+// Receive takes a frame from the chat of a session that is at a place. Each kind is allowed only at some stages.
+func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
+	returning := d.Stage == Returning
+	opening := returning || d.Stage == Beginning
+	switch f := frame.(type) {
+	case format.Probe:
+		return nil
+	case format.Entry:
+		if returning || d.Stage == Ready && f.Kind != format.Message && f.Kind != format.Document {
+			return d.merge(m, f)
+		}
+	case format.State:
+		if (returning || d.Stage == Ready) && int(f.Span.Count) <= d.Entries {
+			d.takeState(f)
+			return nil
+		}
+	case format.Gap:
+		if returning {
+			f.Unavailable = f.Unavailable || d.Gap != nil && d.Gap.Unavailable
+			d.Gap = &f
+			return nil
+		}
+	case format.Restored:
+		if d.Restore == nil || d.Restore.Era != f.Era {
+			d.Restore = &Restore{f, d.Entries}
+		}
+		return nil
+	case format.Choice:
+		if d.Stage == Ready {
+			d.Choices[f.Option].Lasting = d.Choices[f.Option].Wanted
+			return nil
+		}
+	case format.Welcome:
+		if opening {
+			d.welcome(m, at, f)
+			return nil
+		}
+	case format.Unknown:
+		if returning {
+			d.deny(at, f)
+			return nil
+		}
+	case format.Elsewhere:
+		if opening && d.Hops < maxHops {
+			d.Hops++
+			d.Early = d.Early && returning // nothing of this session is filed
+			d.Leave(Route{Return: true, Cell: &f.Cell, Shard: &f.Shard})
+			return nil
+		}
+	}
+	return format.ErrMalformed
+}
+
+// merge takes an entry, which this device may have already.
+func (d *Device) merge(m Moment, f format.Entry) error {
+	d.weigh(f.ID, f.Kind, f.Body)
+	tooMany := f.Kind == format.Document && d.Weight[f.Kind] > maxDocuments*format.Weight(make([]byte, format.MaxName))
+	if tooMany || d.Weight[slot(f.Kind)] > 2*format.MaxChat || f.Kind == format.Reply && d.Weight[f.Kind] > format.MaxChat {
+		return format.ErrMalformed
+	}
+	e, known := d.find(f.ID)
+	switch {
+	case known && e.Kind != f.Kind:
+		return format.ErrMalformed
+	case known:
+		d.recognise(e, f)
+	default:
+		e = d.adopt(m, f)
+	}
+	if d.Stage == Returning {
+		d.Census.Listed.add(e.Position)
+	}
+	d.Absent.remove(e.Position)
+	return nil
+}
+
+func fateOf(f format.Entry) format.Fate {
+	if f.File != nil {
+		return f.File.Fate
+	}
+	return format.Fate{Verdict: format.Verified}
+}
+
+func (d *Device) recognise(e Entry, f format.Entry) {
+	if e.Own() {
+		d.Count[e.Kind] = max(d.Count[e.Kind], int(f.Number)+1)
+		d.learn(e, fateOf(f))
+	}
+	if run := d.Census.Run; run > 0 && d.Holed && len(d.Splices) < maxSplices && e.Position < d.Entries-run {
+		d.Splices = append(d.Splices, Splice{d.Entries - run, d.Entries, e.Position})
+	}
+	d.Census.Run = 0
+}
+
+// adopt adds an entry that is new to this device.
+func (d *Device) adopt(m Moment, f format.Entry) Entry {
+	e := Entry{ID: f.ID, Kind: f.Kind, Format: f.Format, Refers: f.Refers, Number: int(f.Number), Time: m.Now, Foreign: true, Saved: true}
+	if d.Stage == Returning {
+		e.Time = f.Time
+		e.DayOnly = f.Time.Equal(f.Time.Truncate(24 * time.Hour))
+		d.Census.Run++
+	}
+	if f.Kind == format.Reply && f.Number == 0 { // as all are, if the history is withheld
+		e.Number = d.Count[f.Kind]
+	}
+	if file := f.File; file != nil {
+		e.Saved = file.Fate.Verdict == format.Verified
+		e.Document = &Document{Name: string(f.Body), Size: file.Size, Hash: file.Hash, Sealed: file.Sealed, Fate: file.Fate, Offered: true}
+		e.Document.Original = d.veil(f.ID, file.Original)
+	}
+	d.append(&e, f.Body)
+	if f.Kind == format.Reply {
+		d.News = append(d.News, e)
+	}
+	return e
+}
+
+func (d *Device) takeState(f format.State) {
+	for i := range format.EntryID(f.Span.Count) {
+		e, known := d.find(f.Span.First + i)
+		if !known || !e.Own() {
+			continue
+		}
+		d.learn(e, f.Fate)
+		if d.Stage == Returning {
+			d.Census.Stated.add(e.Position)
+			continue
+		}
+		if f.Fate.Deleted {
+			d.free(e.Position)
+		}
+		d.Cancels = slices.DeleteFunc(d.Cancels, func(c Cancel) bool { return c.Position == e.Position && c.Written })
+	}
+}
+
+// learn takes the newsroom's word on one of the source's entries.
+func (d *Device) learn(e Entry, fate format.Fate) Entry {
+	changed := !e.Saved && fate.Verdict == format.Verified
+	e.Saved = e.Saved || changed
+	news := changed
+	if doc := e.Document; doc != nil {
+		judged := fate.Verdict != format.Unfinished
+		news = judged && fate.Verdict != doc.Fate.Verdict && !doc.Withdrawn
+		changed = changed || doc.Fate != fate || doc.Gone && judged
+		doc.Fate = fate
+		doc.Gone = doc.Gone && !judged
+	}
+	if changed {
+		d.put(e)
+	}
+	if news {
+		d.News = append(d.News, e)
+	}
+	return e
+}

@@ -1,0 +1,199 @@
+package device
+
+// What a device writes in a session.
+
+import (
+	"slices"
+
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// maxFlight is the most messages on the chat and not yet saved. It keeps the head small, and is far more than
+// anyone types in a round trip. Further messages wait in the log.
+const maxFlight = 512
+
+// Leave gives up the session for another. What was under way waits for that one's welcome.
+func (d *Device) Leave(next Route) {
+	d.Stage = Leaving
+	d.Next = next
+	d.Stale = false
+	d.Census = Census{}
+	d.Outbox = Outbox{Waiting: d.Outbox.Waiting + len(d.Outbox.Flight)}
+	d.Uploads = slices.DeleteFunc(d.Uploads, func(u Upload) bool { return u.Reset })
+	for i, u := range d.Uploads {
+		d.Uploads[i] = Upload{Position: u.Position, Copy: u.Copy}
+	}
+	for i := range d.Cancels {
+		d.Cancels[i].Written = false
+	}
+	for i := range d.Choices {
+		d.Choices[i].End = 0
+	}
+}
+
+// Greet returns the first frames of a session, which has opened at a place. hello has only the proof.
+func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
+	if !d.Next.Return {
+		d.Stage = Beginning
+		d.Home = &at
+		return []format.Frame{hello}
+	}
+	d.Stage = Returning
+	d.Gap = nil
+	d.Weight = [kinds]int64{}
+	d.LastID = 0
+	hello.Return = true
+	hello.Known = d.Conversation
+	return []format.Frame{hello, d.ask()}
+}
+
+// ask lists the source's own entries: all, or else the newest that fit.
+func (d *Device) ask() format.Ask {
+	for {
+		var ids []format.EntryID
+		for position := d.Census.Asked; position < d.Entries; position++ {
+			if e := d.Entry(position); e.Own() && !e.ID.Legacy() {
+				ids = append(ids, e.ID)
+			}
+		}
+		spans := format.Spans(ids)
+		if len(spans) <= format.MaxSpans {
+			return spans
+		}
+		d.Census.Asked += (d.Entries - d.Census.Asked) / 4
+	}
+}
+
+// MayWrite reports whether entries may go in this session now.
+func (d *Device) MayWrite() bool { return d.Stage == Beginning || d.Stage == Ready }
+
+// A Chat is the session's interactive stream.
+type Chat interface {
+	// Write adds a frame, and returns where it ends, or zero if there is no room for it now.
+	Write(format.Frame) (end int64)
+	// Saved returns how many of its bytes the newsroom has acknowledged.
+	Saved() int64
+	// Heard reports whether the newsroom has acknowledged an upload's offer.
+	Heard(Upload) bool
+}
+
+// Send notes what the newsroom has saved, and writes what waits.
+func (d *Device) Send(chat Chat) {
+	if d.Stage == Ready {
+		d.land(chat.Saved())
+	}
+	if !d.MayWrite() {
+		return
+	}
+	if d.Choices[format.NoHistory].Wanted && !d.Withheld() && !d.sendChoice(chat, format.NoHistory) {
+		return // or a history could be had in between
+	}
+	d.sendMessages(chat)
+	d.sendCancels(chat)
+	// A message that a voiding overtook would be erased unsent.
+	if d.Choices[format.Void].Wanted && d.Outbox.Waiting == 0 {
+		d.sendChoice(chat, format.Void)
+	}
+}
+
+func (d *Device) land(saved int64) {
+	for out := &d.Outbox; len(out.Flight) > 0 && out.Flight[0].End <= saved; out.Flight = out.Flight[1:] {
+		d.learn(d.Entry(out.Flight[0].Position), format.Fate{Verdict: format.Verified})
+	}
+	for i, c := range d.Choices {
+		d.Choices[i].Saved = c.Saved || c.End != 0 && c.End <= saved
+	}
+}
+
+func (d *Device) sendChoice(chat Chat, option format.Option) (written bool) {
+	c := &d.Choices[option]
+	if c.End == 0 {
+		c.End = chat.Write(format.Choice{Option: option, Shown: c.Shown})
+	}
+	return c.End != 0
+}
+
+func (d *Device) sendMessages(chat Chat) {
+	out := &d.Outbox
+	for ; out.Waiting > 0 && out.Next < d.Entries && len(out.Flight) < maxFlight; out.Next++ {
+		e := d.Entry(out.Next)
+		if e.Kind != format.Message || d.Standing(e) != Waiting {
+			continue
+		}
+		// A later message ends the wait, since documents can take hours.
+		unheard := func(u Upload) bool { return u.Position < e.Position && !u.Reset && !chat.Heard(u) }
+		if e.Covering && out.Waiting == 1 && slices.ContainsFunc(d.Uploads, unheard) {
+			return
+		}
+		end := chat.Write(format.Entry{ID: e.ID, Kind: e.Kind, Format: e.Format, Refers: e.Refers, Body: d.Body(e.Position)})
+		if end == 0 {
+			return
+		}
+		out.Flight = append(out.Flight, Flight{e.Position, end})
+		out.Waiting--
+		d.Early = d.Early || d.Stage == Beginning
+	}
+	if out.Waiting == 0 {
+		out.Next = d.Entries
+	}
+}
+
+// sendCancels writes each cancellation once its document's stream is gone. Any sooner, the answer could be overtaken by the last bytes.
+func (d *Device) sendCancels(chat Chat) {
+	for i, c := range d.Cancels {
+		if !c.Written && indexOf(d.Uploads, c.Position) < 0 {
+			d.Cancels[i].Written = chat.Write(format.Cancel{ID: d.Entry(c.Position).ID}) != 0
+		}
+	}
+}
+
+// Offer returns the frame that opens an upload's stream.
+func (d *Device) Offer(u Upload) format.Entry {
+	e := d.Entry(u.Position)
+	doc := e.Document
+	if doc == nil {
+		return format.Entry{} // its record is damaged, so this step is dropped
+	}
+	doc.Offered = true
+	d.put(e)
+	d.Early = d.Early || d.Stage == Beginning
+	file := format.File{Size: doc.Size, Hash: doc.Hash, Sealed: doc.Sealed, Original: d.veil(e.ID, doc.Original)}
+	return format.Entry{ID: e.ID, Kind: e.Kind, Refers: e.Refers, Number: uint32(e.Number), File: &file, Body: []byte(doc.Name)}
+}
+
+// Gone notes that all of an upload's bytes may have left.
+func (d *Device) Gone(u Upload) {
+	if e := d.Entry(u.Position); e.Document != nil && !e.Document.Gone {
+		e.Document.Gone = true
+		d.put(e)
+	}
+}
+
+// Receipt takes the newsroom's word on an upload's own stream, which ends that upload.
+func (d *Device) Receipt(m Moment, u Upload, state format.State) error {
+	e := d.Entry(u.Position)
+	if e.Document == nil || !state.Span.Has(e.ID) || state.Fate.Verdict == format.Unfinished {
+		return format.ErrMalformed
+	}
+	d.Drop(u)
+	if e.Document.Fate.Deleted { // the chat has had later news
+		return nil
+	}
+	e = d.learn(e, state.Fate)
+	if u.Filed && cutOff(e) {
+		d.upload(m, "", *e.Document, u.Copy, &e)
+		return nil
+	}
+	d.Freed = append(d.Freed, u.Copy)
+	return nil
+}
+
+// Drop ends an upload's turn.
+func (d *Device) Drop(u Upload) {
+	d.Uploads = slices.DeleteFunc(d.Uploads, func(other Upload) bool { return other.Position == u.Position })
+}
+
+// cutOff reports that the newsroom has the beginning of a document, and that nobody has wanted rid of it.
+func cutOff(e Entry) bool {
+	return e.Document.Fate == format.Fate{Verdict: format.Damaged} && !e.Document.Withdrawn
+}

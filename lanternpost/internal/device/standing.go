@@ -1,0 +1,108 @@
+package device
+
+import (
+	"slices"
+
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// A Standing is what a device can truly say of an entry.
+type Standing uint8
+
+// The standings.
+const (
+	Waiting     Standing = iota // it goes by itself, in this session or the next
+	Arrived                     // the newsroom has it; a document, whole
+	Settled                     // a document that was cancelled, or that editors have deleted
+	Failed                      // a document that was declined, or did not arrive whole
+	Undelivered                 // the newsroom lacks it, and it was never shown as saved
+	Lost                        // the newsroom had it, and lacks it now
+	Unconfirmed                 // it was saved, and the newsroom cannot be asked whether it still has it
+	Doubtful                    // the same, but the newsroom has been restored since
+	Uncertain                   // it was never shown as saved, and nothing can say whether it arrived
+)
+
+// Missing reports whether the person has reason to send such an entry again.
+func (s Standing) Missing() bool { return s >= Failed && s != Unconfirmed }
+
+// Standing judges an entry by what the newsroom has said of it.
+func (d *Device) Standing(e Entry) Standing {
+	var fate format.Fate
+	if e.Document != nil {
+		fate = e.Document.Fate
+	}
+	absent := d.Absent.Has(e.Position)
+	unconfirmed := d.Unconfirmed.Has(e.Position)
+	switch {
+	case fate.Verdict == format.Declined && !fate.Cancelled:
+		return Failed
+	case fate.Deleted, e.Document != nil && e.Document.Withdrawn:
+		return Settled
+	case absent && e.Saved:
+		return Lost
+	case fate.Verdict == format.Damaged:
+		return Failed
+	case !e.Saved && (unconfirmed || absent && e.ID.Legacy()): // whose ID rests on a number that may be wrong
+		return Uncertain
+	case absent:
+		return Undelivered
+	case unconfirmed && d.Restore != nil:
+		return Doubtful
+	case unconfirmed:
+		return Unconfirmed
+	case e.Saved && (e.Document == nil || fate.Verdict == format.Verified):
+		return Arrived
+	case e.Document != nil && !d.HasCopy(e.Position): // another device was sending it
+		return Uncertain
+	}
+	return Waiting
+}
+
+// Own reports whether the entry is the source's, from whichever device.
+func (e Entry) Own() bool { return e.Kind == format.Message || e.Kind == format.Document }
+
+// content is the hash of a document as the person chose it, or zero if that is not known.
+func (doc *Document) content() Hash {
+	if doc.Sealed {
+		return doc.Original
+	}
+	return doc.Hash
+}
+
+// same reports whether two documents are one file under one name.
+func (doc *Document) same(other *Document) bool {
+	if doc.Name != other.Name {
+		return false
+	}
+	if doc.content() == (Hash{}) || other.content() == (Hash{}) { // as for one that was sealed before entries had IDs
+		return doc.Size == other.Size
+	}
+	return doc.content() == other.content()
+}
+
+// HasCopy reports whether the outbox has the document at a position.
+func (d *Device) HasCopy(position int) bool {
+	i := indexOf(d.Uploads, position)
+	return i >= 0 && !d.Uploads[i].Reset || indexOf(d.Kept, position) >= 0
+}
+
+func indexOf(uploads []Upload, position int) int {
+	return slices.IndexFunc(uploads, func(u Upload) bool { return u.Position == position })
+}
+
+// AllSent reports that nothing waits for the newsroom: no message, document or cancellation.
+func (d *Device) AllSent() bool {
+	return d.Outbox.Waiting+len(d.Outbox.Flight)+len(d.Uploads)+len(d.Cancels) == 0
+}
+
+// Withheld reports whether the newsroom has saved the choice of no history.
+func (d *Device) Withheld() bool { return d.Choices[format.NoHistory].Saved }
+
+// rooted reports that this folder has begun or had a conversation, so its codename is not merely mistyped.
+func (d *Device) rooted() bool { return d.Home != nil || d.Converted }
+
+// Voided reports whether the voiding that this device asked for is certain: the newsroom has said so, or has no such conversation.
+func (d *Device) Voided() bool {
+	void := d.Choices[format.Void]
+	return void.Lasting || void.Wanted && d.Stage == Unknown && d.rooted()
+}

@@ -1,0 +1,171 @@
+package device
+
+// How a return ends: the device judges each of its entries, and decides what goes again.
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/wick/lanternpost/internal/format"
+)
+
+func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
+	known := d.Conversation != ConversationID{}
+	changed := known && d.Conversation != w.Conversation
+	if d.Stage == Returning {
+		if changed || !known && d.Early {
+			d.Held = d.Entries
+		}
+		d.judge(w.Withheld, changed)
+		d.noteReplacements()
+		d.takeUpMessages()
+		d.takeUpDocuments(m)
+		// A restore may have undone a choice, which then goes again.
+		noHistory := &d.Choices[format.NoHistory]
+		*noHistory = Choice{Wanted: noHistory.Wanted || w.Withheld, Saved: w.Withheld}
+		d.Choices[format.Void].Saved = false
+		d.Holed = d.Holed || d.Gap != nil || w.Withheld
+	}
+	d.Stage = Ready
+	d.Home = &at
+	d.Conversation = w.Conversation
+	d.Early = false
+	d.Hops = 0
+	d.Census = Census{}
+	d.Denial = nil
+}
+
+// judge finds which entries the newsroom lacks.
+func (d *Device) judge(withheld, changed bool) {
+	whole := !withheld && (d.Gap == nil || !d.Gap.Unavailable)
+	var absent, unconfirmed Set
+	for position := range d.Entries {
+		if d.Census.Listed.Has(position) {
+			continue
+		}
+		e := d.Entry(position)
+		asked := e.Own() && !e.ID.Legacy() && position >= d.Census.Asked
+		stated := d.Census.Stated.Has(position)
+		switch {
+		case stated && (!whole || e.Document != nil): // a message that was filed can have been damaged since
+		case !e.Saved && !e.Foreign && position >= d.Held && !stated && e.Document.unjudged(): // rule 2
+		case whole || asked || changed || d.Absent.Has(position):
+			absent.add(position)
+		case e.Own():
+			unconfirmed.add(position)
+		}
+	}
+	d.Absent = absent
+	d.Unconfirmed = unconfirmed
+}
+
+// unjudged reports that the newsroom has given no verdict on a document. It holds for nil.
+func (doc *Document) unjudged() bool { return doc == nil || doc.Fate.Verdict == format.Unfinished }
+
+// noteReplacements finds the entries that the person has sent again from another device.
+func (d *Device) noteReplacements() {
+	var unarrived []Entry // documents
+	for position := range d.Entries {
+		e := d.Entry(position)
+		if e.Foreign && e.Own() && !d.Absent.Has(position) {
+			d.replaceBy(e, unarrived)
+		}
+		if e.Document != nil && !e.Replaced && (d.Standing(e) == Waiting || d.Standing(e).Missing()) {
+			unarrived = append(unarrived[max(len(unarrived)-maxUnarrived, 0):], e)
+		}
+	}
+}
+
+// maxUnarrived keeps a history of nothing but failures from taking long to compare.
+const maxUnarrived = 256
+
+// replaceBy notes what a later entry stands for: the entry that it refers to, and if it is a document that has
+// arrived, the sendings of the same file that have not.
+func (d *Device) replaceBy(later Entry, unarrived []Entry) {
+	replace := func(old Entry) {
+		if !old.Replaced {
+			old.Replaced = true
+			d.put(old)
+		}
+	}
+	old, found := d.find(later.Refers)
+	if found && old.Kind == later.Kind && old.Position < later.Position {
+		cancelled := later.Document != nil && later.Document.Fate.Cancelled
+		// This device's copy is worth more than another's failure, and a cancelled sending does not make up for a loss.
+		if later.Saved || cancelled && !old.Saved || !cancelled && !d.HasCopy(old.Position) {
+			replace(old)
+		}
+	}
+	if later.Document == nil || !later.Saved {
+		return
+	}
+	for _, old := range unarrived {
+		if later.Document.same(old.Document) {
+			replace(d.Entry(old.Position))
+		}
+	}
+}
+
+func (d *Device) takeUpMessages() {
+	d.Outbox = Outbox{}
+	for position := d.Held; position < d.Entries; position++ {
+		if e := d.Entry(position); e.Kind == format.Message && d.Standing(e) == Waiting {
+			d.Outbox.Waiting++
+			d.weigh(e.ID, e.Kind, d.Body(position))
+		}
+	}
+}
+
+func (d *Device) takeUpDocuments(m Moment) {
+	copies := slices.Concat(d.Kept, d.Uploads)
+	slices.SortFunc(copies, func(a, b Upload) int { return cmp.Compare(a.Position, b.Position) })
+	standings := make([]Standing, len(copies))
+	for i, u := range copies {
+		standings[i] = d.Standing(d.Entry(u.Position))
+	}
+	d.Uploads = nil
+	d.Kept = nil
+	for i, u := range copies {
+		e := d.Entry(u.Position)
+		switch standing := standings[i]; {
+		case e.Document == nil:
+		case e.Replaced || standing == Arrived || standing == Settled:
+			d.Freed = append(d.Freed, u.Copy)
+		case standing == Waiting:
+			d.Uploads = append(d.Uploads, Upload{Position: u.Position, Copy: u.Copy, Filed: d.Census.found(u.Position) && u.Position >= d.Held})
+		case cutOff(e) && !e.Saved && u.Position >= d.Held:
+			d.upload(m, "", *e.Document, u.Copy, &e)
+		default:
+			d.Kept = append(d.Kept, u)
+		}
+	}
+	// A restore can bring back what was cancelled.
+	for position := range d.Entries {
+		e := d.Entry(position)
+		if e.Document != nil && e.Document.Withdrawn && d.Census.found(position) && !e.Saved {
+			d.withdraw(e)
+		}
+	}
+}
+
+func (c *Census) found(position int) bool { return c.Listed.Has(position) || c.Stated.Has(position) }
+
+// deny takes the newsroom's word that the codename has no conversation. All that this device has is then only here.
+func (d *Device) deny(at Place, u format.Unknown) {
+	d.Leave(Route{Return: true, Cell: &at.Cell})
+	d.Stage = Unknown
+	u.Voided = u.Voided || d.Denial != nil && d.Denial.Voided // editors may have deleted it since
+	d.Denial = &u
+	d.Restore = nil
+	d.Held = d.Entries
+	d.Early = false
+	d.Unconfirmed = nil
+	for position := range d.Entries {
+		d.Absent.add(position)
+	}
+	d.Outbox = Outbox{}
+	d.Kept = append(d.Kept, d.Uploads...)
+	d.Uploads = nil
+	d.Cancels = nil
+	d.Choices[format.NoHistory] = Choice{Wanted: d.Choices[format.NoHistory].Wanted}
+}

@@ -1,0 +1,90 @@
+package lanternpost
+
+import (
+	"context"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/internal/device"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// A Status is a conversation at one instant.
+type Status struct {
+	// Session is its session's, and Err is what [wick.Session.Err] gives. One that is being replaced counts as opening.
+	Session wick.Status
+	Err     error
+	// ID is what editors know the conversation by. It is zero until the newsroom has welcomed this device.
+	ID ID
+	// Ready says that the newsroom has welcomed this session. Unknown is set if it has no such conversation.
+	Ready   bool
+	Unknown *UnknownError
+	// Lost and Unavailable say that the last return left some of the history out: because the newsroom
+	// has lost it, or cannot read it just now. In that case a later return brings it.
+	Lost, Unavailable bool
+	// Restored is the day on which the newsroom was last restored from a backup, if that may have cost this conversation anything.
+	// RestoredAt is how many entries this device had when it was told.
+	Restored   time.Time
+	RestoredAt int
+	// Withheld says that the newsroom has saved the choice of no history.
+	Withheld bool
+	// Voiding says that a voiding has been asked for here, and Voided that it is certain.
+	Voiding, Voided bool
+	// Cancelling has the positions of the documents whose cancellation the newsroom has yet to answer.
+	Cancelling []int
+}
+
+// Status needs no network. If the session can no longer save, only Session and Err are set.
+func (c *Conversation) Status(ctx context.Context) (status Status) {
+	var session *wick.Session
+	err := c.look(ctx, func(d *device.Device, tx *wick.Tx) error {
+		session = tx.Session()
+		status = statusOf(d)
+		status.Session = c.statusOf(tx)
+		return nil
+	})
+	switch {
+	case err != nil:
+		status.Session = c.Session().Status()
+		status.Err = c.Session().Err()
+	case isOver(status.Session):
+		status.Err = session.Err()
+	}
+	return status
+}
+
+func statusOf(d *device.Device) Status {
+	status := Status{
+		ID: ID(d.Conversation), Ready: d.Stage == device.Ready,
+		Lost: d.Gap != nil && !d.Gap.Unavailable, Unavailable: d.Gap != nil && d.Gap.Unavailable,
+		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(),
+	}
+	if d.Stage == device.Unknown {
+		status.Unknown = unknownError(d.Denial)
+	}
+	if d.Restore != nil {
+		status.Restored = d.Restore.Day
+		status.RestoredAt = d.Restore.Position
+	}
+	for _, cancel := range d.Cancels {
+		status.Cancelling = append(status.Cancelling, cancel.Position)
+	}
+	return status
+}
+
+// ID returns what editors know the conversation by, once [Conversation.WaitReady] has returned nil.
+func (c *Conversation) ID() ID { return c.Status(c.life).ID }
+
+// HistoryGaps returns [Status.Lost] and [Status.Unavailable].
+func (c *Conversation) HistoryGaps(ctx context.Context) (lost, unavailable bool, err error) {
+	status, err := c.deviceStatus(ctx)
+	return status.Lost, status.Unavailable, err
+}
+
+func (c *Conversation) deviceStatus(ctx context.Context) (status Status, err error) {
+	err = c.look(ctx, func(d *device.Device, _ *wick.Tx) error {
+		status = statusOf(d)
+		return nil
+	})
+	return status, err
+}
