@@ -37,6 +37,14 @@ func WriteRecords(dir string, key [32]byte, records map[string][]byte) error {
 	return f.Commit(changes)
 }
 
+// dropSession is for [Config.Replace]. It does not bring back a folder that has been erased.
+func dropSession(f *folder.Folder) error {
+	if len(f.Keys("")) == 0 {
+		return folder.ErrTaken
+	}
+	return f.Commit(deletions(f, stateSpace))
+}
+
 // deletions returns the changes that empty one space of a folder's keys.
 func deletions(f *folder.Folder, space string) (changes []folder.Change) {
 	for _, key := range f.Keys(space) {

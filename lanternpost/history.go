@@ -39,7 +39,7 @@ func Irreplaceable(dir string, secret Secret) (bool, error) {
 		return false, err
 	}
 	isReply := func(position int) bool { return d.Entry(position).Kind == format.Reply }
-	return d.Withheld() && slices.ContainsFunc(d.Order(), isReply), d.Err()
+	return (d.Home != nil || d.Converted) && d.Choices[format.NoHistory].Wanted && slices.ContainsFunc(d.Order(), isReply), d.Err()
 }
 
 // look is update for what changes nothing.
@@ -153,4 +153,13 @@ func describeDocument(d *device.Device, e device.Entry, status wick.Status) *Doc
 		described.Saved = doc.Size
 	}
 	return described
+}
+
+// Home returns the cell to which a folder's beginning has gone, or that has welcomed it, if there is one. It changes nothing and sends nothing.
+func Home(dir string, secret Secret) (cell wick.Cell, chosen bool) {
+	d, err := read(dir, secret)
+	if err != nil || d.Home == nil {
+		return 0, false
+	}
+	return wick.Cell(d.Home.Cell), true
 }

@@ -1,66 +1,22 @@
 package source
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
-	"slices"
-	"strings"
 
 	"example.org/wick/lanternpost"
 )
 
-const entryPrefix = "entry-"
-
-// entryKey returns the Key of an entry's [Item]. A reconnection moves documents, and may seal them,
-// so theirs ends in a mark which stays the same.
-func entryKey(e lanternpost.Entry) string {
-	key := fmt.Sprint(entryPrefix, e.Position)
-	if e.Document != nil {
-		key += "-" + markOf(e.Document)
-	}
-	return key
-}
-
-func markOf(d *lanternpost.Document) string {
-	content := cmp.Or(d.Original, d.Hash)
-	sum := sha256.Sum256(append(content[:], d.Name...))
-	return hex.EncodeToString(sum[:8])
-}
-
-// Cancel stops the document of an [Item] that is Cancellable, or the copy that a reconnection has made of it since.
-// It waits while one is copying. It may give [lanternpost.ErrTooLate].
+// Cancel stops the document of an [Item] that is Cancellable, or the sending that has taken its place since.
+// It may give [lanternpost.ErrTooLate].
 func (c *Client) Cancel(ctx context.Context, key string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	ctx = context.WithoutCancel(ctx) // a browser may not wait so long
-	c.handing.Lock()
-	defer c.handing.Unlock()
 	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
 	}
-	history, err := o.conversation.History(ctx)
-	if err != nil {
-		return err
-	}
-	sendings := slices.DeleteFunc(history, func(e lanternpost.Entry) bool {
-		return e.Document == nil || !strings.HasSuffix(key, "-"+markOf(e.Document))
-	})
-	for _, meant := range []func(lanternpost.Entry) bool{
-		// Where it was, a return may have put the remains of its earlier sending.
-		func(e lanternpost.Entry) bool { return entryKey(e) == key && e.Document.Verdict != lanternpost.Damaged },
-		unfinished,
-		func(e lanternpost.Entry) bool { return e.Document.Cancelled },
-	} {
-		if i := slices.IndexFunc(sendings, meant); i >= 0 {
-			return o.conversation.Cancel(ctx, sendings[i].Position)
-		}
-	}
-	return lanternpost.ErrTooLate
+	return o.conversation.Cancel(context.WithoutCancel(ctx), positionOf(key)) // a browser may not wait so long
 }
 
 // WithholdHistory has the codename bring back no history from now on: only replies that this source
@@ -74,16 +30,66 @@ func (c *Client) WithholdHistory(ctx context.Context) error {
 	return o.conversation.WithholdHistory(ctx)
 }
 
-// Void ends the conversation for good. It waits until the newsroom has saved that the codename is
-// void, and then erases the folder. After an error the codename may still work, so try again, after
-// [Client.Reconnect] if the session is over.
+// Void is [Client.VoidAfter], for a program that has shown every reply so far.
 func (c *Client) Void(ctx context.Context) error {
+	return c.void(ctx, (*lanternpost.Conversation).Void)
+}
+
+// VoidAfter ends the conversation for good. shown is the [View.LastReply] that the source has seen, and editors are told
+// that later replies were not. It waits until the newsroom has saved that the codename is void, and then erases the folder.
+// After an error the codename may still work. The voiding then goes on by itself, in the next session if this one is
+// over, and erases the folder when it is confirmed: see [Client.Voided].
+func (c *Client) VoidAfter(ctx context.Context, shown lanternpost.EntryID) error {
+	return c.void(ctx, func(conversation *lanternpost.Conversation, ctx context.Context) error {
+		return conversation.VoidAfter(ctx, shown)
+	})
+}
+
+func (c *Client) void(ctx context.Context, void func(*lanternpost.Conversation, context.Context) error) error {
 	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
 	}
-	if err := o.conversation.Void(ctx); err != nil {
-		return err
+	err := void(o.conversation, ctx)
+	switch {
+	case err == nil:
+		return c.eraseVoided(o)
+	case c.Voided(): // an earlier voiding has just been confirmed
+		return nil
 	}
-	return c.erase() // the newsroom has chosen this moment, so it is none to hang up at
+	c.finishVoiding(o)
+	return err
+}
+
+// finishVoiding waits, in the background, for the end of a voiding that nobody else is waiting for.
+func (c *Client) finishVoiding(o *opened) {
+	ctx := context.Background() // closing the conversation ends the wait
+	if !o.conversation.Status(ctx).Voiding {
+		return
+	}
+	go func() {
+		if o.conversation.WaitVoid(ctx) == nil {
+			c.eraseVoided(o) // if that fails, the folder stays locked, and can be erased
+		}
+	}()
+}
+
+// eraseVoided does not hang up, since the newsroom has chosen this moment.
+func (c *Client) eraseVoided(o *opened) error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	if c.current() != o && !c.Voided() {
+		return ErrLocked // the next unlocking finishes it
+	}
+	c.mu.Lock()
+	c.voided = true
+	c.mu.Unlock()
+	return c.eraseInTurn()
+}
+
+// Voided reports that the last conversation was closed, and is erased or about to be, because its codename is now void.
+func (c *Client) Voided() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.voided
 }

@@ -73,7 +73,7 @@ func (c *Client) commit(o *opened) error {
 	}
 	_, err := os.Stat(filepath.Join(c.dir, o.settings.Folder))
 	if errors.Is(err, fs.ErrNotExist) && !inBrowser {
-		return errors.Join(ErrLocked, removeSettings(filepath.Join(c.dir, settingsFile)))
+		return errors.Join(ErrLocked, removeSettings(filepath.Join(c.dir, settingsFile), true))
 	}
 	return nil
 }

@@ -75,7 +75,6 @@ func (r *Route) proxied() bool {
 // A Visit is what may differ from one opening of a conversation to the next.
 type Visit struct {
 	Dir       string
-	Earlier   string // the folder of the session that this one replaces, if any
 	Return    bool
 	Cell      *wick.Cell // nil if any will do
 	Fast      bool       // the person has chosen speed, knowing the risk
@@ -89,7 +88,7 @@ func (r *Route) Open(ctx context.Context, t Terms, v Visit) (*lanternpost.Conver
 	}
 	cfg := wick.Config{
 		Network: r.Network, Proxy: r.Proxy, Web: r.Web, GatewayDraw: r.draw, Links: &r.links, SlowLink: r.slowLink(),
-		Dir: v.Dir, Earlier: v.Earlier, Cell: v.Cell, OnTrouble: v.OnTrouble,
+		Dir: v.Dir, Cell: v.Cell, OnTrouble: v.OnTrouble,
 	}
 	r.padded.Store(t.Constant)
 	if t.Constant {
