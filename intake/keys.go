@@ -10,11 +10,13 @@ import (
 	"example.org/wick/internal/service/store"
 )
 
-// The store's key space. The first three, and the vaults, are written only by a session's owner.
+// The store's key space. The first five, and the vaults, are written only by a session's owner.
 const (
 	stateSpace  = "s/"    // s/<shard>/<session>/<the state machine's key>
 	tombSpace   = "t/"    // t/<session>: how it ended, for as long as it has records
 	recordSpace = "r/"    // r/<table>/<session><the rest of the record's key>
+	holderSpace = "h/"    // h/<box>: the session that is attached to it
+	boxSpace    = "b/"    // b/<session>: the box that it is attached to
 	sharedSpace = "e/"    // e/<the entry's key>
 	seatsKey    = "seats" // the operator's order, and seats/<shard>: see ledger.go
 )
@@ -28,7 +30,9 @@ func statePrefix(id wick.SessionID) string {
 	return shardPrefix(store.ShardOf(id[:])) + id.String() + "/"
 }
 
-func tombKey(id wick.SessionID) string { return tombSpace + id.String() }
+func tombKey(id wick.SessionID) string    { return tombSpace + id.String() }
+func holderKey(box wick.SessionID) string { return holderSpace + box.String() }
+func boxKey(id wick.SessionID) string     { return boxSpace + id.String() }
 
 // recordKey puts the table first, so that one range covers a table in all sessions.
 func recordKey(id wick.SessionID, key string) string {

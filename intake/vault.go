@@ -89,12 +89,12 @@ func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Re
 // tableOf returns a key as far as its first slash. It keeps that, since another table may come between "a" and "a/1".
 func tableOf(key string) string { return strings.SplitAfterN(key, "/", 2)[0] }
 
-// packing returns the session as a vault would have it, or nil if it is to keep its keys. It is bare if it has no records.
-func (r *resident) packing() (s *vault.Session, bare bool) {
+// packing returns the session, or its box, as a vault would have it, or nil if it is to keep its keys. It is bare if it has no records.
+func (r *resident) packing(id wick.SessionID) (s *vault.Session, bare bool) {
 	n := r.shard.node
-	s = &vault.Session{ID: r.id, Tomb: r.tomb.marshal()}
+	s = &vault.Session{ID: id, Tomb: r.tomb.marshal()}
 	size := 0
-	for record, err := range pager(r.shard.Range).records(r.id, "") {
+	for record, err := range pager(r.shard.Range).records(id, "") {
 		table, _, _ := strings.Cut(record.Key, "/")
 		size += len(record.Key) + len(record.Value)
 		if err != nil || size > vault.MaxSession || !slices.Contains(n.cfg.PackTables, table) || n.store.Keys() < n.cfg.PackAbove {

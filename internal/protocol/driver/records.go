@@ -57,6 +57,9 @@ func (tx *Tx) Get(key string) []byte {
 	return value
 }
 
+// ForgetReads has the next Get ask the End, whose records have changed under the session.
+func (tx *Tx) ForgetReads() { tx.s.lastRead = copyOfRecord{} }
+
 // A copyOfRecord is one small record as it is saved. An application begins nearly every step by
 // reading one such, to learn where it stands, and at the intake a read waits whenever the store is flushing.
 type copyOfRecord struct {

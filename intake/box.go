@@ -1,0 +1,266 @@
+package intake
+
+// A box is records that outlive any one session. It has an ID like a session's, and so one owner. While a session of
+// its shard is attached, that session's steps read and write the box, and so one commit still saves both. Calls to the
+// box go to that session. With none attached, the box is served as a session that is over: see tomb.go.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/service/store"
+)
+
+// OwnTable begins the keys of the records that stay a session's own while it is attached to a box.
+// A session that is to be attached must have no others.
+const OwnTable = "own/"
+
+var (
+	// ErrAttached means that another session is attached to the box.
+	ErrAttached = errors.New("another session is attached to the box")
+	// errLent keeps a box that has a session from being loaded as a tomb too.
+	errLent = errors.New("the box is attached to a session")
+)
+
+// A loan is a resident's side of its attachment. The driver's lock guards it.
+type loan struct {
+	box     *wick.SessionID // nil unless the session is attached
+	leaving bool            // a step has detached it, which its next flush completes
+
+	// These belong to the pass.
+	saving *wick.SessionID // the box whose records it saves
+	kept   bool            // the session still has that afterwards
+}
+
+// Box returns the box whose records a step has. For a session that is over and has no other, that is its own ID.
+func Box(tx *wick.Tx) (box wick.SessionID, ok bool) {
+	switch r := residentOf(tx); {
+	case r.isTomb():
+		return r.id, true
+	case r.box != nil && !r.leaving:
+		return *r.box, true
+	}
+	return box, false
+}
+
+// NewBox attaches a step's session to an empty box, whose ID is random. A session is attached at most once.
+func NewBox(tx *wick.Tx) wick.SessionID {
+	r := residentOf(tx)
+	box := wick.SessionID(session.DrawID(uint8(r.id.Cell())))
+	for box.Shard() != r.id.Shard() {
+		box = wick.SessionID(session.DrawID(uint8(r.id.Cell())))
+	}
+	r.link(tx, box)
+	return box
+}
+
+// Detach leaves the box of a step's session with none, once the step is saved. That is done for it when it retires.
+func Detach(tx *wick.Tx) {
+	r := residentOf(tx)
+	if r.box == nil || r.leaving {
+		return
+	}
+	(*driver.Tx)(tx).Attach(0, func() {
+		r.leaving = true
+		r.entries = append(r.entries, unlink(r.id, *r.box)...)
+	})
+}
+
+func (r *resident) link(tx *wick.Tx, box wick.SessionID) {
+	(*driver.Tx)(tx).Attach(0, func() {
+		r.box = &box
+		r.entries = append(r.entries, store.Change{Key: holderKey(box), Value: r.id[:]}, store.Change{Key: boxKey(r.id), Value: box[:]})
+	})
+}
+
+func unlink(holder, box wick.SessionID) []store.Change {
+	return []store.Change{{Key: holderKey(box), Delete: true}, {Key: boxKey(holder), Delete: true}}
+}
+
+// flush fixes whose records the pass is to save.
+func (l *loan) flush() {
+	l.saving = l.box
+	if l.leaving {
+		l.box = nil
+	}
+	l.kept = l.box != nil
+}
+
+// ownerOf returns the ID under which a record is kept, by a session that has a box or none.
+func (r *resident) ownerOf(key string, box *wick.SessionID) wick.SessionID {
+	if box == nil || strings.HasPrefix(key, OwnTable) {
+		return r.id
+	}
+	return *box
+}
+
+// Attach gives a box that has no session to a running one of its shard, in a step of that session, and returns once
+// that is saved. If the step fails, nothing has changed. Only the node that owns the shard can do it.
+func (n *Node) Attach(id, box wick.SessionID, step wick.Handler) error {
+	if id.Shard() != box.Shard() || id.Cell() != box.Cell() {
+		return fmt.Errorf("session %v is not in the cell and shard of its box", id)
+	}
+	sh := n.shards[box.Shard()].Load()
+	if sh == nil || !n.Owns(box) {
+		return errMoved
+	}
+	r, err := sh.load(id)
+	if err != nil {
+		return err
+	}
+	defer sh.reserve(box)()
+	if err := sh.vacate(box); err != nil {
+		return err
+	}
+	// The box stays reserved until the outcome is known, so no caller's context may cut the wait short.
+	return r.driver.Update(n.ctx, func(tx *driver.Tx) error {
+		if r.isTomb() || r.box != nil || r.leaving {
+			return ErrNoSession
+		}
+		tx.ForgetReads()
+		r.box = &box
+		r.link((*wick.Tx)(tx), box)
+		defer func() { r.box = nil }() // the link sets it again, if the step takes effect
+		return cmp.Or(step((*wick.Tx)(tx)), tx.Fault())
+	})
+}
+
+// reserve keeps a box from being loaded as a tomb, or reserved by another, until release is called.
+func (sh *shard) reserve(box wick.SessionID) (release func()) {
+	done := make(chan struct{})
+	for {
+		other, taken := sh.reserved.LoadOrStore(box, done)
+		if !taken {
+			break
+		}
+		<-other.(chan struct{})
+	}
+	return func() {
+		sh.reserved.Delete(box)
+		close(done)
+	}
+}
+
+// vacate sees that nothing writes a reserved box, and that its records have keys of their own.
+func (sh *shard) vacate(box wick.SessionID) error {
+	holder, err := sh.readLink(holderKey(box))
+	if err != nil {
+		return err
+	}
+	if holder != nil {
+		return ErrAttached
+	}
+	sh.loading.Lock() // a load that is under way either finishes first, or sees the reservation
+	r, _ := sh.find(box)
+	sh.loading.Unlock()
+	if r != nil && !r.isTomb() {
+		return ErrAttached
+	}
+	if r != nil {
+		<-r.driver.Stop(driver.ErrRetired)
+	}
+	return sh.reunite(box)
+}
+
+func (sh *shard) readLink(key string) (*wick.SessionID, error) {
+	e, err := sh.Get(key)
+	if len(e.Value) != len(wick.SessionID{}) {
+		return nil, err
+	}
+	return new(wick.SessionID(e.Value)), err
+}
+
+// boxOf returns the box of a session that is being loaded, or nil. The box's link has the last word, since a salvage
+// may bring back either.
+func (sh *shard) boxOf(id wick.SessionID) (*wick.SessionID, error) {
+	box, err := sh.readLink(boxKey(id))
+	if box == nil {
+		return nil, err
+	}
+	holder, err := sh.readLink(holderKey(*box))
+	if holder == nil || *holder != id {
+		return nil, err
+	}
+	return box, sh.reunite(*box)
+}
+
+// checkUnlent gives errLent for a box that has a session, or is about to.
+func (sh *shard) checkUnlent(box wick.SessionID) error {
+	_, reserved := sh.reserved.Load(box) // first, since a reservation ends with the link
+	holder, err := sh.readLink(holderKey(box))
+	if reserved || holder != nil {
+		return errLent
+	}
+	return err
+}
+
+// update takes a step in the session that an ID names, or that is attached to the box which it names.
+func (sh *shard) update(ctx context.Context, restore restorer, id wick.SessionID, step func(*driver.Tx) error) error {
+	for {
+		err := sh.tryUpdate(ctx, restore, id, step)
+		if err != errLent {
+			return err
+		}
+		if err := cmp.Or(ctx.Err(), sh.settleLink(ctx, id)); err != nil {
+			return err
+		}
+	}
+}
+
+func (sh *shard) tryUpdate(ctx context.Context, restore restorer, id wick.SessionID, step func(*driver.Tx) error) error {
+	holder, err := sh.readLink(holderKey(id))
+	if err != nil {
+		return err
+	}
+	if holder != nil {
+		return sh.updateHolder(ctx, *holder, id, step)
+	}
+	r, err := sh.loadBy(func(id wick.SessionID) (*resident, error) { return restore(sh, id) }, id)
+	if err != nil {
+		return err
+	}
+	return r.driver.Update(ctx, step)
+}
+
+// updateHolder gives errLent if the session does not have the box.
+func (sh *shard) updateHolder(ctx context.Context, holder, box wick.SessionID, step func(*driver.Tx) error) error {
+	r, err := sh.load(holder)
+	if errors.Is(err, ErrNoSession) {
+		return errLent
+	}
+	if err != nil {
+		return err
+	}
+	held := false
+	err = r.driver.Update(ctx, func(tx *driver.Tx) error {
+		held = r.box != nil && *r.box == box && !r.leaving
+		if !held {
+			return nil // but wait, until its detaching is saved
+		}
+		return step(tx)
+	})
+	if err == nil && !held {
+		return errLent
+	}
+	return err
+}
+
+// settleLink waits while a box changes hands. It removes a link to a session whose state a salvage has lost.
+func (sh *shard) settleLink(ctx context.Context, box wick.SessionID) error {
+	defer sh.reserve(box)()
+	holder, err := sh.readLink(holderKey(box))
+	if holder == nil {
+		return err
+	}
+	err = sh.updateHolder(ctx, *holder, box, func(*driver.Tx) error { return nil })
+	if err != errLent {
+		return err
+	}
+	return sh.commit(sh.node.ctx, unlink(*holder, box))
+}
