@@ -1,13 +1,9 @@
 package newsroom
 
-// What a conversation keeps for each editor: who may see it, how far each has read, and who is
-// answering. The conversation's owner checks who is asking in the same step that serves the
-// request, so a restriction holds on every node from the moment that it is confirmed.
+// This file says which editor is asking, and who is answering.
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,23 +13,11 @@ import (
 	"example.org/wick/lanternpost"
 )
 
-const (
-	// MaxEditors is the most that a conversation can be restricted to. It keeps the head small.
-	MaxEditors = 16
-	// maxReaders does too. To an editor who is dropped, the conversation is merely unread again.
-	maxReaders = 100
-	// answeringLasts is how long an editor counts as answering after saying so.
-	answeringLasts = 10 * time.Second
-)
+// answeringLasts is how long an editor counts as answering after saying so.
+const answeringLasts = 10 * time.Second
 
-var (
-	// ErrManyEditors and ErrShutOut are refusals of [Newsroom.Change].
-	ErrManyEditors = fmt.Errorf("a conversation can be restricted to %d editors at most: name fewer", MaxEditors)
-	ErrShutOut     = errors.New("the conversation is restricted to other editors: add this one to them first")
-
-	// errRestricted is ErrNotFound to a caller. It differs so that reach does not go on to look elsewhere.
-	errRestricted = fmt.Errorf("%w, or restricted", ErrNotFound)
-)
+// ErrManyEditors is a refusal of [Newsroom.Change].
+var ErrManyEditors = fmt.Errorf("a conversation can be restricted to %d editors at most: name fewer", MaxEditors)
 
 type editorKey struct{}
 
@@ -48,51 +32,6 @@ func editorOf(ctx context.Context) string {
 	return editor
 }
 
-// Restricted reports that only some editors may see the conversation.
-func (s *Summary) Restricted() bool { return len(s.Editors) > 0 }
-
-// Admits reports whether an editor may see the conversation.
-func (s *Summary) Admits(editor string) bool {
-	return !s.Restricted() || slices.Contains(s.Editors, editor)
-}
-
-// Unread counts what the source has sent since an editor last looked.
-func (s *Summary) Unread(editor string) int { return s.Arrived - s.Read[editor] }
-
-func listOf(editors []string) []string { return slices.Compact(slices.Sorted(slices.Values(editors))) }
-
-// restrict takes the conversation away from an assignee who could no longer answer it.
-func (s *Summary) restrict(editors []string) {
-	s.Editors = listOf(editors)
-	if !s.Admits(s.Assignee) {
-		s.Assignee = ""
-	}
-}
-
-// markRead notes that an editor has seen so many entries. Zero marks the conversation unread.
-func (s *Summary) markRead(editor string, entries int) {
-	unread := s.Unread(editor)
-	if entries == 0 {
-		unread = max(unread, 1)
-	} else {
-		s.Seen = true
-		later := max(s.Entries-entries, 0) // what came after the editor looked stays unread
-		unread = min(unread, later)
-	}
-	delete(s.Read, editor)
-	if unread >= s.Arrived {
-		return
-	}
-	if len(s.Read) >= maxReaders {
-		byProgress := func(a, b string) int { return cmp.Compare(s.Read[a], s.Read[b]) }
-		delete(s.Read, slices.MinFunc(slices.Collect(maps.Keys(s.Read)), byProgress))
-	}
-	if s.Read == nil {
-		s.Read = map[string]int{}
-	}
-	s.Read[editor] = s.Arrived - unread
-}
-
 // NoteAnswering says that the context's editor is writing a reply. Others see that in their [View]
 // for ten seconds, or until the reply is sent.
 func (n *Newsroom) NoteAnswering(ctx context.Context, id lanternpost.ID) error {
@@ -100,10 +39,10 @@ func (n *Newsroom) NoteAnswering(ctx context.Context, id lanternpost.ID) error {
 	return err
 }
 
-func (s *step) noteAnswering(a asking[none]) error {
-	err := s.checkEditor(a.ID, a.Editor, a.Shown)
+func (n *Newsroom) noteAnswering(s *step, a asking[none]) error {
+	err := s.Check(a.Asker)
 	if err == nil {
-		s.n.drafts.note(s.ID, a.Editor)
+		n.drafts.note(s.ID, a.Editor)
 	}
 	return err
 }

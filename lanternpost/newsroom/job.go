@@ -23,24 +23,30 @@ const (
 	maxRetry = 10 * time.Second
 )
 
-// A job is slow work for one session: settling a stage, or moving its documents.
-// One that has both a session and a mover fetches history for a return.
+// A job is slow work for one box, or for a returning session.
 type job struct {
-	session wick.SessionID
-	stage   stage
-	voiding bool          // a codename may be voided just as the stage's other job ends
-	hail    int64         // and a hail answered just as the job that sent it does
-	segment Part          // or it reads this, for a retry
-	mover   *wick.Session // each time a node takes a session over is another value
+	kind jobKind
+	id   wick.SessionID
+	// session has the streams that the job works on. Each time a node takes a session over is another value.
+	session *wick.Session
 }
 
+type jobKind uint8
+
+const (
+	settlingJob jobKind = iota
+	returningJob
+	movingJob
+	fetchingJob
+)
+
 // start has fn run until it succeeds, holding one of the permits while it does. A
-// mover that is already running runs once more, since new work may have come.
+// job that is already running runs once more, since new work may have come.
 func (n *Newsroom) start(j job, permits chan struct{}, fn func(context.Context) error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if _, running := n.jobs[j]; running || n.ctx.Err() != nil {
-		n.jobs[j] = j.mover != nil
+		n.jobs[j] = running
 		return
 	}
 	n.jobs[j] = false
@@ -92,21 +98,20 @@ func (n *Newsroom) again(j job) bool {
 	return true
 }
 
-// isMoving reports whether a session's mover is at work. Whatever it sets out with later is not deleted.
-func (n *Newsroom) isMoving(session wick.SessionID) bool {
+// isMoving reports whether a box's mover is at work. Whatever it sets out with later is not deleted.
+func (n *Newsroom) isMoving(box wick.SessionID) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.movers[session] > 0
+	return n.movers[box] > 0
 }
 
 // countMover spares isMoving a search of the jobs. The caller holds n.mu.
 func (n *Newsroom) countMover(j job, change int) {
-	if j.mover == nil {
+	if j.kind != movingJob {
 		return
 	}
-	session := j.mover.ID()
-	n.movers[session] += change
-	if n.movers[session] == 0 {
-		delete(n.movers, session)
+	n.movers[j.id] += change
+	if n.movers[j.id] == 0 {
+		delete(n.movers, j.id)
 	}
 }

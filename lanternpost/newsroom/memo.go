@@ -9,31 +9,20 @@ package newsroom
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
 
-const memoSuffix = "-memo"
-
-// choices are in the order in which they are heeded.
-var choices = []format.Choice{format.NoHistory, format.Void}
-
-// memoKey returns the key of the memo that a choice leaves.
-func (k Key) memoKey(choice format.Choice) Key {
-	return sha256.Sum256(fmt.Appendf(nil, "lanternpost 1 choice %d %x", choice, k[:]))
-}
-
-func (k Key) memoName() string { return k.Name() + memoSuffix }
-
 // ReadMemo returns what WriteMemo was last given with a key. That is nothing if it never was, or the memo is damaged.
 func (n *Newsroom) ReadMemo(ctx context.Context, key Key) ([]byte, error) {
-	sealed, _, err := n.findMemo(ctx, key.memoName())
+	sealed, _, err := n.findMemo(ctx, key.MemoName())
 	plain, _ := (*format.DocumentKey)(&key).Open(0, sealed)
 	return plain, err
 }
@@ -41,7 +30,7 @@ func (n *Newsroom) ReadMemo(ctx context.Context, key Key) ([]byte, error) {
 // WriteMemo replaces a memo of the caller's own. It is not read back, since another node may be writing it too.
 func (n *Newsroom) WriteMemo(ctx context.Context, key Key, plain []byte) error {
 	return n.archive(ctx, func(ctx context.Context, a Archive) error {
-		return a.Put(ctx, key.memoName(), 0, (*format.DocumentKey)(&key).Seal(0, plain))
+		return a.Put(ctx, key.MemoName(), 0, (*format.DocumentKey)(&key).Seal(0, plain))
 	})
 }
 
@@ -98,17 +87,15 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 		return err
 	}
 	listed := func(name string) (bool, error) { return names[name], nil }
-	cards, whole := n.catalogue.Cards(Top)
-	if !whole {
-		return errUnsure
-	}
-	for seen := range cards {
-		if card := n.catalogue.Card(seen.ID); card != nil { // a return may have moved it since
-			err = cmp.Or(n.heedChoices(ctx, card.Session, listed), err)
+	var chosen []wick.SessionID
+	err = n.readTable(ctx, conversation.HeadKey, func(r intake.Record) {
+		h, _ := conversation.DecodeHead(r.Value) // one that cannot be read has no key
+		if slices.ContainsFunc(conversation.Options, func(o format.Option) bool { return names[h.Key.MemoKey(o).MemoName()] }) {
+			chosen = append(chosen, r.Session)
 		}
-	}
-	if n.catalogue.isReading() {
-		return errUnsure
+	})
+	for _, box := range chosen {
+		err = cmp.Or(n.heedChoices(ctx, box, listed), err)
 	}
 	return err
 }
@@ -119,7 +106,7 @@ func (n *Newsroom) listMemos(ctx context.Context) (map[string]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		if strings.HasSuffix(part.Name, memoSuffix) {
+		if strings.HasSuffix(part.Name, conversation.MemoSuffix) {
 			names[part.Name] = true
 		}
 	}
@@ -127,58 +114,37 @@ func (n *Newsroom) listMemos(ctx context.Context) (map[string]bool, error) {
 	return names, err
 }
 
-// heedBeforeReturn heeds the memos of a session that a return is about to take over from, if they may still wait.
+// heedBeforeReturn heeds the memos of a conversation that a source is about to return to, if they may still wait.
 // An archive with no mark may be gone for good, and so keeps no source waiting.
-func (n *Newsroom) heedBeforeReturn(ctx context.Context, session wick.SessionID) error {
+func (n *Newsroom) heedBeforeReturn(ctx context.Context, box wick.SessionID) error {
 	wait, err := n.MemosWait(ctx)
 	if !wait {
 		return err
 	}
-	err = n.heedChoices(ctx, session, func(name string) (bool, error) {
+	err = n.heedChoices(ctx, box, func(name string) (bool, error) {
 		_, found, err := n.findMemo(ctx, name)
 		return found, err
 	})
-	if errors.Is(err, ErrOtherArchive) || errors.Is(err, errPassing) {
+	if errors.Is(err, ErrOtherArchive) {
 		return nil
 	}
 	return err
 }
 
-// errPassing means that a conversation is being deleted, or is on its way to another session, which is to heed its memos.
-var errPassing = errors.New("a conversation is leaving its session")
-
-// heedChoices makes again the choices of a session's source that have left a memo.
-func (n *Newsroom) heedChoices(ctx context.Context, session wick.SessionID, exists func(name string) (bool, error)) error {
-	h, err := n.savedHead(ctx, session)
-	if err == nil && !h.holding() {
-		return errPassing
-	}
-	if err != nil || h.Key == (Key{}) {
+// heedChoices makes again the choices of a conversation's source that have left a memo.
+func (n *Newsroom) heedChoices(ctx context.Context, box wick.SessionID, exists func(name string) (bool, error)) error {
+	h, err := n.savedHead(ctx, box)
+	if err != nil || h.Stage != conversation.Live || h.Key == (Key{}) {
 		return err
 	}
-	for _, choice := range choices {
-		found, err := exists(h.Key.memoKey(choice).memoName())
-		if found && !h.hasChosen(choice) {
-			err = n.chooseAgain(ctx, session, choice)
+	for _, choice := range conversation.Options {
+		found, err := exists(h.Key.MemoKey(choice).MemoName())
+		if found && !h.HasChosen(choice) {
+			err = unlessAbsent(callChoose.tell(ctx, n, box, choice))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (n *Newsroom) chooseAgain(ctx context.Context, session wick.SessionID, choice format.Choice) error {
-	taken, err := callChoose.ask(ctx, n, session, choice)
-	if unlessAbsent(err) == nil && !taken {
-		return errPassing
-	}
-	return err
-}
-
-func (s *step) chooseAgain(choice format.Choice) (taken bool, err error) {
-	if s.filing() {
-		s.choose(choice)
-	}
-	return s.filing(), nil
 }

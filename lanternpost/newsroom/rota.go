@@ -16,8 +16,8 @@ import (
 
 // A choreID names a chore's record.
 type choreID struct {
-	session wick.SessionID
-	name    string
+	box  wick.SessionID
+	name string
 }
 
 // A duty is a chore's place on the rota.
@@ -126,7 +126,7 @@ func (r *rota) finish(d *duty, done bool) (stuck bool) {
 }
 
 // keepDoingChores tries those that are due, until the newsroom closes. A node that does not own a
-// chore's session keeps it on the rota, in case the owner dies.
+// chore's box keeps it on the rota, in case the owner dies.
 func (n *Newsroom) keepDoingChores() {
 	permits := make(chan struct{}, maxChores)
 	for n.ctx.Err() == nil {
@@ -138,12 +138,12 @@ func (n *Newsroom) keepDoingChores() {
 			case <-time.After(wait):
 			case <-n.ctx.Done():
 			}
-		case !n.node.Owns(d.session):
+		case !n.node.Owns(d.box):
 			n.rota.finish(d, false)
 		default:
 			permits <- struct{}{} // every try ends when the newsroom closes
 			n.working.Go(func() {
-				err := n.doChores(n.ctx, d.session, d.name)
+				err := n.doChores(n.ctx, d.box, d.name)
 				<-permits
 				if stuck := n.rota.finish(d, err == nil); stuck && err != errNotOurs && n.ctx.Err() == nil {
 					n.complain(err)

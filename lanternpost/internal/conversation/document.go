@@ -1,0 +1,159 @@
+package conversation
+
+// A document keeps its record and its ID for as long as the conversation lasts, even once it is deleted. So a
+// source can always be told what became of it, whatever has become of the archive.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const (
+	// indexSize is that of an ID and a position, in the list of documents.
+	indexSize = 8 + 4
+	// legacySearched is how many of the last documents are looked through for one that the list lacks.
+	legacySearched = 256
+	// controlCost is what a frame that files nothing counts for towards twice maxStored.
+	controlCost = 64 << 10
+)
+
+// ErrNoDocument is ErrNotFound to an editor.
+var ErrNoDocument = fmt.Errorf("no document is there: %w", ErrNotFound)
+
+func (s *Step) document(position int) (Document, error) {
+	return DecodeDocument(s.tx.Get(DocumentKey(position)))
+}
+
+func (s *Step) saveDocument(d *Document) { s.tx.Put(DocumentKey(d.Position), d.Encode()) }
+
+func (s *Step) index(d *Document) {
+	item := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(d.id())), uint32(d.Position))
+	s.tx.Put(documentsKey, slices.Concat(s.tx.Get(documentsKey), item))
+}
+
+// findDocument passes over a record that is lost.
+func (s *Step) findDocument(id format.EntryID) (d Document, found bool) {
+	var keys []string
+	if id.Legacy() {
+		s.Stored += minStored
+		keys = s.tx.Keys(DocumentTable)
+		keys = keys[max(len(keys)-legacySearched, 0):]
+	}
+	for index := s.tx.Get(documentsKey); len(index) >= indexSize; index = index[indexSize:] {
+		if format.EntryID(binary.BigEndian.Uint64(index)) == id {
+			keys = append(keys, DocumentKey(int(binary.BigEndian.Uint32(index[8:]))))
+		}
+	}
+	for _, key := range keys {
+		if d, err := DecodeDocument(s.tx.Get(key)); err == nil && d.id() == id {
+			return d, true
+		}
+	}
+	return Document{}, false
+}
+
+func (d *Document) id() format.EntryID {
+	if d.Header.Entry == 0 {
+		return format.LegacyID(format.Document, d.Seq, d.Document.Hash[:])
+	}
+	return d.Header.Entry
+}
+
+func (d *Document) fate() format.Fate {
+	return format.Fate{Verdict: format.Verdict(d.Document.Verdict), Deleted: d.Document.Deleted, Cancelled: d.Document.Cancelled}
+}
+
+func (d *Document) state() format.State { return stateOf(d.id(), d.fate()) }
+
+func stateOf(id format.EntryID, fate format.Fate) format.State {
+	return format.State{Span: format.Span{First: id, Count: 1}, Fate: fate}
+}
+
+// frame returns the document as a history has it.
+func (d *Document) frame(at time.Time) format.Entry {
+	return format.Entry{
+		ID: d.id(), Kind: format.Document, Format: d.Header.Format, Refers: d.Header.Refers, Number: uint32(d.Seq), Time: at,
+		File: &format.File{Size: d.Document.Size, Hash: d.Document.Hash, Sealed: d.Document.Sealed, Original: d.Original, Fate: d.fate()},
+		Body: []byte(d.Document.Name),
+	}
+}
+
+// chargeControl keeps frames that file nothing from being free to a flooder.
+func (s *Step) chargeControl() error {
+	if s.Stored > 2*maxStored {
+		return format.ErrMalformed
+	}
+	s.Stored += controlCost
+	s.dirty = true
+	return nil
+}
+
+// cancel deletes a document that has not arrived whole, and tells its source how it stands.
+func (s *Step) cancel(id format.EntryID) (err error) {
+	d, found := s.findDocument(id)
+	if !found || id.Legacy() && s.NoHistory && d.Document.Verdict == lanternpost.Verified { // or guesses at one could be tested
+		s.notify(stateOf(id, format.Fate{Verdict: format.Damaged, Deleted: true, Cancelled: true}))
+		return nil
+	}
+	if d.Parts != nil && d.Document.Verdict != lanternpost.Verified {
+		d.Document.Cancelled = true
+		err = s.destroy(&d, d.Document.Saved, lanternpost.Damaged) // or cancelling would be a way round every quota
+	}
+	s.notify(d.state())
+	return err
+}
+
+// DeleteDocument removes the document at a position, with its name, size and hash, and tells its source.
+// One that is still arriving is declined.
+func (s *Step) DeleteDocument(a Asker, position int) error {
+	if err := s.Check(a); err != nil {
+		return err
+	}
+	stored := s.tx.Get(DocumentKey(position))
+	if stored == nil {
+		return ErrNoDocument
+	}
+	d, err := DecodeDocument(stored)
+	if err != nil || d.Parts == nil {
+		return err
+	}
+	err = s.destroy(&d, 0, lanternpost.Declined)
+	if !s.NoHistory || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
+		s.notify(d.state())
+	}
+	return err
+}
+
+// destroy shreds a document, and gives it a verdict if it is still arriving.
+func (s *Step) destroy(d *Document, counted int64, verdict lanternpost.Verdict) error {
+	s.shred(d, counted)
+	if i := slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.Position == d.Position }); i >= 0 {
+		return s.finish(i, d, verdict)
+	}
+	s.saveDocument(d)
+	return nil
+}
+
+// shred takes out of a document's record all that tells of it, its key included, and leaves a chore
+// to remove its parts. The conversation's total would tell its size, so that keeps only a round figure for
+// the bytes that are still to count.
+func (s *Step) shred(d *Document, counted int64) {
+	s.Stored = max(s.Stored-d.stored(), 0) // a head that was made again may not count it
+	s.Stored += (counted/minStored + 1) * minStored
+	s.Owe(Errand{d.Parts.Name, Sweep(d.Parts.Spool)})
+	if s.Last == lanternpost.Upload && strings.HasPrefix(d.Document.Name, string(s.Preview)) {
+		s.Preview = nil
+	}
+	s.Shredded++
+	d.Header.Entry = d.id()
+	d.Original = lanternpost.Hash{}
+	d.Parts = nil
+	d.Document = &lanternpost.Document{Verdict: d.Document.Verdict, Cancelled: d.Document.Cancelled, Deleted: true}
+	s.dirty = true
+}

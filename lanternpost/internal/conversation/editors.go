@@ -1,0 +1,99 @@
+package conversation
+
+// What a conversation keeps for each editor: who may see it, and how far each has read. A step checks who is
+// asking as it serves the request, so a restriction holds on every node from the moment that it is confirmed.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.org/wick/lanternpost"
+)
+
+const (
+	// MaxEditors is the most that a conversation can be restricted to. It keeps the head small.
+	MaxEditors = 16
+	// maxReaders does too. To an editor who is dropped, the conversation is merely unread again.
+	maxReaders = 100
+)
+
+var (
+	// ErrShutOut refuses an assignee whom the conversation does not admit.
+	ErrShutOut = errors.New("the conversation is restricted to other editors: add this one to them first")
+	// ErrRestricted is ErrNotFound to an editor.
+	ErrRestricted = fmt.Errorf("%w, or restricted", ErrNotFound)
+)
+
+// An Asker is who makes a request about a conversation, and what they were shown of it.
+type Asker struct {
+	ID     lanternpost.ID
+	Editor string  `json:",omitempty"` // empty for the newsroom itself
+	Shown  Version `json:",omitzero"`
+}
+
+// Check fails unless the box has the conversation, and the editor may see it.
+func (s *Step) Check(a Asker) error {
+	switch {
+	case s.Stage == Absent, s.Stage == Claiming, s.ID != a.ID:
+		return ErrAbsent
+	case a.Editor != "" && !s.Admits(a.Editor):
+		return ErrRestricted
+	case s.Stage == Deleting:
+		return ErrNotFound
+	}
+	return nil
+}
+
+// Restricted reports that only some editors may see the conversation.
+func (s *Summary) Restricted() bool { return len(s.Editors) > 0 }
+
+// Admits reports whether an editor may see the conversation.
+func (s *Summary) Admits(editor string) bool {
+	return !s.Restricted() || slices.Contains(s.Editors, editor)
+}
+
+// Unread counts what the source has sent since an editor last looked.
+func (s *Summary) Unread(editor string) int { return s.Arrived - s.Read[editor] }
+
+func listOf(editors []string) []string { return slices.Compact(slices.Sorted(slices.Values(editors))) }
+
+// restrict takes the conversation away from an assignee who could no longer answer it.
+func (s *Summary) restrict(editors []string) {
+	s.Editors = listOf(editors)
+	if !s.Admits(s.Assignee) {
+		s.Assignee = ""
+	}
+}
+
+// markRead notes that an editor has seen so many entries. Zero marks the conversation unread.
+func (s *Summary) markRead(editor string, entries int) {
+	unread := s.Unread(editor)
+	if entries == 0 {
+		unread = max(unread, 1)
+	} else {
+		s.Seen = true
+		later := max(s.Entries-entries, 0) // what came after the editor looked stays unread
+		unread = min(unread, later)
+	}
+	delete(s.Read, editor)
+	if unread >= s.Arrived {
+		return
+	}
+	s.Read = withCount(s.Read, editor, s.Arrived-unread)
+}
+
+// withCount sets an editor's count. If there are too many, the least makes way.
+func withCount(counts map[string]int, editor string, count int) map[string]int {
+	if counts == nil {
+		counts = map[string]int{}
+	}
+	if _, known := counts[editor]; !known && len(counts) >= maxReaders {
+		byCount := func(a, b string) int { return cmp.Compare(counts[a], counts[b]) }
+		delete(counts, slices.MinFunc(slices.Sorted(maps.Keys(counts)), byCount))
+	}
+	counts[editor] = count
+	return counts
+}

@@ -1,0 +1,129 @@
+package conversation
+
+// This file is how editors have filed a conversation, as lists and deletions go by it.
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"example.org/wick/lanternpost"
+)
+
+// Names is a list of editors or of labels, in a form that can be compared.
+type Names string
+
+func namesOf(list []string) (names Names) {
+	for _, name := range list {
+		names += Names(strings.ReplaceAll(name, "\x00", "") + "\x00")
+	}
+	return names
+}
+
+// All yields the names.
+func (names Names) All() iter.Seq[string] {
+	return strings.FieldsFuncSeq(string(names), func(r rune) bool { return r == 0 })
+}
+
+// Has reports whether a name is among them.
+func (names Names) Has(name string) bool {
+	return strings.HasPrefix(string(names), name+"\x00") || strings.Contains(string(names), "\x00"+name+"\x00")
+}
+
+// A Filing is all that decides which lists a conversation is in. Most conversations share theirs with many others.
+type Filing struct {
+	Assignee        string
+	Labels, Editors Names
+	// Readers have read all that has arrived.
+	Readers Names
+	// The source has sent something; it has sent a document; the history has any entry at all.
+	Arrived, Documents, Begun bool
+	// Written says that it has a reply or an editor's note.
+	Written       bool
+	Spam, TakenUp bool
+}
+
+// Admits reports whether an editor may see the conversation.
+func (f Filing) Admits(editor string) bool { return f.Editors == "" || f.Editors.Has(editor) }
+
+// WorkedOn reports that an editor has written in a conversation, or assigned or restricted it, and that
+// it is not spam. To read or label one is not enough: editors do that to a flood.
+func (f Filing) WorkedOn() bool {
+	return !f.Spam && (f.Written || f.Assignee != "" || f.Editors != "")
+}
+
+// Filing returns how the conversation is filed.
+func (s *Summary) Filing() Filing {
+	var readers []string
+	for editor := range s.Read {
+		if s.Unread(editor) <= 0 {
+			readers = append(readers, editor)
+		}
+	}
+	slices.Sort(readers)
+	return Filing{
+		Assignee: s.Assignee, Labels: namesOf(s.Labels), Editors: namesOf(s.Editors), Readers: namesOf(readers),
+		Arrived: s.Arrived > 0, Documents: s.Count[lanternpost.Upload] > 0, Begun: s.Entries > 0,
+		Written: s.written(), Spam: s.Spam, TakenUp: s.TakenUp(),
+	}
+}
+
+// A Place is a position in the catalogue, where the latest comes first. A page starts
+// after one, and so stays where it is while new conversations arrive above it.
+type Place struct {
+	Active int64 // in nanoseconds
+	ID     lanternpost.ID
+}
+
+// Place returns the conversation's place.
+func (s *Summary) Place() Place { return Place{s.Active.UnixNano(), s.ID} }
+
+// Compare is negative if p comes first.
+func (p Place) Compare(q Place) int {
+	if p.Active != q.Active {
+		return cmp.Compare(q.Active, p.Active)
+	}
+	return bytes.Compare(p.ID[:], q.ID[:])
+}
+
+// Answered reports that an editor has written to the source, and has not since marked it as spam.
+// Until then the source is a stranger, who could be anyone's program.
+func (s *Summary) Answered() bool { return s.Count[lanternpost.FromEditor] > 0 && !s.Spam }
+
+// TakenUp reports that an editor has read, labelled, assigned, restricted or written in the conversation.
+func (s *Summary) TakenUp() bool {
+	return s.Seen || s.written() || len(s.Labels) > 0 || s.Assignee != "" || s.Restricted()
+}
+
+// written passes over the note on a conversation that is set apart, which any source can bring about.
+func (s *Summary) written() bool {
+	written := s.Count[lanternpost.FromEditor] + s.Count[lanternpost.Note]
+	if s.Apart {
+		written--
+	}
+	return written > 0
+}
+
+// A Regard is what editors have made of a conversation.
+type Regard struct{ Spam, TakenUp, Restricted bool }
+
+// Regard returns what they have made of this one.
+func (s *Summary) Regard() Regard { return Regard{s.Spam, s.TakenUp(), s.Restricted()} }
+
+// Grounds are why an editor chose to delete a conversation: what must still be so of it.
+type Grounds struct {
+	// Spam says that it is marked so.
+	Spam bool `json:",omitempty"`
+	// Arrived, if set, is all that its source has sent, as the [Summary] counts it.
+	Arrived *int `json:",omitempty"`
+	// Spare says that it is not [Filing.WorkedOn].
+	Spare bool `json:",omitempty"`
+}
+
+func (g Grounds) holdFor(s *Summary) bool {
+	unmarked := g.Spam && !s.Spam
+	added := g.Arrived != nil && *g.Arrived != s.Arrived
+	return !unmarked && !added && !(g.Spare && s.Filing().WorkedOn())
+}

@@ -1,0 +1,322 @@
+package conversation
+
+// This file is how a conversation begins, passes from one session to the next, loses its codename, and is deleted.
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"strings"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+const (
+	noteVoid      = "The source has voided their codename. Nothing written here can reach them any more."
+	noteDisplaced = "The newsroom's disk was damaged, and has left this beside a later conversation of the same source. The codename leads to that one, so nothing written here can reach them."
+
+	// One step removes so many records, or so many parts. Listing them reads them too.
+	recordsPerRemoval = 512
+	partsPerRemoval   = 64
+)
+
+// Begin opens a conversation in an empty box, to which the visit's session is being attached.
+func Begin(v *VisitStep, w World) *Step {
+	s := &Step{tx: v.tx, world: w, status: v.status, dirty: true}
+	now := s.stamp()
+	var mark [8]byte
+	rand.Read(mark[:])
+	s.Summary = Summary{ID: lanternpost.ID(w.Box), Opened: now, Active: now, Mark: int64(binary.BigEndian.Uint64(mark[:])>>2) + 1}
+	s.Stage, s.Lookup, s.Era = Claiming, v.Lookup, w.Era
+	s.Attachment = Attachment{Session: w.Session, Chat: v.Chat}
+	if v.saved != nil {
+		s.tx.Delete(VisitKey)
+	}
+	return s
+}
+
+// Claimed welcomes a beginning whose codename's pointer leads to its box.
+func (s *Step) Claimed() {
+	if s.Stage != Claiming || s.over() {
+		return
+	}
+	s.Stage = Live
+	s.notify(format.Welcome{Conversation: s.ID})
+	s.openPage() // for its spare
+}
+
+// Taken gives up a beginning whose codename has a conversation in another box, and sends its source there.
+func (s *Step) Taken(other wick.SessionID) {
+	if s.Stage != Claiming || s.over() {
+		return
+	}
+	if _, err := s.tx.Write(s.Chat, format.Encode(Elsewhere(other))); err != nil {
+		s.abort(reasonMalformed)
+	}
+	s.tx.Put(VisitKey, marshal(Visit{Stage: TurnedAway, Opened: s.Opened, Chat: s.Chat}))
+	s.tx.Delete(HeadKey)
+	s.Head = Head{}
+	s.Detach = true
+}
+
+// Elsewhere returns the frame that sends a source to a box.
+func Elsewhere(box wick.SessionID) format.Elsewhere {
+	return format.Elsewhere{Cell: uint8(box.Cell()), Shard: uint8(box.Shard())}
+}
+
+// Yield has the session leave the box, for a return whose source has shown that it is there since that session was
+// seen. It first files all that the session has acknowledged, which may take more than one step.
+func (s *Step) Yield(lookup lanternpost.ID, behind wick.SessionID) error {
+	if err := s.catchUp(); err != nil { // what has arrived may void the codename
+		return err
+	}
+	if !s.Leads(lookup) || !s.over() && s.Session != behind {
+		return ErrNotNow
+	}
+	s.abort(reasonReplaced)
+	if err := s.end(); err != nil {
+		return err
+	}
+	if len(s.Uploads) > 0 {
+		return ErrNotNow
+	}
+	s.Detach = s.attached()
+	return nil
+}
+
+// Resume gives the conversation to a return, whose session is being attached to the box. The box must have had a
+// step since its last session left, and since any restore. After an error, save nothing.
+func Resume(tx Tx, w World, lookup lanternpost.ID) (*Step, error) {
+	v := OpenVisit(tx, w.Now)
+	h, err := DecodeHead(tx.Get(HeadKey))
+	if err != nil {
+		return nil, err
+	}
+	if !v.Waiting() || v.Lookup != lookup || !h.Leads(lookup) || !h.Over || h.Era != w.Era {
+		return nil, ErrNotNow
+	}
+	tx.Delete(VisitKey)
+	s := &Step{Head: h, tx: tx, world: w, status: v.status, dirty: true}
+	s.Attachment = Attachment{
+		Session: w.Session, Chat: v.Chat, Owed: true,
+		Replay: s.Entries, Replayed: s.Count[lanternpost.FromEditor], Fresh: s.Out.Saved,
+	}
+	s.Over = false
+	s.Out = ledger.Outbox{Saved: s.Out.Saved}
+	s.Unfolded = max(s.Unfolded, leastFold) // what waited for this return is looked at again
+	s.Returns++
+	s.Returned = s.stamp()
+	s.touch(s.Returned)
+	s.openPage() // for its spare
+	return s, nil
+}
+
+// A return has the whole history read and sent, for the price of a few packets. So after each, a stranger's
+// conversation rests: it takes no other return for as long as its history would take at returnRate.
+// That is over before an honest source could even open its next session, unless it has written
+// hundreds of pages.
+const (
+	returnRate = 8 << 10 // bytes a second
+	// A history of up to lightHistory costs about what the opening does, and needs no rest.
+	lightHistory = 64 << 10
+)
+
+// Rest returns how much longer the conversation takes no return.
+func (h *Head) Rest(now time.Time) time.Duration {
+	history := h.Filed + int64(h.Count[lanternpost.Upload])*2*recordCost
+	if h.Answered() || history <= lightHistory || h.Returned.IsZero() {
+		return 0
+	}
+	return time.Duration(history/returnRate)*time.Second - max(now.Sub(h.Returned), 0)
+}
+
+// choose takes a source's choice. Neither can be undone, even by a restore: each leaves a memo in the archive.
+// The source is told when it has.
+func (s *Step) choose(c format.Choice) {
+	fresh := !s.HasChosen(c.Option)
+	switch {
+	case fresh && c.Option == format.NoHistory:
+		s.NoHistory = true
+	case fresh:
+		s.Unseen = s.unseenAfter(c.Shown)
+		s.Void = true
+		s.setApart(noteVoid)
+	}
+	s.openPage() // for its spare
+	s.dirty = true
+	if !s.world.Archive {
+		s.notify(format.Choice{Option: c.Option})
+		return
+	}
+	s.needKey()
+	s.Owe(Errand{s.Key.MemoKey(c.Option).MemoName(), ChoreMemo})
+}
+
+// unseenAfter returns the replies after the last that a source was shown. If that is not known, they are
+// all that no earlier session had saved.
+func (s *Step) unseenAfter(shown format.EntryID) *Unseen {
+	if position, found := s.findReply(shown); found {
+		return &Unseen{Position: position + 1}
+	}
+	return &Unseen{Seq: s.Fresh}
+}
+
+// HasChosen reports that a choice would change nothing.
+func (h *Head) HasChosen(option format.Option) bool {
+	return option == format.NoHistory && h.NoHistory || option == format.Void && h.Void
+}
+
+// ChooseAgain makes a choice that a restore has undone. A session that is open may not be its source's, which
+// has erased its folder, and so a voiding ends it.
+func (s *Step) ChooseAgain(option format.Option) error {
+	if s.Stage != Live || s.HasChosen(option) {
+		return nil
+	}
+	if option == format.Void {
+		if err := s.catchUp(); err != nil {
+			return err
+		}
+		s.abort(reasonVoid)
+		s.Fresh = s.Out.Saved
+	}
+	s.choose(format.Choice{Option: option})
+	return nil
+}
+
+// setApart has no codename lead to the conversation any more.
+func (s *Step) setApart(note string) {
+	s.Apart = true
+	s.note(note)
+}
+
+// Displace sets a conversation apart that a salvage has brought back, and whose codename has begun another since.
+func (s *Step) Displace(lookup lanternpost.ID) {
+	if s.Leads(lookup) {
+		s.abort(reasonLost)
+		s.setApart(noteDisplaced)
+	}
+}
+
+// Unlisted forgets the codename of a conversation that is apart, once its pointer is gone.
+func (s *Step) Unlisted() {
+	if s.Stage != Live || !s.Unsettled() {
+		return
+	}
+	if s.ID == s.Lookup {
+		s.ID = lanternpost.ID(s.world.Box)
+	}
+	s.Lookup = lanternpost.ID{}
+	s.openPage() // for its spare
+	s.dirty = true
+}
+
+// Names returns those that should have a pointer to a conversation's box.
+func (h *Head) Names(box wick.SessionID) (names []lanternpost.ID) {
+	if h.Lookup != (lanternpost.ID{}) {
+		names = append(names, h.Lookup)
+	}
+	if h.Stage != Absent && h.ID != h.Lookup && h.ID != lanternpost.ID(box) {
+		names = append(names, h.ID)
+	}
+	return names
+}
+
+// catchUp files what has arrived, before the session is judged or ended: the handler may have been put off, and
+// what it has not filed may already be acknowledged. The rest of the step meets what is malformed again.
+func (s *Step) catchUp() error {
+	if s.Stage != Live {
+		return nil
+	}
+	err := errors.Join(s.receive(), s.takeUploads())
+	s.status.Streams = s.tx.Status().Streams // or the rest of the step would read a declined offer again
+	if errors.Is(err, format.ErrMalformed) {
+		return nil
+	}
+	return err
+}
+
+// A Deletion has the conditions on which a conversation is to be deleted, if any.
+type Deletion struct {
+	// IdleSince spares one that either side has added to since.
+	IdleSince time.Time `json:",omitzero"`
+	// Regard is as whoever discards the conversation saw it. With it, one that is not idle gives [ErrChanged] too.
+	Regard  *Regard `json:",omitempty"`
+	Grounds Grounds `json:",omitzero"`
+}
+
+// Delete begins the conversation's deletion, if the request's conditions hold.
+func (s *Step) Delete(a Asker, d Deletion) error {
+	err := s.Check(a)
+	if err == ErrNotFound && s.Stage == Deleting {
+		return nil
+	}
+	if err == nil {
+		err = s.catchUp()
+	}
+	if err != nil {
+		return err
+	}
+	idle := d.IdleSince.IsZero() || s.Active.Before(d.IdleSince)
+	disregarded := d.Regard != nil && (!idle || *d.Regard != s.Regard())
+	if a.Shown.isStale(&s.Summary) || disregarded || !d.Grounds.holdFor(&s.Summary) {
+		return ErrChanged
+	}
+	if idle {
+		s.Stage = Deleting
+		s.dirty = true
+		s.abort(reasonDeleted)
+	}
+	return nil
+}
+
+// Purge removes a batch of a deleted conversation's records after a key, or at last its head. It returns the batch's
+// last key, or nothing when it is done. It leaves chores for the archive, whose keys go at once.
+func (s *Step) Purge(after string) (last string, err error) {
+	if s.Stage != Deleting {
+		return "", nil
+	}
+	if s.attached() || !s.Over || len(s.Uploads) > 0 {
+		return "", ErrNotNow // this step sees to that
+	}
+	for _, table := range []string{DocumentTable, IDTable, LogTable} { // in the order of their keys
+		if after < table || strings.HasPrefix(after, table) {
+			last = s.remove(table, after, recordsPerRemoval)
+		}
+		if last != "" {
+			return last, nil
+		}
+	}
+	if s.Key != (Key{}) && s.hasGathered() {
+		s.Owe(Errand{s.Key.Name(), Sweep(wick.SessionID{})})
+	}
+	s.tx.Delete(HeadKey)
+	s.Head = Head{}
+	return "", nil
+}
+
+// DropParts removes the next of the parts under a prefix, as Purge does records.
+func (s *Step) DropParts(prefix, after string) (last string) {
+	return s.remove(prefix, after, partsPerRemoval)
+}
+
+// remove deletes the next records under a prefix after a key, at most n, and returns the last of them.
+// Going on from there keeps the work in proportion: the store is slow to pass over deleted keys.
+func (s *Step) remove(prefix, after string, n int) (last string) {
+	if !strings.HasPrefix(after, prefix) {
+		after = ""
+	}
+	for _, key := range s.tx.KeysAfter(prefix, after, n) {
+		if prefix == DocumentTable {
+			if d, _ := DecodeDocument(s.tx.Get(key)); d.Parts != nil { // one that cannot be read names no parts
+				s.Owe(Errand{d.Parts.Name, Sweep(d.Parts.Spool)})
+			}
+		}
+		s.tx.Delete(key)
+		last = key
+	}
+	return last
+}

@@ -1,0 +1,127 @@
+package conversation
+
+// An editor's id must find its message for as long as the conversation lasts, so that a retry is taken once, and
+// must do so without the archive. So the spool keeps a mark of each. The head, which is read and written
+// anyway, has the latest. They move to records of their own when there are maxRecent, and in most
+// conversations there never are.
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"iter"
+	"slices"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const (
+	maxRecent = 16
+	markSize  = 8 + 8 + 4
+	// marksPerRecord is a multiple of maxRecent.
+	marksPerRecord = 4096
+)
+
+// A mark is a hash of an editor's id, the ID of the entry that it gave, and that entry's position.
+type mark struct {
+	id       [8]byte
+	entry    format.EntryID
+	position int
+}
+
+func (m mark) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, m.id[:]...), uint64(m.entry))
+	return binary.BigEndian.AppendUint32(b, uint32(m.position))
+}
+
+// entryID returns that of an editor's message. It follows from the message, so that one which is sent again after
+// a restore is the same entry to its source. It is keyed, so that it tells nobody else of the id or the text.
+func (h *Head) entryID(m Message) format.EntryID {
+	mac := hmac.New(sha256.New, h.Key[:])
+	fmt.Fprintf(mac, "lanternpost 3 reply %t %q ", m.Note, m.ID)
+	mac.Write(m.Text)
+	return format.HashedID(mac.Sum(nil))
+}
+
+// A mark from before the spool's level 5 has a checksum of its text, where the entry's ID would be.
+const checksumFlag = 1 << 63
+
+func checksumOf(m Message) format.EntryID {
+	sum := crc32.ChecksumIEEE(m.Text)
+	if m.Note {
+		sum = ^sum
+	}
+	return checksumFlag | format.EntryID(sum)
+}
+
+// WidenMarks converts marks of level 4: a hash of the id (8 bytes), a checksum (4) and a position (4).
+func WidenMarks(old []byte) (marks []byte) {
+	for ; len(old) >= 16; old = old[16:] {
+		sum := format.EntryID(binary.BigEndian.Uint32(old[8:]))
+		marks = mark{[8]byte(old), checksumFlag | sum, int(binary.BigEndian.Uint32(old[12:]))}.append(marks)
+	}
+	return marks
+}
+
+// marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
+func (h *Head) marksMoved() int {
+	written := h.Count[lanternpost.FromEditor] + h.Count[lanternpost.Note]
+	return written - len(h.Recent)/markSize
+}
+
+func (s *Step) marks() iter.Seq[mark] {
+	return func(yield func(mark) bool) {
+		for record, b := 0, s.Recent; ; record++ {
+			for ; len(b) >= markSize; b = b[markSize:] {
+				if !yield(mark{[8]byte(b), format.EntryID(binary.BigEndian.Uint64(b[8:])), int(binary.BigEndian.Uint32(b[16:]))}) {
+					return
+				}
+			}
+			if record*marksPerRecord >= s.marksMoved() {
+				return
+			}
+			b = s.tx.Get(marksKey(record))
+		}
+	}
+}
+
+// markOf returns the mark that a message is to have, if it is filed next.
+func (h *Head) markOf(m Message) mark {
+	id := sha256.Sum256([]byte(m.ID))
+	return mark{[8]byte(id[:]), h.entryID(m), h.Entries}
+}
+
+// findMessage returns the position of the message that has a mark's id, or -1. It gives [ErrIDTaken] unless that is m itself.
+func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
+	for found := range s.marks() {
+		switch {
+		case found.id != wanted.id:
+		case found.entry == wanted.entry, found.entry == checksumOf(m):
+			return found.position, nil
+		default:
+			return -1, ErrIDTaken
+		}
+	}
+	return -1, nil
+}
+
+func (s *Step) findReply(id format.EntryID) (position int, found bool) {
+	for m := range s.marks() {
+		if m.entry == id {
+			return m.position, true
+		}
+	}
+	return 0, false
+}
+
+func (s *Step) keepMark(m mark) {
+	if len(s.Recent) == maxRecent*markSize {
+		key := marksKey(s.marksMoved() / marksPerRecord)
+		s.tx.Put(key, slices.Concat(s.tx.Get(key), s.Recent))
+		s.Recent = nil
+	}
+	s.Recent = m.append(slices.Clone(s.Recent))
+}

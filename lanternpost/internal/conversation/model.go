@@ -1,0 +1,328 @@
+package conversation
+
+// A conversation's records are in one box of the spool, and never move. At most one session is attached to the box.
+//
+//	head/                  the Head
+//	log/<end>, log/open    Pages of entries
+//	document/<position>    a Document
+//	part/<name>/<offset>   a document's bytes, until the archive has them
+//	id/<number>            the Marks of editors' messages that no longer fit the head
+//	id/sent                likewise, the spans of the source's messages' IDs
+//	id/documents           each document's ID and position
+//	id/editors             a copy of the restriction
+//	chore/<name>           a Chore
+//
+// A session keeps two records of its own, until it is over: own/visit, a Visit, and own/ask, what its source has asked.
+// A Pointer, in a shared entry, leads from a codename to a box.
+
+import (
+	"fmt"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// The records' keys, and their tables' prefixes.
+const (
+	HeadKey       = "head/"
+	LogTable      = "log/"
+	OpenKey       = LogTable + "open" // sorts after the key of every full page
+	DocumentTable = "document/"
+	PartTable     = "part/"
+	IDTable       = "id/"
+	ChoreTable    = "chore/"
+	VisitKey      = "own/visit"
+
+	sentKey      = IDTable + "sent"
+	documentsKey = IDTable + "documents"
+	editorsKey   = IDTable + "editors"
+	askKey       = "own/ask"
+)
+
+// PageKey names the full page that ends at a position. Keys sort as positions do.
+func PageKey(end int) string { return fmt.Sprintf("%s%08x", LogTable, end) }
+
+// DocumentKey names the record of the document whose entry is at a position.
+func DocumentKey(position int) string { return fmt.Sprintf("%s%08x", DocumentTable, position) }
+
+// PartPrefix begins the keys of a document's parts.
+func PartPrefix(name string) string { return PartTable + name + "/" }
+
+// PartKey names the record of the part that starts at an offset.
+func PartKey(name string, from int64) string { return fmt.Sprintf("%s%08x", PartPrefix(name), from) }
+
+func marksKey(record int) string { return fmt.Sprintf("%s%x", IDTable, record) }
+
+// A Summary is what an inbox shows of a conversation.
+type Summary struct {
+	// ID is random, and no other conversation ever has it. But one from before the spool's level 5 goes by
+	// its codename's lookup key, for as long as that leads to it.
+	ID     lanternpost.ID
+	Opened time.Time
+	// Active is when either side last added to it.
+	Active time.Time
+	// Entries is the length of its history, and Count the number of each kind.
+	Entries int
+	Count   [lanternpost.Note + 1]int
+	// Filed is about how many bytes of the spool the source's messages take.
+	Filed int64 `json:",omitempty"`
+	// Arrived counts the source's messages and documents, and Read how many of them each editor has seen.
+	Arrived int            `json:",omitempty"`
+	Read    map[string]int `json:",omitempty"`
+	// Editors are the only ones who may see it. If there are none, all may.
+	Editors []string `json:",omitempty"`
+	// Seen says that an editor has looked at least once, even if it was then marked unread.
+	Seen bool `json:",omitempty"`
+	// Preview is the start of the last message, or the last document's name, and Last is its kind.
+	Preview  []byte           `json:",omitempty"`
+	Last     lanternpost.Kind `json:",omitempty"`
+	Labels   []string         `json:",omitempty"`
+	Assignee string           `json:",omitempty"`
+	// Spam also declines the source's further documents.
+	Spam bool `json:",omitempty"`
+	// Returns counts the times that the source has come back by codename.
+	Returns int `json:",omitempty"`
+	// Apart says that no codename leads to it. It has a note from Lanternpost that says why.
+	Apart bool `json:",omitempty"`
+	// Void says that the source has voided its codename, so nothing can reach it. It is then also Apart.
+	Void bool `json:",omitempty"`
+	// NoHistory says that a return brings the source only the replies that it has not saved.
+	NoHistory bool `json:",omitempty"`
+	// Over says that it has no open session. Messages then wait for a return.
+	Over bool `json:",omitempty"`
+	// Mark is random, and Changed is when an editor last filed it. Together they are its [Version].
+	Mark    int64     `json:",omitempty"`
+	Changed time.Time `json:",omitzero"`
+	// Restored is the last day on which it came back from a backup or a damaged disk, with RestoredAt entries.
+	// Whatever either side had added after those is lost.
+	Restored   time.Time `json:",omitzero"`
+	RestoredAt int       `json:",omitempty"`
+}
+
+// A Stage is where a conversation is in its life.
+//
+//	Absent → Claiming → Live → Deleting → Absent
+//	            └→ Absent, if its codename has another
+type Stage uint8
+
+// The stages.
+const (
+	Absent   Stage = iota // there is no head
+	Claiming              // it waits for its codename's pointer, and files nothing
+	Live
+	Deleting // its records and documents are being removed
+)
+
+// The Head is the one record that says where a conversation stands.
+type Head struct {
+	Summary
+	Stage Stage
+	// Lookup is the key of its codename. It is zero once no pointer has that.
+	Lookup lanternpost.ID `json:",omitzero"`
+	// Era is the cell's, as of the last step. It changes at a restore.
+	Era uint32
+
+	// Old entries lose their time of day: see blur.go. Sharp is the first day whose times can still be read, or
+	// zero if none can, and Clock is that day's key. Stamped is the last day that has any.
+	// No entry before position Blurred has one.
+	Sharp, Stamped time.Time `json:",omitzero"`
+	Clock          ClockKey
+	Blurred        int `json:",omitempty"`
+
+	// Key seals the Segments, in which the oldest entries are: see fold.go. Unfolded is about the size of the rest.
+	Key      Key
+	Seals    []Seal    `json:",omitempty"` // later keys
+	Segments []Segment `json:",omitempty"`
+	Unfolded int       `json:",omitempty"`
+
+	// Weight is the size of each side's messages, as their limit counts it, and Stored that of the documents.
+	Weight [lanternpost.Upload]int64
+	Stored int64 `json:",omitempty"`
+	// Shredded counts the documents that have been deleted or cancelled.
+	Shredded int `json:",omitempty"`
+
+	// Sent has the IDs of the source's latest messages. SentMoved more spans are in their own record.
+	Sent      []format.Span `json:",omitempty"`
+	SentMoved int           `json:",omitempty"`
+	// Recent has the marks of the editors' latest messages: see marks.go.
+	Recent []byte `json:",omitempty"`
+	// Out tracks the replies. Only its count of those that are saved outlasts a session.
+	Out ledger.Outbox
+	// Unseen is set by a voiding.
+	Unseen *Unseen `json:",omitempty"`
+	// Unmarked has the Changed of each editor's last "Mark unread", in nanoseconds.
+	Unmarked map[string]int `json:",omitempty"`
+	// Returned is when the source last came back.
+	Returned time.Time `json:",omitzero"`
+
+	Attachment
+}
+
+// An Attachment is what a head knows of its latest session.
+type Attachment struct {
+	Session wick.SessionID
+	Chat    wick.StreamID
+	// The conversation had Replay entries when the session came. Replayed of them were replies, and Fresh of those saved.
+	Replay, Replayed, Fresh int `json:",omitempty"`
+	// Owed says that a returning source has yet to save that history, the states that it asked for, and the
+	// welcome. Told counts the spans and documents that have been looked at for the states. Once the welcome is
+	// written, Welcome is where on the chat it ends.
+	Owed    bool  `json:",omitempty"`
+	Told    int   `json:",omitempty"`
+	Welcome int64 `json:",omitempty"`
+	// Unavailable says that the history goes on without what is folded, since the archive is down.
+	Unavailable bool `json:",omitempty"`
+	// Notices are frames that wait for the welcome, or for room.
+	Notices []byte   `json:",omitempty"`
+	Uploads []Upload `json:",omitempty"`
+	Bearing Bearing  `json:"-"`
+}
+
+// A Bearing is where the streams stood when a head was saved: see mend.go.
+type Bearing struct {
+	// Taken and Given are the chat's bytes that had been filed, and written, while the session was open.
+	Taken, Given int64
+	// Answered counts the bulk streams that were done with by then.
+	Answered int
+}
+
+// Unseen are the replies that a source was not shown before it voided its codename: those that have at
+// least this position and this number.
+type Unseen struct{ Position, Seq int }
+
+// An Upload is a document that is arriving.
+type Upload struct {
+	Stream   wick.StreamID
+	Position int
+	Size     int64
+	Left     int64 // bytes not yet taken off the stream
+	Archived bool  `json:",omitempty"` // as in its parts
+	Cuts     int   `json:",omitempty"` // how many its parts have
+	// Revocations is how many there had been when its parts' key was drawn.
+	Revocations int `json:",omitempty"`
+}
+
+// A Key seals some segments, and gives them their name in the archive. Forgetting it erases them,
+// wherever copies may linger.
+type Key [32]byte
+
+// A ClockKey masks the times of one conversation's entries on one day.
+type ClockKey [16]byte
+
+// A Segment is a page in the archive. It begins where the one before it ends.
+type Segment struct {
+	End int
+	Sum uint32 // of its content
+}
+
+// A Seal is the key of a conversation's segments from an index on. Whoever stole the spool has the earlier ones, so
+// each revocation brings another.
+type Seal struct {
+	From, Revocations int
+	Key               Key
+}
+
+// A Page is runs that follow each other, from a position.
+type Page struct {
+	From int
+	Runs []Run
+	// Spare is what the conversation cannot do without, should its head be lost. Only the open page has it.
+	Spare []byte
+}
+
+// A Run is one entry, or a source's messages that arrived together, and whose IDs follow each other. So what a source
+// costs follows the packets that it sends, however many messages it packs into each.
+type Run struct {
+	Kind       lanternpost.Kind
+	Seq        int // of the first
+	Day        int
+	Hour       int64    // the time of day, masked: see blur.go
+	ID, Author string   // as an editor gave them
+	Texts      [][]byte // one body for each entry; a document's is empty
+	Header              // of the first; a document's is in its own record
+}
+
+// A Header is what the rules read of an entry, beside its kind and its length.
+type Header struct {
+	// Entry is zero in what was filed before the spool's level 5, whose IDs are derived.
+	Entry  format.EntryID    `json:",omitempty"`
+	Refers format.EntryID    `json:",omitempty"`
+	Format format.BodyFormat `json:",omitempty"`
+}
+
+// A Document is all that is known of one. It has no Time, which only its place in the log has.
+type Document struct {
+	lanternpost.Entry
+	Header Header `json:",omitzero"`
+	// Original is [format.File.Original].
+	Original lanternpost.Hash `json:",omitzero"`
+	Parts    *Parts           `json:",omitempty"` // nil once it is deleted
+}
+
+// Parts says where a document's bytes are. They are encrypted and stored in runs of at most
+// [format.PartSize], called parts.
+type Parts struct {
+	Name string // random
+	Key  format.DocumentKey
+	// Earlier has the keys of the first parts, if a revocation came while the document was arriving.
+	Earlier []EarlierKey `json:",omitempty"`
+	// Archived says that they belong in the archive. Each part then ends at a multiple of
+	// PartSize, at one of the Cuts, or with the document.
+	Archived bool    `json:",omitempty"`
+	Cuts     []int64 `json:",omitempty"`
+	// Spool is the box whose records hold them: all of them if there is no archive, and otherwise those that it has
+	// yet to take. That is the conversation's own, unless they arrived before the spool's level 5.
+	Spool wick.SessionID `json:",omitzero"`
+	// Hashing is SHA-256's state after the parts so far.
+	Hashing []byte `json:",omitempty"`
+}
+
+// An EarlierKey opens the parts that start before an offset.
+type EarlierKey struct {
+	Before int64
+	Key    format.DocumentKey
+}
+
+// A Chore is what a name still needs of the archive: one of these, or else a [Sweep].
+type Chore string
+
+const (
+	// ChoreMove takes the parts that are in the box.
+	ChoreMove Chore = "move"
+	// ChoreMemo puts an empty memo under the name.
+	ChoreMemo Chore = "memo"
+)
+
+// A Visit is a session that has no conversation.
+type Visit struct {
+	Stage  VisitStage
+	Opened time.Time
+	Chat   wick.StreamID
+	// Lookup and Known are from a return's hello.
+	Lookup lanternpost.ID `json:",omitzero"`
+	Known  wick.SessionID `json:",omitzero"`
+	// Behind is the open session that had the conversation when this one was last sent a probe. Probe is where
+	// on the chat that ends, or zero once the source has saved it.
+	Behind wick.SessionID `json:",omitzero"`
+	Probe  int64          `json:",omitempty"`
+}
+
+// A VisitStage is how far a session has got towards a conversation.
+type VisitStage uint8
+
+// The stages of a visit.
+const (
+	Mute       VisitStage = iota // its source has not said hello
+	Returning                    // it has, and waits for its conversation
+	TurnedAway                   // it has been told that there is none here
+)
+
+// A Pointer leads to a box from a name: a head's Lookup, or an ID that is not the box's own. It counts only if
+// the head has that name. A shared entry holds several, each as its name and then its box.
+type Pointer struct {
+	Name lanternpost.ID
+	Box  wick.SessionID
+}

@@ -1,0 +1,129 @@
+package conversation
+
+// This file takes what a source writes on the chat. An entry that is filed already is dropped, so the spool
+// remembers every ID. A device counts its IDs up, and so they take a span for each session, and not a key each.
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// maxSent is the most spans that the head keeps. In most conversations there never are so many.
+const maxSent = 8
+
+// receive takes the whole frames that have arrived, even if what follows them is malformed.
+func (s *Step) receive() (err error) {
+	arrived := s.tx.Peek(s.Chat)
+	used := 0
+	var run Run // messages that are counted as sent, and still to be filed
+	for err == nil {
+		var frame format.Frame
+		var size int
+		if frame, size, err = format.Decode(arrived[used:]); frame == nil {
+			break
+		}
+		if err = s.take(frame, &run); err == nil {
+			used += size
+		}
+	}
+	s.fileMessages(&run)
+	if used == 0 {
+		return err
+	}
+	return errors.Join(err, s.tx.Release(s.Chat, used))
+}
+
+func (s *Step) take(frame format.Frame, run *Run) error {
+	if e, ok := frame.(format.Entry); ok && e.Kind == format.Message {
+		return s.takeMessage(e, run)
+	}
+	s.fileMessages(run)
+	if err := s.chargeControl(); err != nil {
+		return err
+	}
+	switch f := frame.(type) {
+	case format.Choice:
+		s.choose(f)
+	case format.Cancel:
+		return s.cancel(f.ID)
+	default:
+		return format.ErrMalformed
+	}
+	return nil
+}
+
+func (s *Step) takeMessage(e format.Entry, run *Run) error {
+	switch {
+	case e.ID.Legacy():
+		return format.ErrMalformed
+	case s.hasSent(e.ID):
+		return nil
+	case !s.roomToNote(e.ID) || s.Weight[lanternpost.FromSource]+format.Weight(e.Body) > format.MaxChat:
+		return format.ErrMalformed
+	}
+	s.Weight[lanternpost.FromSource] += format.Weight(e.Body)
+	s.noteSent(e.ID)
+	follows := e.ID == run.Entry+format.EntryID(len(run.Texts)) && e.Refers == 0 && e.Format == run.Format
+	if !follows || len(run.Texts) == maxRun || run.size()+len(e.Body) > format.MaxText {
+		s.fileMessages(run)
+		run.Header = Header{e.ID, e.Refers, e.Format}
+	}
+	run.Texts = append(run.Texts, bytes.Clone(e.Body)) // the entries outlive the step, and so must not point into the stream
+	return nil
+}
+
+// fileMessages adds a run of the source's to the log, unless it is empty, and empties it.
+func (s *Step) fileMessages(run *Run) {
+	if len(run.Texts) > 0 {
+		s.Filed += int64(recordCost + run.size())
+		s.Received = append(s.Received, s.file(*run)...)
+	}
+	*run = Run{Kind: lanternpost.FromSource}
+}
+
+// movedSpans returns those that have left the head. A step reads them at most once.
+func (s *Step) movedSpans() []format.Span {
+	if s.moved == nil && s.SentMoved > 0 {
+		s.moved = []format.Span{}
+		decode(s.tx.Get(sentKey), func(c *codec) { c.spans(&s.moved) }) // those that are lost count as never sent
+	}
+	return s.moved
+}
+
+func (s *Step) hasSent(id format.EntryID) bool {
+	has := func(span format.Span) bool { return span.Has(id) }
+	return slices.ContainsFunc(s.Sent, has) || slices.ContainsFunc(s.movedSpans(), has)
+}
+
+// extended returns the span in the head that an ID would lengthen, or nil.
+func (s *Step) extended(id format.EntryID) *format.Span {
+	for i := range s.Sent {
+		if span := &s.Sent[i]; span.Last()+1 == id && span.Count < math.MaxUint16 {
+			return span
+		}
+	}
+	return nil
+}
+
+func (s *Step) roomToNote(id format.EntryID) bool {
+	return s.SentMoved+len(s.Sent) < format.MaxSpans || s.extended(id) != nil
+}
+
+func (s *Step) noteSent(id format.EntryID) {
+	if span := s.extended(id); span != nil {
+		span.Count++
+		return
+	}
+	if len(s.Sent) == maxSent {
+		s.moved = append(s.movedSpans(), s.Sent...)
+		s.SentMoved = len(s.moved)
+		s.Sent = nil
+		s.tx.Put(sentKey, encode(func(c *codec) { c.spans(&s.moved) }))
+	}
+	s.Sent = append(s.Sent, format.Span{First: id, Count: 1})
+}

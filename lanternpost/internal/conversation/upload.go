@@ -1,0 +1,298 @@
+package conversation
+
+// A document's bytes go through the cluster's log once. With an archive they wait in their stream,
+// where Wick has saved them, until the mover has put them in the archive. With none, the
+// step that receives them turns them into records, and so Wick never saves them as the stream's.
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const (
+	// maxStored bounds one conversation's documents, each counted as at least
+	// minStored, so that neither large nor empty ones are free to a flooder.
+	maxStored = 16 << 30
+	minStored = 1 << 20
+
+	// minSpooled is the least that is worth a record, unless it ends the document. Wick
+	// delivers a busy upload in larger pieces than this.
+	minSpooled = 64 << 10
+	// maxSpooled is what one step turns into records. The next step goes on from there.
+	maxSpooled = 2 << 20
+	// A document keeps its conversation from expiring while it arrives. Editors are told of each touch, so they are few.
+	touchEvery = time.Hour
+)
+
+// takeUploads reads offers, and sends on their way the bytes that have arrived.
+func (s *Step) takeUploads() error {
+	if s.over() {
+		return nil // closeUploads takes it from here
+	}
+	open := 0
+	for _, st := range s.status.Streams {
+		var err error
+		switch {
+		case st.ID == s.Chat:
+		case st.Reset:
+			err = s.abandon(st)
+		case st.WriteClosed: // it has its receipt
+			err = s.tx.Release(st.ID, int(held(s.tx, st.ID)))
+		case st.Class != wick.Bulk || open == format.MaxUploads:
+			err = format.ErrMalformed
+		default:
+			open++
+			err = s.takeUpload(st)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// abandon gives up a stream that its source has reset. A document that had no verdict is cancelled,
+// and nothing of it is kept.
+func (s *Step) abandon(st wick.StreamStatus) error {
+	if i := s.findUpload(st.ID); i >= 0 {
+		d, err := s.document(s.Uploads[i].Position)
+		if err != nil {
+			return err
+		}
+		d.Document.Cancelled = true
+		s.shred(&d, s.Uploads[i].Size-s.Uploads[i].Left+held(s.tx, st.ID)) // or cancelling would be a way round every quota
+		if err := s.finish(i, &d, lanternpost.Damaged); err != nil {
+			return err
+		}
+	}
+	if st.WriteClosed && st.Received == st.Released {
+		return nil
+	}
+	return s.tx.Reset(st.ID)
+}
+
+func (s *Step) findUpload(stream wick.StreamID) int {
+	return slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.Stream == stream })
+}
+
+func (s *Step) takeUpload(st wick.StreamStatus) error {
+	if s.findUpload(st.ID) < 0 {
+		if err := s.takeOffer(st); err != nil {
+			return err
+		}
+	}
+	i := s.findUpload(st.ID)
+	if i < 0 {
+		return nil
+	}
+	if err := s.renewKey(&s.Uploads[i]); err != nil {
+		return err
+	}
+	u := s.Uploads[i]
+	held := held(s.tx, st.ID)
+	switch {
+	case st.EOF && held < u.Left:
+		return s.giveUp(i)
+	case u.Left == 0, !u.Archived && held >= min(u.Left, minSpooled):
+		return s.spool(i)
+	case u.Archived && u.movable(held, s.status.SpoolFull) > 0:
+		s.Move = true
+	}
+	return nil
+}
+
+func (s *Step) takeOffer(st wick.StreamStatus) error {
+	frame, n, err := format.Decode(s.tx.PeekFirst(st.ID, format.MaxFrame))
+	if frame == nil && err == nil && !st.EOF {
+		return nil
+	}
+	e, ok := frame.(format.Entry)
+	if !ok || e.Kind != format.Document || e.ID.Legacy() {
+		return format.ErrMalformed
+	}
+	if err := s.tx.Release(st.ID, n); err != nil {
+		return err
+	}
+	if d, found := s.findDocument(e.ID); found {
+		return errors.Join(s.chargeControl(), s.receipt(st.ID, d.state()))
+	}
+	f := e.File
+	if s.Spam || s.Stored+max(f.Size, minStored) > maxStored {
+		return s.receipt(st.ID, stateOf(e.ID, format.Fate{Verdict: format.Declined}))
+	}
+	s.Stored += max(f.Size, minStored)
+	d := Document{
+		Entry: lanternpost.Entry{
+			Kind: lanternpost.Upload, Seq: int(e.Number),
+			Document: &lanternpost.Document{Name: string(e.Body), Size: f.Size, Hash: f.Hash, Sealed: f.Sealed},
+		},
+		Header: Header{e.ID, e.Refers, e.Format}, Original: f.Original,
+		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.world.Archive},
+	}
+	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}})[0].Position
+	s.preview(e.Format, []byte(d.Document.Name))
+	s.saveDocument(&d)
+	s.index(&d)
+	s.Uploads = append(s.Uploads, Upload{
+		Stream: st.ID, Position: d.Position, Size: f.Size, Left: f.Size, Archived: d.Parts.Archived, Revocations: s.status.Revocations,
+	})
+	return nil
+}
+
+// renewKey gives the rest of an upload a new key after a revocation, since whoever stole the spool has the old one.
+func (s *Step) renewKey(u *Upload) error {
+	if u.Revocations >= s.status.Revocations {
+		return nil
+	}
+	d, err := s.document(u.Position)
+	if err != nil {
+		return err
+	}
+	d.Parts.Earlier = append(d.Parts.Earlier, EarlierKey{d.Document.Saved, d.Parts.Key})
+	d.Parts.Key = format.NewDocumentKey()
+	s.saveDocument(&d)
+	u.Revocations = s.status.Revocations
+	s.dirty = true
+	return nil
+}
+
+// spool turns the bytes that the ith upload has on its stream into records, as far as one step may.
+func (s *Step) spool(i int) error {
+	u := s.Uploads[i]
+	d, err := s.document(u.Position)
+	if err != nil {
+		return err
+	}
+	arrived := s.tx.PeekFirst(u.Stream, int(min(u.Left, maxSpooled-s.spooled)))
+	used := 0
+	for used < len(arrived) {
+		size := min(len(arrived)-used, format.PartSize)
+		if u.Archived && size < d.ArchivedSize(d.Document.Saved) {
+			break // it has a whole part's room in the next step
+		} else if u.Archived {
+			size = d.ArchivedSize(d.Document.Saved)
+		}
+		part, err := d.Seal(arrived[used : used+size])
+		if err != nil {
+			return err
+		}
+		s.tx.Put(PartKey(d.Parts.Name, part.From), part.Bytes)
+		d.Parts.Spool = s.world.Box
+		used += size
+	}
+	s.spooled += int64(used)
+	if u.Archived && used > 0 {
+		s.Owe(Errand{d.Parts.Name, ChoreMove})
+	}
+	return s.release(i, &d, used)
+}
+
+// release takes n bytes, which d now counts as saved, off the ith upload's stream. After the last
+// it gives the verdict.
+func (s *Step) release(i int, d *Document, n int) error {
+	u := &s.Uploads[i]
+	if err := s.tx.Release(u.Stream, n); err != nil {
+		return err
+	}
+	u.Left -= int64(n)
+	u.Cuts = len(d.Parts.Cuts)
+	s.dirty = true
+	if u.Left == 0 || s.world.Now().Sub(s.Active) > touchEvery {
+		s.touch(s.stamp())
+	}
+	if u.Left == 0 {
+		return s.finish(i, d, d.verdict())
+	}
+	s.saveDocument(d)
+	return nil
+}
+
+func (s *Step) receipt(stream wick.StreamID, state format.State) error {
+	if st, ok := s.tx.Stream(stream); !ok || st.Reset || st.Refused || s.status.State != wick.Open {
+		return nil
+	}
+	// Wick has room for so short an answer even when the spool is full.
+	if _, err := s.tx.Write(stream, format.Encode(state)); err != nil {
+		return err
+	}
+	return s.tx.CloseWrite(stream)
+}
+
+// finish gives the ith upload, whose record is d, its verdict.
+func (s *Step) finish(i int, d *Document, verdict lanternpost.Verdict) error {
+	stream := s.Uploads[i].Stream
+	s.Uploads = slices.Delete(s.Uploads, i, i+1)
+	s.dirty = true
+	d.Document.Verdict = verdict
+	if d.Parts != nil {
+		d.Parts.Hashing = nil
+	}
+	s.saveDocument(d)
+	s.Received = append(s.Received, d.Entry)
+	err := s.receipt(stream, d.state())
+	s.status.Streams = s.tx.Status().Streams
+	return err
+}
+
+// giveUp finishes the ith upload, which can never be whole.
+func (s *Step) giveUp(i int) error {
+	d, err := s.document(s.Uploads[i].Position)
+	if err != nil {
+		return err
+	}
+	offered := d.stored()
+	d.Document.Verdict = lanternpost.Damaged
+	// Its source sends it again, so what never came must not count. What came and was not saved does, in a round figure.
+	s.Stored = max(s.Stored-offered, 0) + d.stored() + held(s.tx, s.Uploads[i].Stream)/minStored*minStored
+	return s.finish(i, &d, lanternpost.Damaged)
+}
+
+// stored returns what a document counts towards maxStored.
+func (d *Document) stored() int64 {
+	if d.Document.Verdict == lanternpost.Damaged {
+		return max(d.Document.Saved, minStored)
+	}
+	return max(d.Document.Size, minStored)
+}
+
+// closeUploads gives every document of a session that is over its verdict, in as many steps as that
+// takes. The streams go with the session, and the archive may be down for days. So the rest of a
+// document that arrived whole becomes records, for the archive to take when it can (chore.go).
+func (s *Step) closeUploads() error {
+	if err := s.takeLastOffers(); err != nil {
+		return err
+	}
+	for _, u := range slices.Clone(s.Uploads) {
+		var err error
+		i := s.findUpload(u.Stream)
+		if s.Stage == Live && held(s.tx, u.Stream) >= u.Left {
+			err = s.spool(i)
+		} else {
+			err = s.giveUp(i)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeLastOffers reads the offers that came too late for takeUploads.
+func (s *Step) takeLastOffers() error {
+	for _, st := range s.tx.Status().Streams {
+		unread := st.Class == wick.Bulk && st.Released == 0 && st.Received > 0 && !st.Reset
+		if !unread || s.Stage != Live || len(s.Uploads) == format.MaxUploads {
+			continue
+		}
+		if err := s.takeOffer(st); err != nil && !errors.Is(err, format.ErrMalformed) {
+			return err
+		}
+	}
+	return nil
+}
