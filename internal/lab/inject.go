@@ -21,6 +21,11 @@ type injector struct {
 	zero    time.Time
 	strikes []scenario.Strike // those on this node
 	meter   *record.Meter
+
+	hits      func(*scenario.Strike) bool // tells of those that are undecided
+	fail      func(error)                 // ends the process, if it cannot do its part
+	partition partition
+	disk      slowDisk
 }
 
 // weather is what one node suffers at one instant.
@@ -40,6 +45,10 @@ func (j *injector) weatherAt(t time.Time) weather {
 	for i := range j.strikes {
 		s := &j.strikes[i]
 		if !inForce(s, t.Sub(j.zero)) {
+			continue
+		}
+		if s.Undecided {
+			w.silent = w.silent || j.partition.cut.Load()
 			continue
 		}
 		switch s.Do {
@@ -117,21 +126,34 @@ func (j *injector) hooks(ctx context.Context) node.Hooks {
 		}
 	}()
 
-	isolations := slices.DeleteFunc(slices.Clone(j.strikes), func(s scenario.Strike) bool { return s.Do != scenario.Isolate })
-	if len(isolations) == 0 {
-		return h
+	if slices.ContainsFunc(j.strikes, func(s scenario.Strike) bool { return s.Do == scenario.Isolate }) {
+		h.Dial = j.partition.dial
+		h.Listen = j.partition.listen
 	}
-	p := new(partition)
-	h.Dial = p.dial
-	h.Listen = p.listen
-	go follow(ctx, j.zero, isolations, func(_ *scenario.Strike, on bool) { p.cut.Store(on) })
+	go follow(ctx, j.zero, j.strikes, j.hits, j.suffer)
 	return h
+}
+
+// suffer begins or ends a strike on the node's sockets or its disk.
+func (j *injector) suffer(s *scenario.Strike, on bool) {
+	switch s.Do {
+	case scenario.Isolate:
+		j.partition.cut.Store(on)
+	case scenario.Slow:
+		var delay time.Duration
+		if on {
+			delay = s.SyncDelay
+		}
+		if err := j.disk.set(delay); err != nil {
+			j.fail(err)
+		}
+	}
 }
 
 // follow calls do when each of one target's strikes begins, and when it is
 // undone. They never overlap. It passes over those that were undone before it
-// was called, which happens when a host has been restarted.
-func follow(ctx context.Context, zero time.Time, strikes []scenario.Strike, do func(s *scenario.Strike, on bool)) {
+// was called, which happens when a host has been restarted, and those that are undecided and hit another.
+func follow(ctx context.Context, zero time.Time, strikes []scenario.Strike, hits func(*scenario.Strike) bool, do func(s *scenario.Strike, on bool)) {
 	called := time.Since(zero)
 	for i := range strikes {
 		s := &strikes[i]
@@ -140,6 +162,9 @@ func follow(ctx context.Context, zero time.Time, strikes []scenario.Strike, do f
 		}
 		if !sleepUntil(ctx, zero.Add(s.At)) {
 			return
+		}
+		if s.Undecided && !hits(s) {
+			continue
 		}
 		do(s, true)
 		if s.Undo() == scenario.Never || !sleepUntil(ctx, zero.Add(s.Undo())) {

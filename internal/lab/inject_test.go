@@ -90,7 +90,7 @@ func TestFollowJoinsLate(t *testing.T) {
 		zero := time.Now().Add(-25 * s)
 		strikes := []scenario.Strike{strike("over", 0, 10*s), strike("begun", 20*s, 10*s), strike("last", 30*s, 0)}
 		var got []string
-		follow(t.Context(), zero, strikes, func(s *scenario.Strike, on bool) {
+		follow(t.Context(), zero, strikes, nil, func(s *scenario.Strike, on bool) {
 			got = append(got, fmt.Sprint(time.Since(zero), " ", s.Do, " ", on))
 		})
 		if want := []string{"25s begun true", "30s begun false", "30s last true"}; !slices.Equal(got, want) {

@@ -20,6 +20,8 @@
 //	  newsroom.go, desk.go             an intake node, with its desk
 //	timetable.go                     the traffic, as far as it is settled
 //	inject.go, partition.go          the faults that a process does to itself
+//	distance.go, slowdisk_linux.go   an intake node's distance from other sites, and its slow disk
+//	umpire.go                        whom a fault on a leader strikes
 //	witness.go                       the lab's own account of the blocks
 //	handin.go, judge.go              how the hosts judge a large run themselves
 //	merge.go                         from records or judgements to the report

@@ -129,6 +129,7 @@ func TestRuns(t *testing.T) {
 	}
 	start("smoke", func(t *testing.T) { testOneHost(t, "../../scenarios/smoke.toml", 1) })
 	start("every fault", func(t *testing.T) { testOneHost(t, "testdata/every-fault.toml", 16) })
+	start("sites and leaders", testSitesAndLeaders)
 	start("many hosts", testManyHosts)
 	start("several cells", testSeveralCells)
 	runs.Wait()

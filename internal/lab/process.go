@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -102,6 +103,8 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 
 func (p *process) hooks(ctx context.Context) node.Hooks {
 	j := &injector{network: p.scenario.Network, role: p.self.Role(), zero: p.zero, strikes: strikesOn(p.Name, p.layout.Strikes), meter: &p.meter}
+	j.hits = p.layout.hits(ctx, p.Name)
+	j.fail = func(err error) { log.Fatal(err) } // the report then has a crash
 	return j.hooks(ctx)
 }
 

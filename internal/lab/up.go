@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ func Up(ctx context.Context, network scenario.Network, web *Web, dir string, con
 		if err != nil {
 			return err
 		}
-	} else if l.Scenario.Network != network || l.Scenario.Duration > 0 {
+	} else if !reflect.DeepEqual(l.Scenario.Network, network) || l.Scenario.Duration > 0 {
 		return fmt.Errorf("%s holds a network with other settings; remove it, or choose another folder", dir)
 	}
 	if web != nil {

@@ -24,7 +24,7 @@ type strike struct {
 
 // stops says whether a node under s does no useful work.
 func (s *strike) stops() bool {
-	return s.do != scenario.Replay && (s.do != scenario.Degrade || s.loss >= 1)
+	return s.do != scenario.Replay && s.do != scenario.Slow && (s.do != scenario.Degrade || s.loss >= 1)
 }
 
 type faults struct {

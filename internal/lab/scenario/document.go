@@ -279,13 +279,18 @@ func (t *table) number(key string, least, most float64) float64 {
 }
 
 func (t *table) duration(key string) time.Duration {
-	s, _ := t.value(key).(string)
-	d, err := time.ParseDuration(s)
-	if err != nil || d < 0 || d > maxDuration {
+	d, ok := asDuration(t.value(key))
+	if !ok {
 		t.fail(key, `must be a duration of up to 30 days, such as "450ms" or "90s"`)
 		return 0
 	}
 	return d
+}
+
+func asDuration(value any) (d time.Duration, ok bool) {
+	s, _ := value.(string)
+	d, err := time.ParseDuration(s)
+	return d, err == nil && d >= 0 && d <= maxDuration
 }
 
 func (t *table) positiveDuration(key string) time.Duration {

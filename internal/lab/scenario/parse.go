@@ -76,7 +76,7 @@ func Parse(file string, text []byte, scale float64, sets []string) (*Scenario, e
 		s.Surges = append(s.Surges, s.readSurge(t))
 	}
 	for _, t := range t.tables("fault") {
-		s.Faults = append(s.Faults, readFault(t))
+		s.Faults = append(s.Faults, s.readFault(t))
 	}
 	if t.has("expect") {
 		s.Expect = readLimits(t.table("expect"), "")
@@ -103,6 +103,7 @@ func readNetwork(t *table) Network {
 	if t.has("key_lifetime") {
 		n.KeyLifetime = t.positiveDuration("key_lifetime")
 	}
+	n.readSites(t)
 	layers, _ := t.value("relays").([]any)
 	for i := range min(len(layers), len(n.Relays)) {
 		if count, _ := layers[i].(int64); count > 0 && count <= MaxNodes {
@@ -212,11 +213,11 @@ func (s *Scenario) readSurge(t *table) Surge {
 	return surge
 }
 
-func readFault(t *table) Fault {
+func (s *Scenario) readFault(t *table) Fault {
 	f := Fault{
 		At:     t.duration("at"),
-		Do:     t.oneOf("do", Kill, Wipe, Rollback, Pause, Isolate, Blackhole, Degrade, Replay),
-		Target: t.oneOf("target", Relay, "relay:1", "relay:2", "relay:3", Gateway, Authority, Intake, Source),
+		Do:     t.oneOf("do", Kill, Wipe, Rollback, Pause, Isolate, Blackhole, Degrade, Replay, Slow),
+		Target: t.oneOf("target", Relay, "relay:1", "relay:2", "relay:3", Gateway, Authority, Intake, Source, Site, Leader),
 		Count:  t.integer("count", 0, maxSessions),
 	}
 	if t.has("for") {
@@ -234,8 +235,11 @@ func readFault(t *table) Fault {
 	if t.has("after") || f.Do == Replay {
 		f.After = t.duration("after")
 	}
+	if t.has("sync_delay") || f.Do == Slow {
+		f.SyncDelay = t.positiveDuration("sync_delay")
+	}
 
-	for key, do := range map[string]string{"loss": Degrade, "duplicate": Degrade, "link_delay": Degrade, "after": Replay} {
+	for key, do := range map[string]string{"loss": Degrade, "duplicate": Degrade, "link_delay": Degrade, "after": Replay, "sync_delay": Slow} {
 		if t.has(key) && f.Do != do && f.Do != "" {
 			t.fail(key, "belongs with do = %q; remove it, or change do", do)
 		}
@@ -245,6 +249,12 @@ func readFault(t *table) Fault {
 	case f.Do == "" || f.Target == "": // already reported
 	case onPackets && f.Target != Gateway && !strings.HasPrefix(f.Target, Relay):
 		t.fail("target", "must be a relay or a gateway when do = %q", f.Do)
+	case f.Do == Slow && f.Target != Intake && f.Target != Leader:
+		t.fail("target", `must be "intake" or "leader" when do = "slow"`)
+	case f.Target == Site && f.Do == Rollback:
+		t.fail("do", `must be "kill", "wipe", "pause" or "isolate" for a site`)
+	case f.Target == Site && s.Network.Sites == 0 && len(t.doc.problems) == 0:
+		t.fail("target", `= "site" needs sites in [network]`)
 	case f.Target == Source && f.Do != Kill && f.Do != Isolate:
 		t.fail("do", `must be "kill" or "isolate" for a source`)
 	case f.Do == Degrade && f.Loss == nil && f.Duplicate == nil && f.LinkDelay == nil:

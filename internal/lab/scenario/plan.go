@@ -77,20 +77,6 @@ func (m *Message) Seq() int {
 	return m.Number
 }
 
-// A Strike is a fault with its targets drawn.
-type Strike struct {
-	Fault
-	Nodes []string // a source is named by its session
-}
-
-// Undo is when the strike is undone, or Never.
-func (s *Strike) Undo() time.Duration {
-	if s.For == 0 {
-		return Never
-	}
-	return s.At + s.For
-}
-
 // The plan is drawn without watching the run, so it allows a generous time for
 // what only the run can know. These count round trips of the scenario's network.
 const (
@@ -119,6 +105,7 @@ type Attendance struct {
 // that comes before its time, so a run can follow a plan and draw it again.
 func (s *Scenario) Draw(a *Attendance) *Plan {
 	d := &drawer{s: s, plan: Plan{District: s.District}, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
+	d.perhapsFaulty = map[string]time.Duration{}
 	d.openSessions(cmp.Or(a, new(Attendance)))
 
 	// Steps that fall together run in this order. Each table has a generator of
@@ -191,6 +178,9 @@ type drawer struct {
 	ranks  []seat
 	busy   []time.Duration          // as plan.Sessions: until when it may have work under way
 	faulty map[string]time.Duration // by name: until when a fault is in force
+
+	undecided     int                      // strikes so far
+	perhapsFaulty map[string]time.Duration // as faulty, for the candidates of those
 }
 
 type step struct {
@@ -297,23 +287,6 @@ func (d *drawer) surge(rng *rand.Rand, s Surge) {
 		at := s.At + seconds(s.Over.Seconds()*float64(district.Number(i))/float64(len(sessions)*district.Stride()))
 		d.burst(rng, Message{At: at, Session: session, From: Editor}, s.Messages, s.Gap, s.Bytes)
 	}
-}
-
-func (d *drawer) strike(rng *rand.Rand, f Fault) {
-	names := d.s.Network.Nodes(f.Target)
-	rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	if f.Target == Source {
-		f.Count = d.s.District.Part(f.Count)
-		for _, session := range d.openAt(rng, f.At) {
-			names = append(names, SessionName(session))
-		}
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return d.faulty[name] > f.At })
-	s := Strike{f, slices.Clone(names[:min(len(names), f.Count)])}
-	for _, name := range s.Nodes {
-		d.faulty[name] = s.Undo()
-	}
-	d.plan.Strikes = append(d.plan.Strikes, s)
 }
 
 // replace closes an idle session and gives its rank to a new one.
