@@ -3,6 +3,7 @@ package intake
 import (
 	"testing"
 
+	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/cells"
@@ -11,8 +12,9 @@ import (
 )
 
 func TestGoldenRecords(t *testing.T) {
-	golden.Record[pageRequest](t, "page-request", replica.SpoolFormat)
-	golden.Record[remotePage](t, "page", replica.SpoolFormat)
+	ranges := version.Format{Name: string(rangeMethod), Oldest: 2, Newest: 2}
+	golden.Record[pageRequest](t, "page-request", ranges)
+	golden.Record[remotePage](t, "page", ranges)
 	golden.Record[cells.List](t, "cells", replica.SpoolFormat)
 	golden.Record[cells.State](t, "cell-state", replica.SpoolFormat)
 }

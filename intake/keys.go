@@ -49,6 +49,9 @@ func parseRecord(e store.Entry) (r Record, err error) {
 // A pager reads at most limit entries that start with prefix and sort later than after.
 type pager func(prefix, after string, limit int) ([]store.Entry, error)
 
+// An instants returns a pager whose reads are all of the instant of its first. One that is used for too long fails with [store.ErrCompacted].
+type instants func() pager
+
 // A page starts small and grows while it is light, since a value may be a counter or a chunk of a document.
 const (
 	firstPage = 8

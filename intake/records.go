@@ -49,7 +49,7 @@ func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) it
 
 // RecordsAfter is Records, from the first that sorts later than after. That and prefix must be of one table.
 func (n *Node) RecordsAfter(ctx context.Context, id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
-	return n.pagerOf(ctx, id.Cell()).anywhere(id, prefix, after)
+	return n.instantsOf(ctx, id.Cell()).anywhere(id, prefix, after)
 }
 
 // Watch calls fn for every record of a table in every session of this node's cell, and then for each change, until

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/vault"
@@ -182,28 +181,14 @@ func TestRecordsAreAllReadHoweverOftenTheyArePackedMeanwhile(t *testing.T) {
 	v := vault.Last(session.ID)
 	v.Add(session)
 	packed := []store.Entry{{Key: v.Key, Value: v.Changes()[0].Value}}
-	// Each letter says where they are at one read: under their keys, or in the vault. They stay where the last says.
-	for _, places := range []string{"k", "v", "kv", "vk", "kvk", "vkkv", "kvkkv", "kvkkvkkv"} {
-		reads := 0
-		page := pager(func(prefix, after string, limit int) (found []store.Entry, _ error) {
-			all := keys
-			if places[min(reads, len(places)-1)] == 'v' {
-				all = packed
-			}
-			reads++
-			for _, e := range all {
-				if strings.HasPrefix(e.Key, prefix) && e.Key > after && len(found) < limit {
-					found = append(found, e)
-				}
-			}
-			return found, nil
-		})
+	for _, moves := range [][]int{{}, {0}, {1}, {0, 1}, {1, 2}, {0, 1, 3}, {1, 2, 4}, {1, 2, 4, 5, 7}, {3, 4, 5, 6}} {
+		s := restless{keys: keys, vault: packed, moves: moves, forgets: true}
 		count := 0
-		for range page.anywhere(session.ID, "log/", "") {
+		for range instants(s.instant).anywhere(session.ID, "log/", "") {
 			count++
 		}
 		if count != len(keys) {
-			t.Errorf("%s: %d records were read", places, count)
+			t.Errorf("with moves before the reads %v, %d records were read", moves, count)
 		}
 	}
 }
@@ -214,31 +199,38 @@ type restless struct {
 	moves       []int
 	packed      bool
 	reads       int
-	unpacked    bool // since the reader last yielded
-	hasty       bool // it has been packed again even so
+	forgets     bool // an instant, as soon as there has been a move since
 }
 
-func (s *restless) read(prefix, after string, limit int) (found []store.Entry, _ error) {
-	if slices.Contains(s.moves, s.reads) {
-		s.hasty = s.hasty || s.unpacked
-		s.unpacked = s.packed
-		s.packed = !s.packed
+func (s *restless) instant() pager {
+	var all []store.Entry
+	return func(prefix, after string, limit int) ([]store.Entry, error) {
+		moved := slices.Contains(s.moves, s.reads)
+		s.packed = s.packed != moved
+		s.reads++
+		switch {
+		case all == nil && s.packed:
+			all = s.vault
+		case all == nil:
+			all = s.keys
+		case moved && s.forgets:
+			return nil, store.ErrCompacted
+		}
+		return pageOf(all, prefix, after, limit), nil
 	}
-	s.reads++
-	all := s.keys
-	if s.packed {
-		all = s.vault
-	}
+}
+
+func pageOf(all []store.Entry, prefix, after string, limit int) (found []store.Entry) {
 	for _, e := range all {
 		if strings.HasPrefix(e.Key, prefix) && e.Key > after && len(found) < limit {
 			found = append(found, e)
 		}
 	}
-	return found, nil
+	return found
 }
 
-// readAmidMoves reads several tables with every timing of up to three moves, and judges those that are hasty, or the others.
-func readAmidMoves(t *testing.T, hasty bool) {
+// readAmidMoves reads several tables with every timing of up to three moves.
+func readAmidMoves(t *testing.T, forgets bool) {
 	const reads = 40
 	want := []string{"a", "a-b/1", "a/1", "a/2", "a/3", "a/4", "a/5", "a/6", "a/7", "a/8", "a/9", "b/1"}
 	var session vault.Session
@@ -252,17 +244,16 @@ func readAmidMoves(t *testing.T, hasty bool) {
 	v.Add(session)
 	packed := []store.Entry{{Key: v.Key, Value: v.Changes()[0].Value}}
 	for i := range 2 * reads * reads * reads {
-		s := restless{keys: keys, vault: packed, packed: i%2 == 0, moves: []int{i / 2 % reads, i / 2 / reads % reads, i / 2 / reads / reads}}
+		s := restless{keys: keys, vault: packed, forgets: forgets, packed: i%2 == 0, moves: []int{i / 2 % reads, i / 2 / reads % reads, i / 2 / reads / reads}}
 		if !slices.IsSorted(s.moves) {
 			continue
 		}
 		var got []string
-		for r, err := range pager(s.read).anywhere(session.ID, "", "") {
+		for r, err := range instants(s.instant).anywhere(session.ID, "", "") {
 			must.Succeed(t, err)
 			got = append(got, r.Key)
-			s.unpacked = false // the caller may dwell on it
 		}
-		if s.hasty == hasty && !slices.Equal(got, want) {
+		if !slices.Equal(got, want) {
 			t.Fatalf("with moves before the reads %v, only %q were read", s.moves, got)
 		}
 	}
@@ -271,8 +262,5 @@ func readAmidMoves(t *testing.T, hasty bool) {
 func TestNoTableIsSkippedThoughASessionMovesAsItIsRead(t *testing.T) { readAmidMoves(t, false) }
 
 func TestRecordsAreAllReadThoughASessionIsUnpackedAndPackedBetweenTwoOfThem(t *testing.T) {
-	if known.Bug(t, 710) {
-		return
-	}
 	readAmidMoves(t, true)
 }

@@ -41,17 +41,20 @@ func (n *Node) insist(cell wick.Cell) peer.Send {
 	}
 }
 
-const rangeMethod peer.Method[pageRequest, remotePage] = "wick.range/1"
+const rangeMethod peer.Method[pageRequest, remotePage] = "wick.range/2"
 
 // A pageRequest is a pager's arguments. Keys need not be text, so they travel as bytes.
 type pageRequest struct {
 	Prefix, After []byte
 	Limit         int
+	Revision      int64 // zero for the latest
 }
 
 type remotePage struct {
-	Entries []remoteEntry
-	Cut     bool // there may be more within the limit
+	Entries   []remoteEntry
+	Cut       bool // there may be more within the limit
+	Revision  int64
+	Compacted bool // the cell no longer has the revision that was asked for
 }
 
 type remoteEntry struct{ Key, Value []byte }
@@ -61,7 +64,15 @@ func (n *Node) readPage(ctx context.Context, req pageRequest) (page remotePage, 
 	if !strings.HasPrefix(string(req.Prefix), recordSpace) && !strings.HasPrefix(string(req.Prefix), vault.Space) {
 		return page, errors.New("only records can be read from another cell")
 	}
-	entries, err := n.pager(ctx)(string(req.Prefix), string(req.After), min(req.Limit, maxPage))
+	ctx, err = n.AsOfNow(ctx) // another node may have named the revision
+	if err != nil {
+		return page, err
+	}
+	entries, revision, err := n.readAt(ctx, req.Revision, string(req.Prefix), string(req.After), min(req.Limit, maxPage))
+	if errors.Is(err, store.ErrCompacted) {
+		return remotePage{Compacted: true}, nil
+	}
+	page.Revision = revision
 	size := 0
 	for i, e := range entries {
 		size += len(e.Value)
@@ -74,28 +85,50 @@ func (n *Node) readPage(ctx context.Context, req pageRequest) (page remotePage, 
 	return page, err
 }
 
-// pagerOf reads the records that a cell has saved. A cell that does not exist has none.
-func (n *Node) pagerOf(ctx context.Context, cell wick.Cell) pager {
-	if cell == n.cfg.Cell {
-		return n.pager(ctx)
+// readAt reads this cell's records as of a revision, or the latest if that is zero. It returns the revision.
+func (n *Node) readAt(ctx context.Context, revision int64, prefix, after string, limit int) ([]store.Entry, int64, error) {
+	if revision == 0 {
+		return n.store.Range(ctx, prefix, after, limit)
 	}
-	return func(prefix, after string, limit int) (entries []store.Entry, err error) {
-		for {
-			req := pageRequest{Prefix: []byte(prefix), After: []byte(after), Limit: limit - len(entries)}
-			page, err := rangeMethod.Ask(ctx, n.insist(cell), req)
-			if errors.Is(err, ErrNoCell) {
-				return nil, nil
+	entries, err := n.store.RangeAt(revision, prefix, after, limit)
+	return entries, revision, err
+}
+
+// instantsOf reads the records that a cell has saved. A cell that does not exist has none.
+func (n *Node) instantsOf(ctx context.Context, cell wick.Cell) instants {
+	return func() pager {
+		var revision int64
+		return func(prefix, after string, limit int) (entries []store.Entry, err error) {
+			if cell == n.cfg.Cell {
+				entries, revision, err = n.readAt(ctx, revision, prefix, after, limit)
+			} else {
+				entries, revision, err = n.askForPage(ctx, cell, pageRequest{[]byte(prefix), []byte(after), limit, revision})
 			}
-			if err != nil {
-				return nil, err
-			}
-			for _, e := range page.Entries {
-				entries = append(entries, store.Entry{Key: string(e.Key), Value: e.Value})
-				after = string(e.Key)
-			}
-			if !page.Cut {
-				return entries, nil
-			}
+			return entries, err
 		}
+	}
+}
+
+// askForPage is readAt, in another cell.
+func (n *Node) askForPage(ctx context.Context, cell wick.Cell, req pageRequest) (entries []store.Entry, revision int64, err error) {
+	for {
+		page, err := rangeMethod.Ask(ctx, n.insist(cell), req)
+		switch {
+		case errors.Is(err, ErrNoCell):
+			return nil, 0, nil
+		case err != nil:
+			return nil, 0, err
+		case page.Compacted:
+			return nil, 0, store.ErrCompacted
+		}
+		for _, e := range page.Entries {
+			entries = append(entries, store.Entry{Key: string(e.Key), Value: e.Value})
+			req.After = e.Key
+		}
+		if !page.Cut {
+			return entries, page.Revision, nil
+		}
+		req.Limit -= len(page.Entries)
+		req.Revision = page.Revision
 	}
 }

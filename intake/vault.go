@@ -46,18 +46,15 @@ func recordsOf(s *vault.Session, prefix, after string) iter.Seq2[Record, error] 
 }
 
 // anywhere yields a session's records as recordsAfter does, whether or not they are in a vault.
-func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+// They may be packed or unpacked at any time, so it looks in both places as of one instant.
+func (next instants) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		after := after
-		// They may be packed or unpacked between any two reads, so a read that finds nothing proves nothing. The keys
-		// must have nothing more on both sides of a look at the vault, and must lead to the next table twice running.
-		table := tableOf(prefix)
-		for looked := false; ; {
-			found := 0
-			for r, err := range page.recordsAfter(id, prefix, after) {
-				found++
-				if err == nil && tableOf(r.Key) != table {
-					table = tableOf(r.Key)
+		for outdated := true; outdated; { // the caller may dwell on a record until the store has forgotten that instant
+			outdated = false
+			for r, err := range next().keptOrPacked(id, prefix, after) {
+				outdated = errors.Is(err, store.ErrCompacted)
+				if outdated {
 					break
 				}
 				if !yield(r, err) || err != nil {
@@ -65,29 +62,31 @@ func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Re
 				}
 				after = r.Key
 			}
-			oneRead := found > 0 && found < firstPage && strings.Contains(prefix, "/")
-			if oneRead || looked && found == 0 {
-				return
-			}
-			looked = found == 0
-			if !looked {
-				continue
-			}
-			s, err := page.packed(id)
-			if err != nil {
-				yield(Record{}, err)
-				return
-			}
-			if s != nil {
-				recordsOf(s, prefix, after)(yield)
-				return
-			}
 		}
 	}
 }
 
-// tableOf returns a key as far as its first slash. It keeps that, since another table may come between "a" and "a/1".
-func tableOf(key string) string { return strings.SplitAfterN(key, "/", 2)[0] }
+// keptOrPacked is anywhere, for a pager whose reads are all of one instant.
+func (page pager) keptOrPacked(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		found := false
+		for r, err := range page.recordsAfter(id, prefix, after) {
+			found = true
+			if !yield(r, err) {
+				return
+			}
+		}
+		if found {
+			return
+		}
+		s, err := page.packed(id)
+		if err != nil {
+			yield(Record{}, err)
+		} else if s != nil {
+			recordsOf(s, prefix, after)(yield)
+		}
+	}
+}
 
 // packing returns the session as a vault would have it, or nil if it is to keep its keys. It is bare if it has no records.
 func (r *resident) packing() (s *vault.Session, bare bool) {

@@ -17,3 +17,7 @@ To rule it out, both places would have to be read at one revision, and `wick.ran
 **Attacked** by reading only: the case cannot be timed on the real programs. Each round goes on after the last key that it gave, so none is given twice, and it ends with the first round that finds nothing. The test fails without the fix.
 
 **Found by** a tester of the core, by reading.
+
+**Closed.** Each reading is now pinned to the revision of its first read, here or in another cell (`wick.range/2`). At one revision a session is either packed or not, so the rounds of looking
+in both places are gone. If the store has forgotten that revision, after 15 to 30 s, the reading goes on from its last key at a new one. Only the first read of a local reading now waits for a majority.
+The tests' fake store gained instants, and judges every timing of three moves, both with history and with none.
