@@ -53,11 +53,12 @@ func ServeBucket(bucket string, folder newsroom.Folder) http.Handler {
 			}
 		})
 	}
-	route("PUT /%s/{name}/{n}", func(_ http.ResponseWriter, r *http.Request, name string, n int) error {
+	route("PUT /%s/{name}/{n}", func(w http.ResponseWriter, r *http.Request, name string, n int) error {
 		part, err := io.ReadAll(r.Body)
 		if err != nil {
 			return err
 		}
+		w.Header().Set("ETag", `"0"`)
 		return folder.Put(r.Context(), name, n, part)
 	})
 	route("GET /%s/{name}/{n}", func(w http.ResponseWriter, r *http.Request, name string, n int) error {

@@ -350,6 +350,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [846](bug-846-an-interrupted-revocation-signed.md): a revocation that was interrupted signed all the same.
 - [860](bug-860-a-restore-needs-one-more-command.md): after a restore, deletions wait for one more command.
 - [865](bug-865-a-live-page-let-an-editor-back-in.md): a live page let an editor back into a restricted conversation.
+- [870](bug-870-a-proxys-answer-was-taken-for-the-stores.md): a proxy's 404 or 200 was taken for the store's answer.
 - [875](bug-875-no-key-before-there-was-a-bucket.md): a restore undid the voiding of a conversation that was older than the bucket.
 - [885](bug-885-a-terminal-left-raw.md): `chat | head` left the terminal raw.
 - [900](bug-900-two-relays-gave-two-paths.md): with two relays a layer, a source's replies took only two paths.

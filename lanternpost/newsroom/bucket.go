@@ -1,0 +1,122 @@
+package newsroom
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// BucketConfig says where an S3-compatible bucket is.
+type BucketConfig struct {
+	URL       string // https://host/bucket
+	Region    string // may be empty
+	AccessKey string
+	SecretKey string
+}
+
+// A Bucket is an archive in an S3-compatible store, for a cluster.
+type Bucket struct {
+	client *minio.Client
+	name   string
+}
+
+// NewBucket returns the archive in a bucket, without contacting it: a store
+// that is down must delay uploads, not keep the newsroom from starting.
+func NewBucket(cfg BucketConfig) (*Bucket, error) {
+	u, err := url.Parse(cfg.URL)
+	isWeb := err == nil && (u.Scheme == "https" || u.Scheme == "http")
+	if !isWeb || s3utils.CheckValidBucketName(strings.Trim(u.Path, "/")) != nil {
+		return nil, errors.New("a bucket's url looks like https://s3.example.org/name: correct it")
+	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(u.Host, &minio.Options{
+		Creds:     credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, ""),
+		Secure:    u.Scheme == "https",
+		Region:    cfg.Region,
+		Transport: onlyTheStore{transport},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Bucket{client, strings.Trim(u.Path, "/")}, nil
+}
+
+// Put implements Archive.
+func (b *Bucket) Put(ctx context.Context, name string, n int, part []byte) error {
+	stored := withSum(part)
+	_, err := b.client.PutObject(ctx, b.name, name+"/"+strconv.Itoa(n), bytes.NewReader(stored), int64(len(stored)),
+		minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true})
+	return err
+}
+
+// Get implements Archive.
+func (b *Bucket) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	key := name + "/" + strconv.Itoa(n)
+	object, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	stored, err := io.ReadAll(io.LimitReader(object, maxPart))
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	part, err := checkSum(stored, err)
+	if err == ErrLost {
+		err = b.confirmDamage(ctx, name, key, len(stored))
+	}
+	return part, err
+}
+
+// confirmDamage returns [ErrLost] only if the store lists what was read, or an empty part. A proxy's page has no checksum either.
+func (b *Bucket) confirmDamage(ctx context.Context, name, key string, read int) error {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/"}) {
+		if object.Err != nil {
+			return object.Err
+		}
+		if object.Key == key && (object.Size == 0 || min(object.Size, maxPart) == int64(read)) {
+			return ErrLost
+		}
+	}
+	return errNotTheStore
+}
+
+// Delete implements Archive.
+func (b *Bucket) Delete(ctx context.Context, name string) error {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/"}) {
+		if object.Err != nil {
+			return object.Err
+		}
+		if err := b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{}); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// Parts implements Archive.
+func (b *Bucket) Parts(ctx context.Context) iter.Seq2[Part, error] {
+	return func(yield func(Part, error) bool) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Recursive: true}) {
+			if p, ok := parsePart(object.Key); (ok || object.Err != nil) && !yield(p, object.Err) {
+				return
+			}
+		}
+		if ctx.Err() != nil {
+			yield(Part{}, ctx.Err())
+		}
+	}
+}
