@@ -1,6 +1,6 @@
 # 279: another node cannot tell what came of a swap that was given up
 
-**Open.** It is what is left of 173. **Found by** the author of that fix, by reading. It has not been seen on the real programs.
+**Closed** by saying what is so, and by a way to settle it: see the end. It is what is left of 173. **Found by** the author of that fix, by reading. It has not been seen on the real programs.
 
 **How it shows.** A swap fails for want of an answer. A read on another node finds the entry as it was, and the swap is then made, once.
 It is made only if the entry still has the version that it names. So it undoes no later change, unless it makes an entry that another has made and deleted meanwhile.
@@ -46,4 +46,9 @@ A late removal does outrank a setting-up that did not know of it. That is meant:
 **What was considered**, for an entry that was made and deleted meanwhile: a key that every such deletion moves, and every group of swaps compares. One node that kept making and deleting entries could then keep
 the others from saving any. It was not built, and would not mend what the test shows.
 
-**The test.** `TestAReadOnAnotherNodeTellsWhatCameOfASwapThatWasGivenUp`. It has up to 50 rounds. With one, it missed the bug once in some fifty runs on a starved core, since a try lasts only a second.
+**The remedy.** No read is made final. A change to an account that gets no answer is reported as "outcome unknown", and an administrator can *settle* the account.
+Every cell writes the account again with a higher count, which fails any swap on its way. The pages' forms carry that count, which refuses the request that waits in a paused desk's socket.
+A form that a script makes up with no `version` is still served late. Settling needs every cell, and says which did not answer.
+
+**The tests.** `TestNoEarlierChangeIsMadeOnceAnAccountIsSettled` has the desk's part. The marked test demanded that a plain read be final, which the argument above rules out.
+`TestAnotherNodeCanSettleWhatCameOfASwapThatWasGivenUp` replaces it: the same held swap and 50 rounds, with a settling write before the read that must be final.

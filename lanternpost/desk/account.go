@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -58,7 +57,7 @@ func (k Key) Invite(name string, admin bool, now time.Time) (string, error) {
 	return "/join/" + base64.RawURLEncoding.EncodeToString(append(k.sign("invitation", b), b...)), nil
 }
 
-var errInvitation = problem{http.StatusForbidden, "This invitation has been used, is over a day old, or was not copied whole. Ask an administrator for a new one."}
+var errInvitation = problem{http.StatusForbidden, "This invitation has been used or cancelled, is over a day old, or was not copied whole. Ask an administrator for a new one."}
 
 var errEarlyInvitation = problem{http.StatusForbidden, "This invitation was made on a machine whose clock is ahead. Ask an administrator to set that clock, and for a new one."}
 
@@ -73,10 +72,12 @@ func (k Key) parseInvitation(token string) (invitation, error) {
 
 type account struct {
 	Name       string
+	Tag        string `json:",omitempty"` // tells a later holder of the name from the first: see roster.go
 	Admin      bool
 	Removed    bool
 	Removals   int       `json:",omitempty"` // of this name, ever
 	Changed    time.Time // logins and invitations from before are void
+	Settled    int       `json:",omitempty"` // how often: see settle.go
 	Salt, Hash []byte
 	Secret     string // the authenticator's
 	Step       int64  // of the last code taken, so that none is taken twice
@@ -97,46 +98,51 @@ func (d *Desk) account(ctx context.Context, name string) (account, intake.Entry,
 	return load[account](ctx, d, d.accountKey(name))
 }
 
-func (d *Desk) accounts(ctx context.Context) (all []account, err error) {
-	entries, err := d.entries(ctx, accountPrefix, "", unlimited)
-	for _, e := range entries {
-		// An account from before a revocation is filed under another key. It is void, since a thief has its secrets.
-		if a := decoded[account](e.Value); a.Hash != nil && e.Key == d.accountKey(a.Name) {
-			all = append(all, a)
-		}
-	}
-	slices.SortFunc(all, func(a, b account) int { return strings.Compare(a.Name, b.Name) })
-	return all, err
+// An invitee has a valid invitation, which would replace an account in its entry.
+type invitee struct {
+	invitation
+	old   account
+	entry intake.Entry
 }
 
-// invited returns a valid invitation, and the entry of the account that it would replace.
-func (d *Desk) invited(ctx context.Context, token string) (invitation, intake.Entry, error) {
+func (d *Desk) invited(ctx context.Context, token string) (invitee, error) {
 	inv, err := d.cfg.Key.parseInvitation(token)
+	in := invitee{invitation: inv}
 	if err != nil {
-		return inv, intake.Entry{}, err
+		return in, err
 	}
 	// One from the future would outlive the account's removal, and void all later ones until its time came.
 	if inv.Issued.Sub(d.now()) > inviteEarly {
-		return inv, intake.Entry{}, errEarlyInvitation
+		return in, errEarlyInvitation
 	}
 	if err := d.awaitRound(ctx, staleAfter); err != nil {
-		return inv, intake.Entry{}, err
+		return in, err
 	}
-	a, e, err := d.account(ctx, inv.Name)
-	if err == nil && (!inv.Issued.After(a.Changed) || d.now().Sub(inv.Issued) > inviteLifetime) {
+	note, _, err := load[invitationNote](ctx, d, d.noteKey(inv))
+	if err != nil {
+		return in, err
+	}
+	in.old, in.entry, err = d.holder(ctx, inv.Name)
+	if err == nil && (note.Ended || !inv.Issued.After(in.old.Changed) || d.now().Sub(inv.Issued) > inviteLifetime) {
 		err = errInvitation
 	}
-	return inv, e, err
+	return in, err
 }
 
 // enrol makes the invited account. The code shows that the authenticator has the secret.
-func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secret, code string) (err error) {
+func (d *Desk) enrol(v *visit, inv invitee, passphrase, secret, code string) (err error) {
+	if err := v.checkVersionOf(inv.old); err != nil {
+		return err
+	}
 	if utf8.RuneCountInString(passphrase) < minPassphrase {
 		return badInput(fmt.Sprintf("The passphrase needs at least %d characters. Four or five unrelated words are easy to remember.", minPassphrase))
 	}
 	now := d.now()
-	old := decoded[account](e.Value)
-	a := &account{Name: inv.Name, Admin: inv.Admin, Removals: old.Removals, Changed: now, Salt: []byte(rand.Text()), Secret: secret}
+	a := new(inv.old.successor())
+	a.Admin = a.Admin || inv.Admin
+	a.Changed = now
+	a.Salt = []byte(rand.Text())
+	a.Secret = secret
 	if inv.Issued.After(now) { // by a machine whose clock is ahead
 		a.Changed = inv.Issued
 	}
@@ -153,36 +159,68 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if err := d.record(v, "set up an account", ""); err != nil {
 		return err
 	}
-	stands, err := d.publishSignIn(v.ctx, e, *a)
-	if errors.Is(err, intake.ErrConflict) || err == nil && !stands {
-		err = errInvitation
-	}
-	if err != nil {
-		return err
-	}
-	if old.Hash != nil {
-		return d.void(v.ctx, e.Key, a)
+	stands, err := d.publishSignIn(v.ctx, inv.entry, *a)
+	switch {
+	case errors.Is(err, intake.ErrConflict) || err == nil && !stands:
+		return errInvitation
+	case err != nil:
+		return errUnsettled
+	case inv.old.Hash != nil:
+		return d.void(v.ctx, inv.entry.Key, a)
 	}
 	d.tryUpdatingMemo(v.ctx) // or the invitation would work again after a restore
 	return nil
 }
 
 func (d *Desk) remove(v *visit, name string) error {
-	if name == v.editor.Name {
-		return badInput("You cannot remove your own account. Ask another administrator.")
+	return d.changeAccount(v, "removed an account", name, func(a *account) error {
+		*a = a.withoutSecrets()
+		a.Admin = false
+		a.Removed = true
+		a.Removals++
+		return nil
+	})
+}
+
+func (d *Desk) setRole(v *visit, name string, admin bool) error {
+	action := "took away an administrator's role"
+	if admin {
+		action = "made an administrator"
 	}
-	if err := d.record(v, "removed an account", name); err != nil {
+	return d.changeAccount(v, action, name, func(a *account) error {
+		if !a.held() {
+			return errNoEditor
+		}
+		a.Admin = admin
+		return nil
+	})
+}
+
+// changeAccount edits another editor's account as the page showed it, and voids its logins and invitations.
+func (d *Desk) changeAccount(v *visit, action, name string, edit func(*account) error) error {
+	if name == v.editor.Name {
+		return badInput("You cannot change your own account. Ask another administrator.")
+	}
+	if !validName.MatchString(name) {
+		return errNoEditor
+	}
+	if err := d.record(v, action, name); err != nil {
 		return err
 	}
-	old, e, err := d.account(v.ctx, name)
+	changed, err := d.rewrite(v.ctx, name, func(a *account) error {
+		if err := v.checkVersionOf(*a); err != nil {
+			return err
+		}
+		a.Changed = a.Changed.Add(time.Nanosecond) // never earlier, or the invitation that it was made with would work again
+		if now := d.stamp(); now.After(a.Changed) {
+			a.Changed = now
+		}
+		return edit(a)
+	})
 	if err != nil {
 		return err
 	}
-	removed := account{Name: name, Removed: true, Removals: old.Removals + 1, Changed: d.stamp()}
-	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
-		removed.Changed = old.Changed
-	}
-	return d.void(v.ctx, e.Key, removed)
+	return d.void(v.ctx, d.accountKey(name), changed)
 }
 
 // errBusy means that guessers have taken all the time that strangers' passphrases may have.

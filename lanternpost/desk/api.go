@@ -33,7 +33,7 @@ type conversationJSON struct {
 
 func conversationOf(s newsroom.Summary, editor string) conversationJSON {
 	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, append([]string{}, s.Editors...), s.Spam, s.Void, s.Returns, s.Version().String()}
+		preview(s.Preview), append([]string{}, s.Labels...), nameOf(s.Assignee), namesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String()}
 }
 
 type entryJSON struct {
@@ -43,6 +43,7 @@ type entryJSON struct {
 	DayOnly  bool          `json:"day_only,omitempty"`
 	ID       string        `json:"id,omitempty"`
 	Author   string        `json:"author,omitempty"`
+	AuthorID string        `json:"author_id,omitempty"`
 	Text     string        `json:"text,omitempty"`
 	Delivery string        `json:"delivery,omitempty"`
 	Document *documentJSON `json:"document,omitempty"`
@@ -60,7 +61,7 @@ type documentJSON struct {
 }
 
 func entryOf(e lanternpost.Entry) entryJSON {
-	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: e.Author, Text: clean(string(e.Text))}
+	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: nameOf(e.Author), AuthorID: e.Author, Text: clean(string(e.Text))}
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
 	}
@@ -91,7 +92,7 @@ func (d *Desk) apiLogin(v *visit, body struct{ Name, Passphrase, Code string }) 
 	if err != nil {
 		return err
 	}
-	return v.json(http.StatusOK, map[string]any{"token": token, "expires": expires.UTC()})
+	return v.json(http.StatusOK, map[string]any{"token": token, "expires": expires.UTC(), "editor_id": v.editor.ID()})
 }
 
 func (d *Desk) apiLogout(v *visit) error { return v.finish(d.signOut(v), "") }
@@ -107,7 +108,7 @@ func (d *Desk) apiList(v *visit) error {
 	}
 	list := make([]conversationJSON, len(found.Rows))
 	for i, r := range found.Rows {
-		list[i] = conversationOf(r, v.editor.Name)
+		list[i] = conversationOf(r, v.editor.ID())
 	}
 	return v.json(http.StatusOK, naming(found.Silent, map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}))
 }
@@ -143,7 +144,7 @@ func (d *Desk) apiConversation(v *visit) error {
 		Heard     time.Time   `json:"heard,omitzero"`
 		Answering []string    `json:"answering,omitempty"`
 		Entries   []entryJSON `json:"entries"`
-	}{conversationOf(t.Summary, v.editor.Name), t.Source(), t.Status.Heard, t.Answering, entries})
+	}{conversationOf(t.Summary, v.editor.ID()), t.Source(), t.Status.Heard, t.Answering, entries})
 }
 
 type messageJSON struct {
@@ -238,10 +239,20 @@ func (d *Desk) apiDelete(v *visit) error {
 	return v.finish(d.room.AsItStands(v.ctx, v.id, remove), "")
 }
 
+type eventJSON struct {
+	event
+	Editor   string `json:"editor,omitempty"`
+	EditorID string `json:"editor_id,omitempty"`
+}
+
 func (d *Desk) apiAudit(v *visit) error {
 	events, rest, err := d.eventsFor(v, v.r.URL.Query().Get("after"))
 	if err != nil {
 		return err
 	}
-	return v.json(http.StatusOK, naming(rest.Silent, map[string]any{"events": events, "next": rest.Next}))
+	list := make([]eventJSON, len(events))
+	for i, e := range events {
+		list[i] = eventJSON{e, nameOf(e.Editor), e.Editor}
+	}
+	return v.json(http.StatusOK, naming(rest.Silent, map[string]any{"events": list, "next": rest.Next}))
 }

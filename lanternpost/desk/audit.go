@@ -52,7 +52,7 @@ func (v *visit) from() string {
 }
 
 func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
-	return event{Editor: v.editor.Name, From: v.from(), Action: action, Detail: detail, Conversations: ids}
+	return event{Editor: v.editor.ID(), From: v.from(), Action: action, Detail: detail, Conversations: ids}
 }
 
 // record notes what the visit's editor is about to do.
@@ -63,7 +63,7 @@ func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) er
 // recordReading is record for reading a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
 func (d *Desk) recordReading(v *visit) error {
-	key := reading{v.editor.Name, v.id}
+	key := reading{v.editor.ID(), v.id}
 	now := d.now()
 	if last, ok := d.readings.Load(key); ok && now.Sub(last.(time.Time)) < readingLasts {
 		return nil
@@ -75,10 +75,10 @@ func (d *Desk) recordReading(v *visit) error {
 	return err
 }
 
-// recordFailure notes a failed sign-in. The name is empty if it has no account,
+// recordFailure notes a failed sign-in. The editor is empty if the name has no account,
 // since it may be a passphrase in the wrong box.
-func (d *Desk) recordFailure(v *visit, name string) error {
-	return d.audit(v.ctx, event{Editor: name, Action: "failed to sign in", From: v.from()})
+func (d *Desk) recordFailure(v *visit, editor string) error {
+	return d.audit(v.ctx, event{Editor: editor, Action: "failed to sign in", From: v.from()})
 }
 
 type reading struct {
@@ -183,8 +183,13 @@ func (d *Desk) auditPage(v *visit) error {
 	if err != nil {
 		return err
 	}
+	r, err := d.roster(v.ctx)
+	if err != nil {
+		return err
+	}
 	return d.render(v, "audit", page{Title: "Audit log", Data: struct {
 		Events []event
+		Roster roster
 		auditRest
-	}{events, rest}})
+	}{events, r, rest}})
 }

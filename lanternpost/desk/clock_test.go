@@ -129,7 +129,7 @@ func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
 	o.urls = [2]string{server.URL, server.URL}
 	ada.want(200, "POST", "/people", url.Values{"remove": {"bob"}})
 	o.pass(time.Hour)
-	if _, _, err := d.invited(t.Context(), path[len("/join/"):]); err != error(errInvitation) {
+	if _, err := d.invited(t.Context(), path[len("/join/"):]); err != error(errInvitation) {
 		t.Errorf("an invitation from before the removal: %v", err)
 	}
 }
@@ -137,7 +137,7 @@ func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
 func TestAnInvitationFromTheFutureIsRefused(t *testing.T) {
 	o := open(t)
 	path := must.Get(Key{1}.Invite("ada", true, o.now().Add(time.Hour)))(t)
-	if _, _, err := o.desks[0].invited(t.Context(), path[len("/join/"):]); err != error(errEarlyInvitation) {
+	if _, err := o.desks[0].invited(t.Context(), path[len("/join/"):]); err != error(errEarlyInvitation) {
 		t.Error(err)
 	}
 }

@@ -40,7 +40,8 @@ func (d *Desk) sweep(ctx context.Context) error {
 	return errors.Join(
 		d.room.Evict(ctx, past.Add(-loiterLimit)),
 		d.expireConversations(ctx, newsroom.DayOf(past)), // only whole days of silence count
-		d.expireLogins(ctx, past),
+		d.expireStaff(ctx, loginPrefix, past),
+		d.expireStaff(ctx, invitationPrefix, past),
 		d.expirePlaces(ctx, past),
 		d.room.Blur(ctx, past.Add(-sharpFor)),
 		d.redactAudit(ctx, past),
@@ -163,8 +164,8 @@ func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Tim
 	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
 }
 
-func (d *Desk) expireLogins(ctx context.Context, past time.Time) error {
-	logins, err := d.entries(ctx, loginPrefix, "", unlimited)
-	expired := slices.DeleteFunc(logins, func(e intake.Entry) bool { return !past.After(decoded[login](e.Value).Expires) })
+func (d *Desk) expireStaff(ctx context.Context, prefix string, past time.Time) error {
+	all, err := d.entries(ctx, prefix, "", unlimited)
+	expired := slices.DeleteFunc(all, func(e intake.Entry) bool { return !past.After(decoded[login](e.Value).Expires) })
 	return cmp.Or(err, forEach(ctx, expired, d.forget))
 }

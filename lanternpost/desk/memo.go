@@ -25,9 +25,8 @@ func (k Key) forMemo() newsroom.Key { return newsroom.Key(k.sign("memo", nil)) }
 func (d *Desk) ending(key string, value []byte) []byte {
 	switch {
 	case strings.HasPrefix(key, accountPrefix):
-		a := decoded[account](value)
-		return encoded(account{Name: a.Name, Removed: a.Removed, Removals: a.Removals, Changed: a.Changed})
-	case strings.HasPrefix(key, loginPrefix):
+		return encoded(decoded[account](value).withoutSecrets())
+	case expires(key):
 		if l := decoded[login](value); l.Ended && d.now().Before(l.Expires) {
 			return value
 		}

@@ -6,8 +6,10 @@ import (
 	"encoding/base64"
 	"html/template"
 	"net/url"
+	"strconv"
 	"strings"
 
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/landing"
 )
 
@@ -15,7 +17,7 @@ import (
 const secretLength = 32
 
 func (d *Desk) joinPage(v *visit) error {
-	inv, _, err := d.invited(v.ctx, v.r.PathValue("token"))
+	inv, err := d.invited(v.ctx, v.r.PathValue("token"))
 	if err != nil {
 		return err
 	}
@@ -23,12 +25,12 @@ func (d *Desk) joinPage(v *visit) error {
 }
 
 func (d *Desk) joinForm(v *visit) error {
-	inv, entry, err := d.invited(v.ctx, v.r.PathValue("token"))
+	inv, err := d.invited(v.ctx, v.r.PathValue("token"))
 	if err != nil {
 		return err
 	}
 	form := v.r.PostForm
-	err = d.enrol(v, inv, entry, form.Get("passphrase"), form.Get("secret"), form.Get("code"))
+	err = d.enrol(v, inv, form.Get("passphrase"), form.Get("secret"), form.Get("code"))
 	if err != nil && !untold(err) {
 		v.editor = nil
 		return d.renderJoin(v, inv, form.Get("secret"), d.explain(err))
@@ -39,7 +41,7 @@ func (d *Desk) joinForm(v *visit) error {
 	return v.redirect("/")
 }
 
-func (d *Desk) renderJoin(v *visit, inv invitation, secret string, p problem) error {
+func (d *Desk) renderJoin(v *visit, inv invitee, secret string, p problem) error {
 	if len(secret) != secretLength {
 		return badInput("The form was altered. Open the invitation again.")
 	}
@@ -48,39 +50,69 @@ func (d *Desk) renderJoin(v *visit, inv invitation, secret string, p problem) er
 		return err
 	}
 	return d.render(v, "join", page{Title: "Set up your account", Problem: p, Data: struct {
-		Name, Secret, Passphrase string
-		Picture                  template.URL
-	}{inv.Name, secret, v.r.PostForm.Get("passphrase"), template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(picture))}})
+		Name, Version, Secret, Passphrase string
+		Picture                           template.URL
+	}{inv.Name, inv.old.Version(), secret, v.r.PostForm.Get("passphrase"), template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(picture))}})
 }
 
 type peoplePage struct {
-	Accounts      []account
-	Name, Link    string
-	Admin         bool
+	Roster      roster
+	Accounts    []account
+	Invitations []invitationNote
+	Stranded    []stranding
+	Silent      fanout.Silence // cells that could not say what is stranded there
+	Done        string
+	// The form for an invitation, and the link that it has made.
+	Name, Link string
+	Admin      bool
+
 	SourceAddress string
 	Reminders     []dispatch
 }
 
-func (d *Desk) peoplePage(v *visit) error { return d.renderPeople(v, peoplePage{}, nil) }
+func (d *Desk) peoplePage(v *visit) error {
+	var p peoplePage
+	if n, err := strconv.Atoi(v.r.Form.Get("handed")); err == nil {
+		p.Done = count(n, "conversation") + ": handed over."
+	}
+	if v.r.Form.Has("settled") {
+		p.Done = "The account is settled: no change that was asked for earlier can still be made. This is how it stands."
+	}
+	return d.renderPeople(v, p, nil)
+}
 
-func (d *Desk) peopleForm(v *visit) error {
+func (d *Desk) peopleForm(v *visit) (err error) {
 	form := v.r.PostForm
-	if form.Has("remove") {
-		if err := d.remove(v, form.Get("remove")); err != nil {
-			return d.renderPeople(v, peoplePage{}, err)
-		}
-		return v.redirect("/people")
+	next := "/people"
+	switch {
+	case form.Has("remove"):
+		err = d.remove(v, form.Get("remove"))
+	case form.Has("promote"):
+		err = d.setRole(v, form.Get("promote"), true)
+	case form.Has("demote"):
+		err = d.setRole(v, form.Get("demote"), false)
+	case form.Has("settle"):
+		err = d.settle(v, form.Get("settle"))
+		next += "?settled"
+	case form.Has("cancel"):
+		err = d.cancelInvitation(v, form.Get("cancel"))
+	case form.Has("stranded"):
+		var done int
+		done, err = d.reassign(v, form.Get("stranded"), form.Get("heir"))
+		next += "?handed=" + strconv.Itoa(done)
+	default:
+		return d.inviteForm(v)
 	}
-	p := peoplePage{Name: strings.ToLower(strings.TrimSpace(form.Get("name"))), Admin: form.Has("admin")}
-	path, err := d.cfg.Key.Invite(p.Name, p.Admin, d.now())
 	if err != nil {
-		return d.renderPeople(v, p, err)
+		return d.renderPeople(v, peoplePage{}, err)
 	}
-	action := "invited an editor"
-	if p.Admin {
-		action = "invited an administrator"
-	}
-	if err := d.record(v, action, p.Name); err != nil {
+	return v.redirect(next)
+}
+
+func (d *Desk) inviteForm(v *visit) error {
+	p := peoplePage{Name: strings.ToLower(strings.TrimSpace(v.r.PostForm.Get("name"))), Admin: v.r.PostForm.Has("admin")}
+	path, err := d.invite(v, p.Name, p.Admin)
+	if err != nil {
 		return d.renderPeople(v, p, err)
 	}
 	p.Link = "https://" + v.r.Host + path
@@ -91,10 +123,17 @@ func (d *Desk) peopleForm(v *visit) error {
 }
 
 func (d *Desk) renderPeople(v *visit, p peoplePage, cause error) (err error) {
-	p.Accounts, err = d.accounts(v.ctx)
-	if err != nil {
-		return err
+	p.Roster, err = d.roster(v.ctx)
+	if err == nil {
+		p.Invitations, err = d.openInvitations(v.ctx, p.Roster)
 	}
+	if err != nil {
+		return cmp.Or(cause, err)
+	}
+	p.Accounts = p.Roster.editors()
+	audiences, silent := d.audiences(v.ctx)
+	p.Stranded = p.Roster.strandings(audiences)
+	p.Silent = silent
 	p.SourceAddress = d.node.Address().String()
 	p.Reminders = d.dispatches(v.ctx)
 	shown := page{Title: "People", Data: p}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,6 +46,18 @@ func (c *campus) backUp(node int) (restore func()) {
 	}
 }
 
+// people returns the names on that page.
+func (c *client) people() string {
+	var names []string
+	for _, row := range regexp.MustCompile(`(?s)<th scope="row">(\S+)(.*?)</tr>`).FindAllStringSubmatch(c.want(200, "GET", "/people", nil), -1) {
+		if strings.Contains(row[2], "Suspended") {
+			row[1] += " (suspended)"
+		}
+		names = append(names, row[1])
+	}
+	return strings.Join(names, ", ")
+}
+
 func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := openCellsOn(t, 1, 1, folder)
@@ -79,7 +92,7 @@ func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 	replaced.login(401, "di", passphrase, c.code())
 	signedOut.login(200, "cy", passphrase, c.code())
 	c.stranger().want(403, "GET", invitation, nil)
-	if people := ada.want(200, "GET", "/people", nil); strings.Contains(people, `value="di"`) || !strings.Contains(people, `value="cy"`) {
+	if people := ada.people(); people != "ada, cy, di (suspended)" {
 		t.Errorf("the people are %s", people)
 	}
 	c.editor("di", false)

@@ -22,34 +22,25 @@ func (d *Desk) intendRestriction(v *visit, c *newsroom.Change, editors []string)
 	if len(editors) > newsroom.MaxEditors {
 		return newsroom.ErrManyEditors
 	}
-	if len(editors) > 0 && !slices.Contains(editors, v.editor.Name) {
-		return badInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
+	editors, err := d.chosen(v, editors...)
+	if err != nil {
+		return err
 	}
-	for _, name := range editors {
-		if err := d.checkEditor(v.ctx, name); err != nil {
-			return err
-		}
+	if len(editors) > 0 && !slices.Contains(editors, v.editor.ID()) {
+		return badInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
 	}
 	action := "restricted"
 	if len(editors) == 0 {
 		action = "opened to all editors"
 	}
-	c.Editors = new(append([]string{}, editors...))
-	return d.record(v, action, strings.Join(editors, ", "), v.id)
-}
-
-func (d *Desk) checkEditor(ctx context.Context, name string) error {
-	a, _, err := d.account(ctx, name)
-	if err == nil && a.Hash == nil {
-		return badInput("There is no editor of that name. Choose another.")
-	}
-	return err
+	c.Editors = &editors
+	return d.record(v, action, strings.Join(namesOf(editors), ", "), v.id)
 }
 
 func (d *Desk) restrictForm(v *visit) error {
 	var editors []string
 	if !v.r.PostForm.Has("open") {
-		editors = append(v.r.PostForm["editor"], v.editor.Name)
+		editors = append(v.r.PostForm["editor"], v.editor.ID())
 	}
 	var c newsroom.Change
 	if err := d.intendRestriction(v, &c, editors); err != nil {
@@ -90,7 +81,7 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 	if err != nil {
 		return nil, rest, err
 	}
-	othersPage := func(e event) bool { return e.Paged && e.Detail != "" && e.Editor != v.editor.Name }
+	othersPage := func(e event) bool { return e.Paged && e.Detail != "" && e.Editor != v.editor.ID() }
 	var wanted []pageName
 	admitted := map[lanternpost.ID]bool{}
 	for _, e := range events {
@@ -108,7 +99,7 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 		}
 	}
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(admitted)), maxAdmission) {
-		answers, _ := fanout.Gather(v.ctx, d.cells, d.cells.All(), admitsMethod, admission{v.editor.Name, ids}, fanout.Patience)
+		answers, _ := fanout.Gather(v.ctx, d.cells, d.cells.All(), admitsMethod, admission{v.editor.ID(), ids}, fanout.Patience)
 		for _, id := range slices.Concat(answers...) {
 			admitted[id] = true
 		}

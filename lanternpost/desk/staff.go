@@ -1,6 +1,6 @@
 package desk
 
-// Every cell has a copy of the staff: the accounts, the logins, and how the reminders stand. Copies
+// Every cell has a copy of the staff: the accounts, the logins, the notes of invitations, and how the reminders stand. Copies
 // of one entry merge to the same result in any order, however late and however often. A removal and
 // a sign-out are values that outrank what they void, so no old copy can bring that back.
 //
@@ -27,9 +27,10 @@ import (
 )
 
 const (
-	accountPrefix  = "account/"
-	reminderPrefix = "reminder/"
-	loginPrefix    = "login/"
+	accountPrefix    = "account/"
+	reminderPrefix   = "reminder/"
+	loginPrefix      = "login/"
+	invitationPrefix = "invitation/"
 
 	statusUntold = http.StatusAccepted
 )
@@ -42,19 +43,24 @@ var (
 	mergeMethod = intake.Method[staff, fanout.None]("desk.merge")
 )
 
-// staffHere returns this cell's copy, without the logins that have expired.
+// expires reports that an entry is a [login], or can be read as one.
+func expires(key string) bool {
+	return strings.HasPrefix(key, loginPrefix) || strings.HasPrefix(key, invitationPrefix)
+}
+
+// staffHere returns this cell's copy, without what has expired.
 func (d *Desk) staffHere(ctx context.Context) (staff, error) {
 	ctx, err := d.node.AsOfNow(ctx)
 	if err != nil {
 		return nil, err
 	}
 	all := staff{}
-	for _, prefix := range []string{accountPrefix, reminderPrefix, loginPrefix} {
+	for _, prefix := range []string{accountPrefix, reminderPrefix, loginPrefix, invitationPrefix} {
 		for e, err := range d.node.Entries(ctx, prefix, "") {
 			if err != nil {
 				return nil, err
 			}
-			if prefix != loginPrefix || d.now().Before(decoded[login](e.Value).Expires) {
+			if !expires(prefix) || d.now().Before(decoded[login](e.Value).Expires) {
 				all[e.Key] = e.Value
 			}
 		}
@@ -231,10 +237,12 @@ func mergeValues(key string, a, b []byte) []byte {
 }
 
 // rank puts a removal above every setting-up that did not know of it, however late that was: an administrator
-// could else outlive his removal in a cell that is cut off. Then comes the later change, the later code, its later use, and the most failures since.
+// could else outlive his removal in a cell that is cut off. Then comes the later change, the later settling,
+// the later code, its later use, and the most failures since.
 func (a account) rank(b account) int {
 	return cmp.Or(cmp.Compare(a.Removals, b.Removals), a.Changed.Compare(b.Changed), compareBools(a.Removed, b.Removed),
-		bytes.Compare(a.Salt, b.Salt), cmp.Compare(a.Step, b.Step), a.LastLogin.Compare(b.LastLogin), cmp.Compare(a.Failures, b.Failures))
+		bytes.Compare(a.Salt, b.Salt), cmp.Compare(a.Settled, b.Settled),
+		cmp.Compare(a.Step, b.Step), a.LastLogin.Compare(b.LastLogin), cmp.Compare(a.Failures, b.Failures))
 }
 
 func compareBools(a, b bool) int {

@@ -9,11 +9,19 @@ function tell(notice, text) {
   if (notice.textContent !== text) notice.textContent = text;
 }
 
+// A tab's drafts are one editor's. They go before another is shown anything in it.
+const editor = document.body.dataset.editor;
+if (editor && sessionStorage.getItem("editor") !== editor) {
+  sessionStorage.clear();
+  sessionStorage.setItem("editor", editor);
+}
+
 // ask resolves to the response's text, or rejects with words for the editor.
 async function ask(address, options) {
-  const response = await fetch(address, { ...options, headers: { Live: "1" }, signal: AbortSignal.timeout(30000) })
+  const response = await fetch(address, { ...options, headers: { Live: "1", As: editor }, signal: AbortSignal.timeout(30000) })
     .catch(() => { throw new Error("The desk cannot be reached. Nothing that you typed is lost."); });
   const text = await response.text();
+  if (response.status === 412) location.reload(); // another editor has signed in, in another tab
   if (!response.ok) throw new Error(text);
   return text;
 }
