@@ -27,14 +27,20 @@ func testSitesAndLeaders(t *testing.T) {
 		}
 	}))
 	slices.SortFunc(faults, func(a, b record.Event) int { return int(a.T - b.T) })
-	leader, others, site := faults[0], faults[1], faults[3]
+	leader := faults[0]
+	others := faults[1]
+	site := faults[3]
 	if len(leader.Nodes) != 1 || len(others.Nodes) != 2 || slices.Contains(others.Nodes, leader.Nodes[0]) || len(faults[2].Nodes) != 1 {
 		t.Errorf("the faults struck %v", faults)
 	}
 	if site.Do != scenario.Isolate || len(site.Nodes) != 6 {
 		t.Errorf("the site was %v", site.Nodes)
 	}
-	const nearest, syncDelay, second = 30_000, 150_000, 1_000_000 // in microseconds, as the record has them
+	const ( // in microseconds, as the record has them
+		nearest   = 30_000
+		syncDelay = 150_000
+		second    = 1_000_000
+	)
 	slowed := 0
 	for _, e := range taken {
 		least := int64(nearest)

@@ -1,9 +1,7 @@
 package port
 
 import (
-	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -54,12 +52,7 @@ func (c *Client) drawSample(now time.Time) {
 
 // fillSample fills any free places from peers, in an order that only the seed decides.
 func (c *Client) fillSample(peers []directory.Peer, now time.Time) {
-	rank := func(peer directory.Peer) []byte {
-		sum := sha256.Sum256(slices.Concat(c.cfg.Seed[:], peer.Identity[:]))
-		return sum[:]
-	}
-	byRank := func(a, b directory.Peer) int { return bytes.Compare(rank(a), rank(b)) }
-	for _, peer := range slices.SortedFunc(slices.Values(peers), byRank) {
+	for _, peer := range drawOrder(c.cfg.Seed, peers, c.cfg.Network.Domains) {
 		c.enlist(peer, now)
 	}
 }

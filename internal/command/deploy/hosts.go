@@ -46,7 +46,7 @@ const (
 // roles are the tiers' names in a stanza.
 var roles = []string{"relay:1", "relay:2", "relay:3", "gateway", "intake", "authority"}
 
-var hostsFormat = version.Format{Name: "list of hosts", Newest: 1}
+var hostsFormat = version.Format{Name: "list of hosts", Newest: 2}
 
 // hostName admits names and IPv4 addresses, and nothing that a shell or a path would misread.
 var hostName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*$`)
@@ -61,6 +61,10 @@ type hostsFile struct {
 	Gateways    []string `toml:"gateways"`
 	Desks       []string `toml:"desks"`
 	Cell        uint8    `toml:"cell"`
+
+	Operator   string              `toml:"operator"`
+	Sites      map[string][]string `toml:"sites"` // the hosts of each
+	BucketSite string              `toml:"bucket_site"`
 
 	Hold string `toml:"hold"`
 	// Lets browsers, and sources behind strict firewalls, reach the gateways; the gain was not measured. Off because each gateway then
@@ -81,6 +85,7 @@ type stanza struct {
 	Web     string `toml:"web,omitempty"`
 	Service string `toml:"service,omitempty"`
 	Cell    uint8  `toml:"cell,omitempty"`
+	directory.Domain
 }
 
 func (s stanza) tier() int { return slices.Index(roles, s.Role) }
@@ -95,7 +100,7 @@ func (s stanza) check() error {
 	case s.tier() == directory.IntakeTier && (err != nil || len(service) != len(directory.Node{}.Service)):
 		return errors.New("it names no service")
 	}
-	return nil
+	return s.Domain.Check()
 }
 
 // A machine is one of the administrator's own.
@@ -151,7 +156,7 @@ func (f *folder) listMachines() error {
 			}
 		}
 	}
-	return nil
+	return f.placeMachines()
 }
 
 func (f *folder) addMachine(tier int, address string) error {

@@ -112,6 +112,7 @@ func (f *folder) nextPlan(last *netplan.Plan) *netplan.Plan {
 	plan := &netplan.Plan{Network: last.Network}
 	plan.Network.Gateways = nil
 	plan.Network.Web = nil
+	plan.Network.Domains = nil
 
 	// A newcomer is not given the number of a node that is leaving, which some authorities still list.
 	var highest sphinx.NodeID
@@ -139,6 +140,7 @@ func (f *folder) nextPlan(last *netplan.Plan) *netplan.Plan {
 			n.ID = last.Roster.Nodes[at].ID
 		}
 		plan.AddNode(n)
+		plan.Place(n, s.Domain)
 	}
 	return plan
 }
@@ -175,6 +177,7 @@ func (f *folder) finish(plan *netplan.Plan, out io.Writer) error {
 	if err := f.writeMachines(out); err != nil {
 		return err
 	}
+	f.warnOfSites(out)
 	if len(f.hosts.Guests) > 0 {
 		fmt.Fprintf(out, "Send %s to the other organisations, and %s too to those that run an authority.\n", netplan.NetworkFile, netplan.RosterFile)
 	}

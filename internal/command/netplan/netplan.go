@@ -74,6 +74,18 @@ func (p *Plan) AddNode(n directory.Node) directory.Node {
 	return n
 }
 
+// Place gives a node that has been added its site and its operator.
+func (p *Plan) Place(n directory.Node, d directory.Domain) {
+	p.Roster.Place(n.Identity, d)
+	if n.Tier != directory.GatewayTier || d == (directory.Domain{}) {
+		return
+	}
+	if p.Network.Domains == nil {
+		p.Network.Domains = make(map[link.Key]directory.Domain)
+	}
+	p.Network.Domains[n.Identity] = d
+}
+
 // OfferWeb gives a gateway's WebSocket address.
 func (p *Plan) OfferWeb(gateway link.Key, address string) {
 	if p.Network.Web == nil {

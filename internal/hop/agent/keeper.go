@@ -322,7 +322,7 @@ func alike(v, next *directory.View) bool {
 			e.Strikes = 0
 			if e.Report.Unreached() {
 				e.Report.Contact = directory.UnreachedMark
-			} else {
+			} else if e.Tier == directory.IntakeTier { // any other's is its domain
 				e.Report.Contact = ""
 			}
 			if e.Status == directory.Working {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -360,16 +361,27 @@ func (d *detector) controls(now time.Time) (proven [tiers][]*record) {
 	return proven
 }
 
+// draw keeps to the sources' rule for paths if it can, or a relay could tell a probe by its neighbours.
+func (d *detector) draw(from [tiers][]*record, target *record) (path [tiers]*record) {
+	for range mixnet.MaxDraws {
+		for tier, nodes := range from {
+			path[tier] = nodes[d.rand.IntN(len(nodes))]
+		}
+		if target != nil {
+			path[target.Tier] = target
+		}
+		if d.view.Spreads([directory.Layers]sphinx.NodeID{path[0].ID, path[1].ID, path[2].ID}) {
+			break
+		}
+	}
+	return path
+}
+
 // launch adds a probe through target, if there is one, and nodes drawn from the
 // other tiers of from. It returns nil if that would be one too many.
 func (d *detector) launch(now time.Time, from [tiers][]*record, target *record) *probe {
-	p := new(probe)
-	for tier, nodes := range from {
-		r := nodes[d.rand.IntN(len(nodes))]
-		if target != nil && target.Tier == tier {
-			r = target
-		}
-		p.nodes[tier] = r
+	p := &probe{nodes: d.draw(from, target)}
+	for tier, r := range p.nodes {
 		p.reaches[tier] = now
 		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: r.key}
 		if tier < directory.Layers {

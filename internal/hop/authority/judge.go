@@ -70,7 +70,7 @@ type subject struct {
 	ended      map[directory.Generation]time.Time
 	seen       directory.Entry // in the last View, but without a strike that is only upheld
 
-	report  directory.Report // of an intake node
+	report  directory.Report // of an intake node; of any other, its domain
 	reports *rate.Limiter    // of changes to it
 
 	reminders *rate.Limiter // of the updates that it hands back; safe for any goroutine
@@ -118,6 +118,7 @@ func (j *judge) setRoster(roster *netfile.Roster) {
 		}
 		if node.Tier < tiers {
 			j.detector.records = append(j.detector.records, s.record)
+			s.report = roster.Domains[node.Identity].Report()
 		}
 		j.subjects = append(j.subjects, s)
 		j.byKey[node.Identity] = s

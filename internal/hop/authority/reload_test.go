@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -10,8 +11,10 @@ import (
 	"testing"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/sphinx"
 )
 
 func TestTheRosterIsReloaded(t *testing.T) {
@@ -52,4 +55,26 @@ func TestTheRosterIsReloaded(t *testing.T) {
 
 	write(original)
 	network.Await(t, func(v *directory.View) bool { return len(v.Roster()) < len(before.Roster()) })
+}
+
+func TestNamingSitesMovesNoNodeOutOfTheView(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Authorities: 3})
+	roster := must.Get(netfile.LoadRoster(network.RosterFile()))(t)
+	domain := func(n directory.Node) directory.Domain {
+		return directory.Domain{Site: fmt.Sprint("site-", n.ID%2), Operator: "the-paper"}
+	}
+	for _, n := range roster.Nodes {
+		roster.Place(n.Identity, domain(n))
+	}
+	must.Succeed(t, os.WriteFile(network.RosterFile(), must.Get(roster.Marshal())(t), 0o644))
+	after := network.Await(t, func(v *directory.View) bool {
+		return !slices.ContainsFunc(roster.Nodes, func(n directory.Node) bool { return v.Domain(n.ID) != domain(n) })
+	})
+	if after.Digest() != network.First.Digest() {
+		t.Error("some relay has begun a new generation")
+	}
+	if first := [directory.Layers]sphinx.NodeID{after.Nodes(0)[0].Node, after.Nodes(1)[0].Node, after.Nodes(2)[0].Node}; after.Spreads(first) {
+		t.Errorf("a path may pass %v, which are all in one site", first)
+	}
 }

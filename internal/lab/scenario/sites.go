@@ -30,7 +30,8 @@ func (n *Network) RoundTripBetween(a, b int) time.Duration {
 	if a == b || n.SiteRoundTrips == nil {
 		return 0
 	}
-	low, high := min(a, b), max(a, b)
+	low := min(a, b)
+	high := max(a, b)
 	pairsBefore := pairs(n.Sites) - pairs(n.Sites-low)
 	return n.SiteRoundTrips[pairsBefore+high-low-1]
 }

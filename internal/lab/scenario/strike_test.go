@@ -44,7 +44,9 @@ func TestAFaultThatMayMeetTheLeaderSparesIt(t *testing.T) {
 	s := load(t, "sick-leader", 0.01, "fault.0.target=intake", "fault.0.count=3", "fault.0.at=110s", "fault.0.for=5s",
 		"fault.1.target=intake", "fault.1.do=pause", "fault.1.count=1", "fault.1.at=170s")
 	strikes := s.Draw(nil).Strikes
-	slow, kill, pause := strikes[0], strikes[1], strikes[2]
+	slow := strikes[0]
+	kill := strikes[1]
+	pause := strikes[2]
 	if !slow.Undecided || !kill.Undecided || kill.Number != 1 || pause.Undecided || len(pause.Nodes) != 1 {
 		t.Fatalf("the strikes are %+v", strikes)
 	}

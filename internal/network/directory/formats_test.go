@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"maps"
 	"runtime"
 	"testing"
 	"time"
@@ -18,8 +19,9 @@ func TestGoldenNetwork(t *testing.T) {
 	for i := range byte(3) {
 		n.Authorities = append(n.Authorities, Peer{fmt.Sprint("192.0.2.2:470", i), link.IdentityFromSeed([32]byte{0xff, i}).Key()})
 	}
-	for _, sample := range golden.Samples(t, "network", networkFormat, func() []byte { return must.Get(n.Marshal())(t) }) {
-		if !must.Get(ParseNetwork(sample))(t).SameAs(n) {
+	n.Domains = map[link.Key]Domain{{3}: {Site: "north", Operator: "the-paper"}}
+	for i, sample := range golden.Samples(t, "network", networkFormat, func() []byte { return must.Get(n.Marshal())(t) }) {
+		if got := must.Get(ParseNetwork(sample))(t); !got.SameAs(n) || i > 0 && !maps.Equal(got.Domains, n.Domains) {
 			t.Error("it is another network")
 		}
 	}

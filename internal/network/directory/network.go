@@ -49,6 +49,8 @@ type Network struct {
 	Rates       pace.Rates // at which sources send; nil for the default
 	// Web has the WebSocket address of each of Gateways that has one.
 	Web map[link.Key]string
+	// Domains has that of each of Gateways that has one.
+	Domains map[link.Key]Domain
 
 	Replacements []Replacement // that have led to these Authorities, oldest first
 }
@@ -59,7 +61,7 @@ type Peer struct {
 	Identity link.Key `toml:"identity"`
 }
 
-var networkFormat = version.Format{Name: "network file", Newest: 1}
+var networkFormat = version.Format{Name: "network file", Newest: 2}
 
 type networkFile struct {
 	Version     int           `toml:"version"`
@@ -75,6 +77,7 @@ type networkFile struct {
 type gatewayLine struct {
 	Peer
 	Web string `toml:"web,omitempty"`
+	Domain
 }
 
 // LoadNetwork reads the network file at path.
@@ -98,10 +101,14 @@ func ParseNetwork(text []byte) (*Network, error) {
 	}
 	n := &Network{Hold: file.Hold.Duration, KeyLifetime: file.KeyLifetime.Duration, Authorities: file.Authorities, Rates: file.Rates, Replacements: file.Replacements}
 	n.Web = make(map[link.Key]string)
+	n.Domains = make(map[link.Key]Domain)
 	for _, line := range file.Gateways {
 		n.Gateways = append(n.Gateways, line.Peer)
 		if line.Web != "" {
 			n.Web[line.Identity] = line.Web
+		}
+		if line.Domain != (Domain{}) {
+			n.Domains[line.Identity] = line.Domain
 		}
 	}
 	if err := n.Check(); err != nil {
@@ -114,6 +121,11 @@ func ParseNetwork(text []byte) (*Network, error) {
 func (n *Network) Check() error {
 	for _, address := range n.Web {
 		if _, err := web.ParseAddress(address); err != nil {
+			return err
+		}
+	}
+	for _, domain := range n.Domains {
+		if err := domain.Check(); err != nil {
 			return err
 		}
 	}
@@ -141,9 +153,13 @@ func (n *Network) Check() error {
 func (n *Network) Marshal() ([]byte, error) {
 	var gateways []gatewayLine
 	for _, gateway := range n.Gateways {
-		gateways = append(gateways, gatewayLine{gateway, n.Web[gateway.Identity]})
+		gateways = append(gateways, gatewayLine{gateway, n.Web[gateway.Identity], n.Domains[gateway.Identity]})
 	}
-	return toml.Marshal(networkFile{networkFormat.Newest, duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, gateways, n.Replacements})
+	oldest := 1 // that can say it all
+	if len(n.Domains) > 0 {
+		oldest = 2
+	}
+	return toml.Marshal(networkFile{oldest, duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, gateways, n.Replacements})
 }
 
 // Authority returns the place of an identity among the authorities, or -1.

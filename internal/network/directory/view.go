@@ -33,6 +33,7 @@ type View struct {
 	intakes    map[[32]byte][]sphinx.Ref
 	cells      map[[32]byte][]Cell
 	digest     uint32
+	mostShared [2]int // how many of a path's relays may have one site, and one operator
 }
 
 type member struct {
@@ -63,6 +64,7 @@ func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters C
 	v, _ := views.Get(id, func() (*View, error) {
 		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, charters: charters, id: id}
 		v.index()
+		v.indexDomains()
 		v.indexCells()
 		return v, nil
 	})

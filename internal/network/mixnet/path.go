@@ -38,9 +38,29 @@ func DrawHold(mean time.Duration) time.Duration {
 	return min(time.Duration(Rand.ExpFloat64()*float64(mean)), MaxHold(mean))
 }
 
-// DrawPath returns a uniformly random path that begins in tier first, goes round
-// the tiers, and ends at last. Relays hold; a gateway on the way does not.
+// MaxDraws is how often a path is drawn before one is taken that the view would refuse. Only a path
+// that must have some given relay can come to that.
+const MaxDraws = 64
+
+// DrawPath returns a path that begins in tier first, goes round the tiers, and ends at last. It is uniform
+// among those whose relays the view allows together. Relays hold; a gateway on the way does not.
 func DrawPath(v *directory.View, first int, last sphinx.Ref) (path sphinx.Path, err error) {
+	for range MaxDraws {
+		path, err = drawAnyPath(v, first, last)
+		var relays [directory.Layers]sphinx.NodeID
+		for i, hop := range path {
+			if tier := (first + i) % (directory.GatewayTier + 1); tier < directory.Layers {
+				relays[tier] = hop.Ref.Node
+			}
+		}
+		if err != nil || v.Spreads(relays) {
+			break
+		}
+	}
+	return path, err
+}
+
+func drawAnyPath(v *directory.View, first int, last sphinx.Ref) (path sphinx.Path, err error) {
 	for i := range len(path) - 1 {
 		tier := (first + i) % (directory.GatewayTier + 1)
 		nodes := v.Nodes(tier)

@@ -21,12 +21,14 @@ import (
 	"example.org/wick/sphinx"
 )
 
-var rosterFormat = version.Format{Name: "roster", Newest: 1}
+var rosterFormat = version.Format{Name: "roster", Newest: 2}
 
 // A Roster is the authorities' file of the nodes that may join. Everyone else
 // learns it from the View.
 type Roster struct {
 	Nodes []directory.Node
+	// Domains has that of each node that has one. Only relays' and gateways' are published.
+	Domains map[link.Key]directory.Domain
 }
 
 type rosterFile struct {
@@ -40,6 +42,7 @@ type rosterLine struct {
 	directory.Peer
 	Service string `toml:"service,omitempty"`
 	Cell    uint8  `toml:"cell,omitempty"`
+	directory.Domain
 }
 
 // LoadRoster reads the roster file at path.
@@ -82,6 +85,10 @@ func ParseRoster(text []byte) (*Roster, error) {
 		case node.Tier != directory.IntakeTier && line.Cell != 0:
 			return nil, fmt.Errorf("node %d: only an intake has a cell; remove it", node.ID)
 		}
+		if err := line.Domain.Check(); err != nil {
+			return nil, fmt.Errorf("node %d: %w", node.ID, err)
+		}
+		r.Place(node.Identity, line.Domain)
 		copy(node.Service[:], service)
 		taken[node.ID] = true
 		r.Nodes = append(r.Nodes, node)
@@ -90,11 +97,25 @@ func ParseRoster(text []byte) (*Roster, error) {
 	return r, directory.CheckPeers(peers)
 }
 
+// Place gives a node its domain, unless that is empty.
+func (r *Roster) Place(node link.Key, d directory.Domain) {
+	if d == (directory.Domain{}) {
+		return
+	}
+	if r.Domains == nil {
+		r.Domains = make(map[link.Key]directory.Domain)
+	}
+	r.Domains[node] = d
+}
+
 // Marshal returns the text of r's file.
 func (r *Roster) Marshal() ([]byte, error) {
 	var file rosterFile
+	if len(r.Domains) > 0 {
+		file.Version = 2
+	}
 	for _, n := range r.Nodes {
-		line := rosterLine{ID: n.ID, Role: n.Role(), Peer: n.Peer(), Cell: n.Cell}
+		line := rosterLine{ID: n.ID, Role: n.Role(), Peer: n.Peer(), Cell: n.Cell, Domain: r.Domains[n.Identity]}
 		if n.Tier == directory.IntakeTier {
 			line.Service = hex.EncodeToString(n.Service[:])
 		}

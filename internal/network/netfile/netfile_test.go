@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,7 @@ func TestFiles(t *testing.T) {
 	if got, err := directory.ParseNetwork(text); err != nil || fmt.Sprint(got) != fmt.Sprint(network) {
 		t.Errorf("%s came back as %v, %v", text, got, err)
 	}
-	roster := &Roster{[]directory.Node{
+	roster := &Roster{Nodes: []directory.Node{
 		{ID: 7, Tier: 1, Address: "r:1", Identity: key(3)},
 		{ID: 8, Tier: directory.IntakeTier, Address: "i:1", Identity: key(4), Service: [32]byte{5}, Cell: 2},
 	}}
@@ -68,8 +69,9 @@ func TestGoldenRoster(t *testing.T) {
 		}
 		roster.Nodes = append(roster.Nodes, n)
 	}
-	for _, sample := range golden.Samples(t, "roster", rosterFormat, func() []byte { return must.Get(roster.Marshal())(t) }) {
-		if got := must.Get(ParseRoster(sample))(t); !slices.Equal(got.Nodes, roster.Nodes) {
+	roster.Place(roster.Nodes[0].Identity, directory.Domain{Site: "north", Operator: "the-paper"})
+	for i, sample := range golden.Samples(t, "roster", rosterFormat, func() []byte { return must.Get(roster.Marshal())(t) }) {
+		if got := must.Get(ParseRoster(sample))(t); !slices.Equal(got.Nodes, roster.Nodes) || i > 0 && !maps.Equal(got.Domains, roster.Domains) {
 			t.Errorf("the roster is %+v", got)
 		}
 	}

@@ -136,15 +136,33 @@ func (b *Blocks) mailboxFor(n supply.Number) Mailbox {
 	return b.mailboxes[(int(n%2)+int(order[0]))%len(b.mailboxes)]
 }
 
-// path draws block n's path. Each relay is uniform in its layer, but for those of the last few
-// blocks, so that the copies of a reply do not die together. Holds are independent of everything.
+// path draws block n's path. Holds are independent of everything.
 func (b *Blocks) path(n supply.Number, gateway sphinx.Ref) (path sphinx.Path) {
 	r := route{number: n, gateway: gateway}
+	for draws := range mixnet.MaxDraws {
+		// What the last few blocks have left may all be in one site.
+		r.relays = b.drawRelays(n, draws < mixnet.MaxDraws/4)
+		if b.net.Spreads([supply.Layers]sphinx.NodeID{r.relays[0].Node, r.relays[1].Node, r.relays[2].Node}) {
+			break
+		}
+	}
+	for layer, ref := range r.relays {
+		hold := min(time.Duration(b.rand.ExpFloat64()*float64(b.net.Hold())), sphinx.MaxHold)
+		path[layer] = sphinx.Hop{Ref: ref, Key: b.net.PublicKey(ref), Hold: hold}
+	}
+	path[supply.Layers] = sphinx.Hop{Ref: gateway, Key: b.net.PublicKey(gateway)}
+	b.routes = append(b.routes, r)
+	return path
+}
+
+// drawRelays draws each uniformly in its layer. If fresh, it avoids those of the last few
+// blocks, so that the copies of a reply do not die together.
+func (b *Blocks) drawRelays(n supply.Number, fresh bool) (relays [supply.Layers]sphinx.Ref) {
 	for layer := range supply.Layers {
 		nodes := b.net.Nodes(layer)
 		// Avoid at most half of a layer, so that the drawing below soon ends.
 		avoided := min(len(nodes)/2, runLength-1)
-		if len(nodes) == 2 && n%2 == 0 { // or the first block would fix the paths of all the others
+		if !fresh || len(nodes) == 2 && n%2 == 0 { // or the first block would fix the paths of all the others
 			avoided = 0
 		}
 		recent := b.routes[max(0, len(b.routes)-avoided):]
@@ -152,13 +170,9 @@ func (b *Blocks) path(n supply.Number, gateway sphinx.Ref) (path sphinx.Path) {
 		for slices.ContainsFunc(recent, func(r route) bool { return r.relays[layer].Node == ref.Node }) {
 			ref = nodes[b.rand.IntN(len(nodes))]
 		}
-		hold := min(time.Duration(b.rand.ExpFloat64()*float64(b.net.Hold())), sphinx.MaxHold)
-		r.relays[layer] = ref
-		path[layer] = sphinx.Hop{Ref: ref, Key: b.net.PublicKey(ref), Hold: hold}
+		relays[layer] = ref
 	}
-	path[supply.Layers] = sphinx.Hop{Ref: gateway, Key: b.net.PublicKey(gateway)}
-	b.routes = append(b.routes, r)
-	return path
+	return relays
 }
 
 // roomForRoutes makes room for count more, by forgetting the oldest that the intake is not known to

@@ -23,7 +23,10 @@ const gateways = supply.Layers // their tier
 var start = time.Unix(1_800_000_000, 0)
 
 // A network has four nodes in each tier, numbered from four times the tier.
-type network struct{ down []sphinx.NodeID }
+type network struct {
+	down     []sphinx.NodeID
+	twoSites bool // the even nodes and the odd
+}
 
 func (n *network) Nodes(tier int) (refs []sphinx.Ref) {
 	for i := range 4 {
@@ -40,6 +43,9 @@ func (n *network) Expiry() time.Time                      { return start.Add(24 
 func (n *network) Loss() float64                          { return 0 }
 func (n *network) Hold() time.Duration                    { return time.Second }
 func (n *network) Digest() uint32                         { return uint32(len(n.down)) }
+func (n *network) Spreads(r [supply.Layers]sphinx.NodeID) bool {
+	return !n.twoSites || r[0]%2 != r[1]%2 || r[1]%2 != r[2]%2
+}
 
 // A mint's blocks are only a first hop, and its replies only a seed.
 type mint struct{}
@@ -447,5 +453,26 @@ func TestNoBlockIsMadeBeyondTheBudgetOrWithNoGateway(t *testing.T) {
 	p.SetNetwork(p.now, p.Blocks.net, nil)
 	if p.Blocks.Make(p.now.Add(time.Minute), 1, false) != nil {
 		t.Error("a block ends nowhere")
+	}
+}
+
+func TestNoBlockKeepsToOneSite(t *testing.T) {
+	net := &network{twoSites: true}
+	paths := map[[supply.Layers]sphinx.NodeID]int{}
+	for seed := range 200 {
+		p := newSeededPair(64, seed)
+		p.SetNetwork(start, net, mailboxesAt(0, 1))
+		p.Blocks.Make(start, 16, false)
+		for _, spec := range p.specs {
+			paths[[supply.Layers]sphinx.NodeID{spec.Path[0].Ref.Node, spec.Path[1].Ref.Node, spec.Path[2].Ref.Node}]++
+		}
+	}
+	for relays := range paths {
+		if !net.Spreads(relays) {
+			t.Errorf("a block passes %v", relays)
+		}
+	}
+	if len(paths) != 48 {
+		t.Errorf("blocks take %d paths of the 48 that are allowed", len(paths))
 	}
 }

@@ -32,6 +32,7 @@ func (n *network) Expiry() time.Time                      { return start.Add(24 
 func (n *network) Loss() float64                          { return 0 }
 func (n *network) Hold() time.Duration                    { return time.Second }
 func (n *network) Digest() uint32                         { return uint32(len(n.down)) }
+func (*network) Spreads([3]sphinx.NodeID) bool            { return true }
 
 // counted blocks are only a number. Package cloak tests the supply with real ones.
 type counted struct{ next Number }

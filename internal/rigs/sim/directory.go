@@ -50,6 +50,7 @@ func (v *View) Expiry() time.Time                      { return v.expiry }
 func (v *View) Loss() float64                          { return v.loss }
 func (v *View) Hold() time.Duration                    { return v.hold }
 func (v *View) Digest() uint32                         { return v.digest }
+func (*View) Spreads([3]sphinx.NodeID) bool            { return true }
 
 func (v *View) Accepts(ref sphinx.Ref) bool {
 	if ref.Node>>8 == Tiers {

@@ -43,6 +43,9 @@ type Options struct {
 	KeyLifetime time.Duration // an hour if zero
 	Loss        float64       // the share of packets that each relay and gateway drops
 
+	// Sites, unless it is zero, is how many the nodes of each tier are dealt to.
+	Sites int
+
 	// Authorities is how many real ones to run. If it is zero, a stand-in that
 	// sends no probes lists every node for as long as it is connected.
 	Authorities int
@@ -293,6 +296,9 @@ func (n *Net) enrol(nd *Node, tier int) {
 		nd.run = func(ctx context.Context) error { return relay.Run(ctx, nd.Config, n.hooks(nd)) }
 	}
 	nd.Node = n.plan.AddNode(nd.Node)
+	if n.options.Sites > 0 {
+		n.plan.Place(nd.Node, directory.Domain{Site: fmt.Sprint("site-", len(n.Tiers[tier])%n.options.Sites)})
+	}
 	n.Tiers[tier] = append(n.Tiers[tier], nd)
 }
 

@@ -26,7 +26,7 @@ type wanderer struct {
 // of the sources that had not drawn the attacker's gateway, and dialled it. It is an error if they do
 // not all go back to their first choices afterwards.
 func Herd(t testnet.T, gateways, sources int, length time.Duration, kept bool) float64 {
-	network := testnet.Start(t, testnet.Options{Relays: 1, Gateways: gateways, Hold: shortHold})
+	network := testnet.Start(t, testnet.Options{Relays: 1, Gateways: gateways, Sites: 3, Hold: shortHold})
 	theirs := network.Tiers[directory.GatewayTier][0]
 	others := network.Tiers[directory.GatewayTier][1:]
 	crowd := make([]wanderer, sources)
