@@ -21,8 +21,8 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 const (
@@ -38,24 +38,25 @@ const (
 // its spool. kept returns the key from [Newsroom.Keep] that a shared entry has, or none.
 func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (needed []Part, err error) {
 	parts := map[wick.SessionID][]Part{}
-	documents := map[wick.SessionID][]record{}
+	documents := map[wick.SessionID][]conversation.Document{}
 	spooled := map[string]bool{}
-	void := map[wick.SessionID]bool{} // their records are on the way out, or a copy that is not yet in use
+	void := map[wick.SessionID]bool{} // their records are on the way out
+	var unread error
 	err = intake.ReadBackup(cfg, backup, func(r intake.Record) {
-		var document record
+		var document conversation.Document
 		switch {
-		case r.Key == ledger.Head:
-			h, _ := decodeHead(r.Value)
-			void[h.Tidy] = true
-			if !h.holding() {
-				void[r.Session] = true
+		case r.Key == conversation.HeadKey:
+			h, err := conversation.DecodeHead(r.Value)
+			if err == conversation.ErrOldHead {
+				unread = err
 			}
+			void[r.Session] = h.Stage != conversation.Live
 			for i, s := range h.Segments {
-				parts[r.Session] = append(parts[r.Session], Part{Name: h.Key.Name(), Number: segmentNumber(i, s)})
+				parts[r.Session] = append(parts[r.Session], Part{Name: h.Key.Name(), Number: s.Number(i)})
 			}
-		case strings.HasPrefix(r.Key, partTable):
+		case strings.HasPrefix(r.Key, conversation.PartTable):
 			spooled[r.Key] = true
-		case strings.HasPrefix(r.Key, documentTable) && json.Unmarshal(r.Value, &document) == nil:
+		case strings.HasPrefix(r.Key, conversation.DocumentTable) && json.Unmarshal(r.Value, &document) == nil:
 			if document.Parts != nil && document.Parts.Archived && document.Document.Verdict != lanternpost.Damaged {
 				documents[r.Session] = append(documents[r.Session], document)
 			}
@@ -65,11 +66,12 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 			needed = append(needed, Part{Name: key.Name()})
 		}
 	})
+	err = cmp.Or(err, unread)
 	for session, records := range documents {
 		for _, r := range records {
-			for from := int64(0); from < r.Document.Saved; from += int64(r.archivedSize(from)) {
-				if !spooled[partKey(r.Parts.Name, from)] {
-					parts[session] = append(parts[session], Part{r.Parts.Name, partNumber(from, r.archivedSize(from)), r.Parts})
+			for from := int64(0); from < r.Document.Saved; from += int64(r.ArchivedSize(from)) {
+				if !spooled[conversation.PartKey(r.Parts.Name, from)] {
+					parts[session] = append(parts[session], Part{r.Parts.Name, conversation.PartNumber(from, r.ArchivedSize(from)), r.Parts})
 				}
 			}
 		}
@@ -336,7 +338,7 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 		}
 		if done, there := seen[part]; !done && !isMark(part) {
 			g.Go(func() error {
-				if there && c.renews && strings.HasSuffix(part.Name, memoSuffix) {
+				if there && c.renews && strings.HasSuffix(part.Name, conversation.MemoSuffix) {
 					return c.renew(ctx, part)
 				}
 				if there {
@@ -372,7 +374,7 @@ func (c *copying) checkKey(p Part, sealed []byte) {
 	if p.of == nil {
 		return
 	}
-	if _, err := p.of.open(int64(p.Number/format.SealedPartSize), sealed); err != nil {
+	if _, err := p.of.Open(int64(p.Number/format.SealedPartSize), sealed); err != nil {
 		c.leaveOut(fmt.Errorf("%s/%d %w: it is under the key of another copy of the spool. "+
 			"Back up to a new folder, or restore to an empty folder or bucket", p.Name, p.Number, ErrLost))
 	}

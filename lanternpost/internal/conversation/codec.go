@@ -175,7 +175,14 @@ func (s *Summary) fields(c *codec) {
 	c.text(&s.Assignee)
 }
 
+// headLevel is a head's first byte: the spool's level that brought its layout. An earlier head begins with 16 or 0.
+const headLevel = 5
+
+// ErrOldHead means that a head is from before the spool's level 5, as in a backup that is not yet converted.
+var ErrOldHead = errors.New("the conversation's head is from an earlier release")
+
 func (h *Head) fields(c *codec) {
+	numbers(c, new(headLevel))
 	h.Summary.fields(c)
 	numbers(c, &h.Stage)
 	numbers(c, &h.Era)
@@ -221,6 +228,9 @@ func (h *Head) Encode() []byte { return encode(h.fields) }
 
 // DecodeHead returns a head at the stage Absent if nothing is stored. Its byte strings point into stored.
 func DecodeHead(stored []byte) (h Head, err error) {
+	if len(stored) > 0 && stored[0] != headLevel {
+		return h, ErrOldHead
+	}
 	if stored != nil {
 		err = decode(stored, h.fields)
 	}
