@@ -11,10 +11,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 )
 
 func (c *Catalogue) noteSample(i int) {
-	h := head{Stage: live, Summary: Summary{Entries: 1, Arrived: 1, Active: time.Unix(int64(i/7), 0), Read: map[string]int{"ada": i % 2}}}
+	h := head{Stage: conversation.Live, Summary: Summary{Entries: 1, Arrived: 1, Active: time.Unix(int64(i/7), 0), Read: map[string]int{"ada": i % 2}}}
 	binary.BigEndian.PutUint64(h.ID[:], uint64(i)*0x9e3779b97f4a7c15)
 	c.note(wick.SessionID(h.ID), &h)
 }
@@ -42,45 +43,18 @@ func TestPagesStayPutWhileTipsArrive(t *testing.T) {
 	}
 }
 
-func TestAReturnKeepsOneCard(t *testing.T) {
+// A conversation from before level 5 takes its box's ID when its codename is voided.
+func TestABoxHasOneCard(t *testing.T) {
 	c := newCatalogue()
-	id := lanternpost.ID{1}
-	old := wick.SessionID{1}
-	later := wick.SessionID{2}
-	c.note(later, &head{Stage: live, Summary: Summary{ID: id, Returns: 1}})
-	c.note(old, &head{Stage: frozen, Summary: Summary{ID: id}})
-	c.note(old, &head{})
-	if card := c.Card(id); card == nil || card.Session != later {
-		t.Fatalf("the card is %+v", card)
+	box := wick.SessionID{2}
+	c.note(box, &head{Stage: conversation.Live, Summary: Summary{ID: lanternpost.ID{1}}})
+	c.note(box, &head{Stage: conversation.Live, Summary: Summary{ID: lanternpost.ID(box)}})
+	if c.Card(lanternpost.ID{1}) != nil || c.Card(lanternpost.ID(box)) == nil {
+		t.Error("it is not listed under its new ID alone")
 	}
-	c.note(later, &head{Stage: live, Summary: Summary{ID: lanternpost.ID{2}}})
-	if c.Card(id) != nil {
-		t.Error("one that was set apart is still under its old ID")
-	}
-	c.note(later, &head{Stage: deleting})
-	if c.bySession.Len()+c.byID.Len()+c.byPlace.Len()+len(c.tally) > 0 {
+	c.note(box, &head{Stage: conversation.Deleting})
+	if c.byBox.Len()+c.byID.Len()+c.byPlace.Len()+len(c.tally) > 0 {
 		t.Error("a deleted conversation is remembered")
-	}
-}
-
-// A conversation that was deleted may be back, with any number of returns. A head from a spare has only the day of its opening.
-func TestOfTwoSessionsWithOneIDTheLaterIsListed(t *testing.T) {
-	noon := time.Date(2026, 3, 4, 12, 0, 0, 0, time.UTC)
-	for name, test := range map[string]struct{ earlier, later Summary }{
-		"begun anew":               {Summary{Opened: noon}, Summary{Opened: noon.Add(time.Minute)}},
-		"begun anew after returns": {Summary{Opened: noon, Returns: 2}, Summary{Opened: noon.Add(time.Minute)}},
-		"returned":                 {Summary{Opened: noon}, Summary{Opened: noon, Returns: 1}},
-		"returned, from a spare":   {Summary{Opened: noon}, Summary{Opened: DayOf(noon), Returns: 1}},
-	} {
-		for _, order := range [][]byte{{1, 2}, {2, 1}} {
-			c := newCatalogue()
-			for _, n := range order {
-				c.note(wick.SessionID{n}, &head{Stage: live, Summary: []Summary{1: test.earlier, 2: test.later}[n]})
-			}
-			if card := c.Card(lanternpost.ID{}); card.Session != (wick.SessionID{2}) {
-				t.Errorf("%s, in the order %v: the earlier is listed", name, order)
-			}
-		}
 	}
 }
 
@@ -99,7 +73,7 @@ func TestEachEditorsListsAndCountsAreRight(t *testing.T) {
 			}
 		}
 		latest[n] = &s
-		c.note(wick.SessionID{n}, &head{Stage: live, Summary: s})
+		c.note(wick.SessionID{n}, &head{Stage: conversation.Live, Summary: s})
 
 		editor := editors[rand.N(len(editors))]
 		var want, got []Place
@@ -143,36 +117,4 @@ func TestAConversationTakesLittleMemory(t *testing.T) {
 		t.Errorf("each takes %d bytes", each)
 	}
 	runtime.KeepAlive(c)
-}
-
-func TestEveryCellIsShownAnArrivalTwiceAndNoMore(t *testing.T) {
-	c := newCensus()
-	cells := []wick.Cell{1, 2}
-	c.add(lanternpost.ID{1})
-	for round, want := range []int{1, 1, 1, 0} {
-		if got := len(c.unshown(2)); got != want {
-			t.Errorf("round %d shows %d", round, got)
-		}
-		c.markShown(1, want)
-		if round >= 2 { // until then it is down
-			c.markShown(2, want)
-		}
-		c.recount(cells)
-	}
-}
-
-func TestATipThatHasYetToJoinItsLineIsOverdueAfterARestart(t *testing.T) {
-	c := newCatalogue()
-	c.empty()
-	h := head{Summary: Summary{Entries: 1}, Stage: joining}
-	c.note(wick.SessionID{1}, &h)
-	c.noteWhole()
-	if !c.Overdue() {
-		t.Error("the cards pass for all")
-	}
-	h.Stage = live
-	c.note(wick.SessionID{1}, &h)
-	if c.Overdue() {
-		t.Error("it has its card, and is still awaited")
-	}
 }

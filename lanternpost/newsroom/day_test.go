@@ -23,8 +23,8 @@ import (
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/internal/service/store/vault"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 // TestLoadADay fills a cell's spools with conversations that are over, folded and packed. It then stands in for
@@ -54,11 +54,11 @@ func TestLoadADay(t *testing.T) {
 			http.NotFound(w, r)
 			return
 		}
-		var p page
+		var p conversation.Page
 		for position, text := range c.Texts() {
-			p.Runs = append(p.Runs, run{Kind: lanternpost.Kind(position % 2), Seq: position / 2, Texts: [][]byte{text}})
+			p.Runs = append(p.Runs, conversation.Run{Kind: lanternpost.Kind(position % 2), Seq: position / 2, Texts: [][]byte{text}})
 		}
-		w.Write(withSum(new(format.DocumentKey(c.Key())).Seal(0, encode(p.fields))))
+		w.Write(withSum(new(format.DocumentKey(c.Key())).Seal(0, p.Encode())))
 	}))
 	defer bucket.Close()
 	job.Bucket = bucket.URL
@@ -69,19 +69,21 @@ func TestLoadADay(t *testing.T) {
 // endedSession returns a conversation as its vault has it.
 func endedSession(c yesterday.Conversation, active time.Time) vault.Session {
 	own, id := c.IDs()
-	h := head{Stage: live, Key: c.Key(), Sharp: DayOf(active), Stamped: DayOf(active), Segments: []segment{{End: c.Length()}}}
+	h := head{Stage: conversation.Live, Key: c.Key(), Sharp: DayOf(active), Stamped: DayOf(active), Segments: []conversation.Segment{{End: c.Length()}}}
 	h.Summary = Summary{ID: own, Opened: active.Add(-time.Hour), Active: active, Entries: c.Length(), Over: true}
+	h.Lookup, h.Session, h.Sent = own, id, []format.Span{{First: 1 << 60, Count: 1}}
 	h.Count = [4]int{(h.Entries + 1) / 2, h.Entries / 2}
 	h.Arrived = h.Count[lanternpost.FromSource]
 	h.Out.Saved = h.Count[lanternpost.FromEditor]
-	h.Preview = bytes.Repeat([]byte("x"), previewSize)
+	h.Preview = bytes.Repeat([]byte("x"), 120)
 	h.Read = map[string]int{"ada": h.Arrived, fmt.Sprint("editor", c%20): h.Arrived}
 	h.Labels = []string{fmt.Sprint("label", c%50)}[:c%7/6]
+	const maxRecent, markSize = 16, 20
 	older := h.Out.Saved / maxRecent * maxRecent
 	h.Recent = make([]byte, (h.Out.Saved-older)*markSize)
-	s := vault.Session{ID: id, Tomb: []byte{byte(session.Closed)}, Records: []vault.Record{{Key: ledger.Head, Value: encode(h.fields)}}}
+	s := vault.Session{ID: id, Tomb: []byte{byte(session.Closed)}, Records: []vault.Record{{Key: conversation.HeadKey, Value: h.Encode()}}}
 	if older > 0 {
-		s.Records = append(s.Records, vault.Record{Key: marksKey(0), Value: make([]byte, older*markSize)})
+		s.Records = append(s.Records, vault.Record{Key: conversation.IDTable + "0", Value: make([]byte, older*markSize)})
 	}
 	return s
 }
@@ -103,9 +105,9 @@ func loadDay(t *testing.T, spool *replica.Replica, count int) map[string]yesterd
 		}
 	}
 	salt := []byte("salt")
-	put("e/"+saltKey, salt)
+	put("e/"+conversation.SaltKey, salt)
 	names := map[string]yesterday.Conversation{}
-	lines := map[string][]byte{}
+	pointers := map[string][]byte{}
 	last := map[string]vault.Vault{} // of each shard. The IDs rise, so a session always belongs in that.
 	began := time.Now()
 	for c := range yesterday.Conversation(count) {
@@ -121,13 +123,13 @@ func loadDay(t *testing.T, spool *replica.Replica, count int) map[string]yesterd
 			}
 		}
 		own, _ := c.IDs()
-		lines[lineKey(salt, own)] = slices.Concat(lines[lineKey(salt, own)], own[:], s.ID[:])
+		pointers[conversation.PointerKey(salt, own)] = slices.Concat(pointers[conversation.PointerKey(salt, own)], own[:], s.ID[:])
 		names[Key(c.Key()).Name()] = c
 	}
 	for _, v := range last {
 		put(v.Key, v.Changes()[0].Value)
 	}
-	for key, places := range lines {
+	for key, places := range pointers {
 		put("e/"+key, places)
 	}
 	flush()

@@ -111,7 +111,7 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 			testnet.Eventually(t, "the outbox is empty", func() bool { return len(files(filepath.Join(s.Config.Wick.Dir, "outbox"))) == 0 })
 
 			must.Succeed(t, r.Rooms[0].Delete(t.Context(), s.ID))
-			nothingLeft(t, r.Rooms[0], s.Session().ID())
+			nothingLeft(t, r.Rooms[0], s.Box())
 			if c.parts() > 0 {
 				t.Errorf("%d parts are left", c.parts())
 			}
@@ -131,7 +131,7 @@ func TestAClusterWithNoBucketKeepsDocumentsInTheSpool(t *testing.T) {
 	r.Stop(0)
 	download(t, r.Rooms[1], s.ID, 0, content)
 	must.Succeed(t, r.Rooms[2].Delete(t.Context(), s.ID))
-	nothingLeft(t, r.Rooms[1], s.Session().ID())
+	nothingLeft(t, r.Rooms[1], s.Box())
 }
 
 func TestADocumentCrossesTheLogOnce(t *testing.T) {
@@ -269,24 +269,24 @@ func TestBadDocuments(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	room := r.Rooms[0]
 	proof := format.Proof{1}
-	raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{append(format.Encode(format.Offer{Size: 3, Name: "liar"}), "abc"...)})
+	raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{append(offer("liar", format.File{Size: 3}), "abc"...)})
 	testnet.Eventually(t, "a wrong hash is noticed", func() bool {
-		e := document(t, room, proof.ID(), 0)
+		e := document(t, room, find(t, room, proof), 0)
 		return e.Document != nil && e.Document.Verdict == lanternpost.Damaged
 	})
-	if _, _, err := room.Document(t.Context(), proof.ID(), 0); !errors.Is(err, newsroom.ErrDamaged) {
+	if _, _, err := room.Document(t.Context(), find(t, room, proof), 0); !errors.Is(err, newsroom.ErrDamaged) {
 		t.Errorf("downloading it: %v", err)
 	}
 
 	proof = format.Proof{2}
-	quitter := raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{format.Encode(format.Offer{Size: 3, Name: "quitter"})})
-	testnet.Eventually(t, "the offer arrives", func() bool { return document(t, room, proof.ID(), 0).Document != nil })
+	quitter := raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{offer("quitter", format.File{Size: 3})})
+	testnet.Eventually(t, "the offer arrives", func() bool { return document(t, room, find(t, room, proof), 0).Document != nil })
 	must.Succeed(t, quitter.Update(t.Context(), func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
 		return tx.Reset(streams[slices.IndexFunc(streams, func(st wick.StreamStatus) bool { return st.Class == wick.Bulk })].ID)
 	}))
 	testnet.Eventually(t, "an abandoned upload is noticed", func() bool {
-		return document(t, room, proof.ID(), 0).Document.Verdict == lanternpost.Damaged
+		return document(t, room, find(t, room, proof), 0).Document.Verdict == lanternpost.Damaged
 	})
 
 	s := r.Begin()

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -49,7 +48,7 @@ func (c *talk) fold(room *newsroom.Newsroom) {
 	c.t.Helper()
 	must.Succeed(c.t, c.WaitSent(c.t.Context()))
 	testnet.Eventually(c.t, "all is folded", func() bool {
-		for r := range room.Node().Records(c.t.Context(), c.Session().ID(), "log/") {
+		for r := range room.Node().Records(c.t.Context(), c.Box(), "log/") {
 			if bytes.Contains(r.Value, []byte("....")) {
 				return false
 			}
@@ -87,7 +86,6 @@ func TestNobodyCanTellThatHistoryIsFolded(t *testing.T) {
 		c.exchange(room)
 	}
 	c.fold(room)
-	sessions := []wick.SessionID{c.Session().ID()}
 	c.comeBack(r)
 	reply(t, room, c.ID, c.editor[0]) // a late retry
 	c.exchange(room)
@@ -100,14 +98,13 @@ func TestNobodyCanTellThatHistoryIsFolded(t *testing.T) {
 	}
 
 	must.Succeed(t, c.End(ctx))
-	sessions = append(sessions, c.Session().ID())
-	testnet.Eventually(t, "an ended conversation has no page", func() bool { return records(t, room, sessions[1], "log/") == 0 })
+	testnet.Eventually(t, "an ended conversation has no page", func() bool { return records(t, room, c.Box(), "log/") == 0 })
 	must.Succeed(t, room.Blur(ctx, time.Now().Add(48*time.Hour)))
 	if history := must.Get(room.History(ctx, c.ID))(t); !history[0].DayOnly {
 		t.Error("a folded entry keeps its time of day")
 	}
 	must.Succeed(t, room.Delete(ctx, c.ID))
-	nothingLeft(t, room, sessions...)
+	nothingLeft(t, room, c.Box())
 	if archive.parts() > 0 {
 		t.Errorf("%d parts are left", archive.parts())
 	}

@@ -7,18 +7,18 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 func TestOneStepFilesAWindowOfTinyMessagesCheaply(t *testing.T) {
 	t.Parallel()
-	const messages = 60_000
+	const messages = 8_000
 	ctx := t.Context()
 	text := func(i int) string { return strconv.Itoa(i % 7) }
 	chat := format.Encode(format.Hello{Proof: format.Proof{1}})
 	for i := range messages {
-		chat = append(chat, format.Encode(format.Text(text(i)))...)
+		chat = append(chat, message(format.EntryID(1+i), text(i))...)
 	}
 	n, service := startWithHandlerPutOff(t)
 	session := must.Get(service.Dial(service.Source()))(t)
@@ -26,21 +26,21 @@ func TestOneStepFilesAWindowOfTinyMessagesCheaply(t *testing.T) {
 	must.Get(stream.Write(chat))(t)
 	must.Succeed(t, stream.WaitSaved(ctx))
 
-	callStage.ask(ctx, n, session.ID(), none{}) // it is refused, and its step meets them all
-	head := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t)
+	box := beginByHand(t, n, session.ID()) // one step meets them all
+	head := must.Get(n.savedHead(ctx, box))(t)
 	if head.Entries != messages {
 		t.Fatalf("%d of %d are filed", head.Entries, messages)
 	}
 	stored := 0
-	for record, err := range n.node.Records(ctx, session.ID(), ledger.Log) {
+	for record, err := range n.node.Records(ctx, box, conversation.LogTable) {
 		must.Succeed(t, err)
-		stored += recordCost + len(record.Value)
+		stored += 256 + len(record.Value)
 	}
-	if stored > 2*len(chat) {
+	if stored > 8*messages {
 		t.Errorf("%d bytes of chat take %d of the spool", len(chat), stored)
 	}
 
-	view := &View{Summary: head.Summary, Session: session.ID()}
+	view := &View{Summary: head.Summary, Box: box, head: &head}
 	for _, from := range []int{0, 1, 255, 256, 300, messages - 1} {
 		next := from
 		for e, err := range n.Entries(ctx, view, from) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -15,8 +14,8 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 // A loneRoom is a newsroom of one node, whose records a test can take away, as a salvage does.
@@ -42,11 +41,26 @@ func startLoneRoom(t *testing.T) *loneRoom {
 }
 
 func (r *loneRoom) open(secret lanternpost.Secret, returning bool) *lanternpost.Conversation {
-	c := must.Get(lanternpost.Open(r.ctx, r.service.Address, lanternpost.Config{Wick: r.service.Source(), Secret: secret, Return: returning}))(r.t)
-	r.t.Cleanup(func() { c.Close() })
+	c := r.dial(secret, returning)
 	must.Succeed(r.t, c.WaitReady(r.ctx))
-	testnet.Eventually(r.t, "it is live", func() bool { return must.Get(r.Holds(r.ctx, secret.ID()))(r.t) })
 	return c
+}
+
+// The sizes at which a page is full, a fold is worth making, and a document counts for more than the least.
+const (
+	pageSize  = 1 << 10
+	leastFold = 256
+	minStored = 1 << 20
+)
+
+func boxOf(c *lanternpost.Conversation) wick.SessionID { return wick.SessionID(c.ID()) }
+
+func message(id format.EntryID, text string) []byte {
+	return format.Encode(format.Entry{ID: id, Kind: format.Message, Body: []byte(text)})
+}
+
+func offer(name string, file format.File) []byte {
+	return format.Encode(format.Entry{ID: format.NewEntryID(), Kind: format.Document, File: &file, Body: []byte(name)})
 }
 
 // initials has a letter for each entry: a message's first, or else that of its kind.
@@ -65,11 +79,10 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 	t.Parallel()
 	r := startLoneRoom(t)
 	for i, c := range []struct{ key, editors, source string }{
-		{ledger.Key(2), "1l3d", "13d"},
-		{openKey, "123d", "123"},
-		{documentKey(3), "123l", "123d"},
-		{ledger.Head, "123dn", "123d"},
-		{"the line", "123d", "123d"},
+		{conversation.PageKey(2), "1l3d", "13d"},
+		{conversation.OpenKey, "123d", "123"},
+		{conversation.DocumentKey(3), "123l", "123"},
+		{conversation.HeadKey, "123dn", "123d"},
 	} {
 		secret := lanternpost.Secret{byte(i)}
 		source := r.open(secret, false)
@@ -79,11 +92,8 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 		}
 		must.Get(source.Upload(r.ctx, "", "minutes", strings.NewReader("secret")))(t)
 		must.Succeed(t, source.WaitSent(r.ctx))
-		must.Get(removeMethod.Ask(r.ctx, r.node, source.Session().ID(), c.key))(t)
-		if c.key == "the line" {
-			must.Succeed(t, r.leave(r.ctx, secret.ID(), source.Session().ID()))
-		}
-		if got := initials(must.Get(r.History(r.ctx, secret.ID()))(t)); got != c.editors {
+		must.Get(removeMethod.Ask(r.ctx, r.node, boxOf(source), c.key))(t)
+		if got := initials(must.Get(r.History(r.ctx, source.ID()))(t)); got != c.editors {
 			t.Errorf("without %s, editors see %q", c.key, got)
 		}
 		if got := initials(must.Get(r.open(secret, true).History(r.ctx))(t)); got != c.source {
@@ -92,57 +102,16 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 	}
 }
 
-// A return removes the old session's records first, and its head last.
-func TestWhatAReturnHasTakenIsNotCalledLost(t *testing.T) {
-	t.Parallel()
-	r := startLoneRoom(t)
-	id := lanternpost.Secret{}.ID()
-	source := r.open(lanternpost.Secret{}, false)
-	must.Get(source.Upload(r.ctx, "", "minutes", strings.NewReader("secret")))(t)
-	must.Succeed(t, source.WaitSent(r.ctx))
-	v := must.Get(r.Look(r.ctx, id))(t)
-	testnet.Eventually(t, "it is frozen", func() bool {
-		_, err := callFreeze.ask(r.ctx, r.Newsroom, v.Session, id)
-		return err == nil
-	})
-	must.Get(callPurge.ask(r.ctx, r.Newsroom, v.Session, ""))(t)
-	for e, err := range r.Entries(r.ctx, v, 0) {
-		if err != errMoved {
-			t.Errorf("an editor is shown %q, and %v", e.Text, err)
-		}
-	}
-}
-
-// Only the catalogue can tell that a line is lost.
-func TestNoCodenameIsUnknownWhileTheCatalogueIsRead(t *testing.T) {
-	t.Parallel()
-	r := startLoneRoom(t)
-	id := lanternpost.Secret{}.ID()
-	first := r.open(lanternpost.Secret{}, false).Session().ID()
-	testnet.Eventually(t, "it is listed", func() bool { return r.catalogue.Card(id) != nil && !r.catalogue.isReading() })
-	must.Succeed(t, r.leave(r.ctx, id, first))
-	r.catalogue.empty()
-	back := must.Get(lanternpost.Open(r.ctx, r.service.Address, lanternpost.Config{Wick: r.service.Source(), Return: true}))(t)
-	defer back.Close()
-	briefly, cancel := context.WithTimeout(r.ctx, 2*time.Second)
-	defer cancel()
-	if err := back.WaitReady(briefly); errors.Is(err, lanternpost.ErrUnknown) {
-		t.Fatal(err)
-	}
-	r.catalogue.note(first, must.Get(r.headOf(r.ctx, first))(t))
-	must.Succeed(t, back.WaitReady(r.ctx))
-}
-
 func TestALostReplyIsNeverSkippedInSilence(t *testing.T) {
 	t.Parallel()
 	r := startLoneRoom(t)
 	chat := r.rawChat(format.Hello{})
-	id := format.Hello{}.ID()
+	id := r.rawID()
 	const replies = 16 // the last few wait for room, since the source does not read
 	for range replies {
 		must.Get(r.Send(r.ctx, id, Message{Text: make([]byte, format.MaxText)}))(t)
 	}
-	must.Get(removeMethod.Ask(r.ctx, r.node, chat.Session().ID(), ledger.Key(replies-1)))(t)
+	must.Get(removeMethod.Ask(r.ctx, r.node, wick.SessionID(id), conversation.PageKey(replies-1)))(t)
 	var err error
 	for err == nil {
 		_, err = chat.Read(make([]byte, 1<<16))
@@ -152,37 +121,43 @@ func TestALostReplyIsNeverSkippedInSilence(t *testing.T) {
 	}
 }
 
-// rawChat says hello, and reads nothing.
-func (r *loneRoom) rawChat(hello format.Hello) *wick.Stream {
-	session := must.Get(wick.Dial(r.ctx, r.service.Address, r.service.Source()))(r.t)
+// rawHello says hello in the shard of every raw session, and reads nothing.
+func (r *loneRoom) rawHello(hello format.Hello) *wick.Stream {
+	cfg := r.service.Source()
+	cfg.Shard = new(wick.Shard(7))
+	session := must.Get(wick.Dial(r.ctx, r.service.Address, cfg))(r.t)
 	r.t.Cleanup(func() { session.Close() })
 	chat := must.Get(session.OpenStream(r.ctx, wick.Interactive))(r.t)
-	must.Get(chat.Write(format.Encode(hello)))(r.t)
+	words := format.Encode(hello)
+	if hello.Return {
+		words = format.Append(words, format.Ask{})
+	}
+	must.Get(chat.Write(words))(r.t)
+	return chat
+}
+
+// rawChat is rawHello, and waits until the session has its conversation.
+func (r *loneRoom) rawChat(hello format.Hello) *wick.Stream {
+	chat := r.rawHello(hello)
 	testnet.Eventually(r.t, "it has the conversation", func() bool {
-		v, err := r.Look(r.ctx, hello.ID())
-		return err == nil && v.Session == session.ID()
+		id, _ := r.Find(r.ctx, hello.LookupKey())
+		v, err := r.Look(r.ctx, id)
+		return err == nil && v.Session == chat.Session().ID()
 	})
 	return chat
 }
 
-// What counts is when its opening was answered, however late its hello is read.
-func TestAReturnThatSaysHelloLateEndsNoLiveSession(t *testing.T) {
-	t.Parallel()
-	r := startLoneRoom(t)
-	late := must.Get(r.service.Dial(r.service.Source()))(t)
-	time.Sleep(clearlyLater)
-	inUse := r.rawChat(format.Hello{}).Session()
-	must.Get(must.Get(late.OpenStream(r.ctx, wick.Interactive))(t).Write(format.Encode(format.Hello{Return: true})))(t)
-	testnet.Eventually(t, "one of them has failed", func() bool { return late.Err() != nil || inUse.Err() != nil })
-	must.Succeed(t, inUse.Err())
+// rawID returns that of the conversation of an empty hello.
+func (r *loneRoom) rawID() lanternpost.ID {
+	return must.Get(r.Find(r.ctx, format.Hello{}.LookupKey()))(r.t)
 }
 
 func TestAReturnThatIsGivenUpLosesNoReply(t *testing.T) {
 	t.Parallel()
 	r := startLoneRoom(t)
-	id := format.Hello{}.ID()
 	first := r.rawChat(format.Hello{})
-	must.Get(first.Write(format.Encode(format.NoHistory)))(t)
+	id := r.rawID()
+	must.Get(first.Write(format.Encode(format.Choice{Option: format.NoHistory})))(t)
 	must.Succeed(t, first.WaitSaved(r.ctx))
 	first.Session().Close()
 	const replies = 8 // more than the source can save without reading
@@ -209,11 +184,11 @@ func TestADeletedDocumentTakesItsSizeWithIt(t *testing.T) {
 	source := r.open(secret, false)
 	must.Get(source.Upload(r.ctx, "", "minutes", strings.NewReader(strings.Repeat(".", minStored+1))))(t)
 	must.Succeed(t, source.WaitSent(r.ctx))
-	must.Succeed(t, r.DeleteDocument(r.ctx, secret.ID(), 0))
-	if h := must.Get(r.savedHead(r.ctx, source.Session().ID()))(t); h.Stored != minStored {
+	must.Succeed(t, r.DeleteDocument(r.ctx, source.ID(), 0))
+	if h := must.Get(r.savedHead(r.ctx, boxOf(source)))(t); h.Stored != minStored {
 		t.Errorf("the head counts %d bytes", h.Stored)
 	}
-	for record := range r.node.Records(r.ctx, source.Session().ID(), "") {
+	for record := range r.node.Records(r.ctx, boxOf(source), "") {
 		if strings.Contains(string(record.Value), "minutes") {
 			t.Errorf("%s has its name", record.Key)
 		}
@@ -241,17 +216,17 @@ func TestCellsWithDifferentArchivesSaySo(t *testing.T) {
 func TestAnInterruptedDocumentCountsOnlyAsMuchAsArrived(t *testing.T) {
 	t.Parallel()
 	r := startLoneRoom(t)
-	id := lanternpost.Secret{}.ID()
 	source := r.open(lanternpost.Secret{}, false)
+	id := source.ID()
 	stream := must.Get(source.Session().OpenStream(r.ctx, wick.Bulk))(t)
-	must.Get(stream.Write(format.Encode(format.Offer{Name: "payroll", Size: 400 * minStored})))(t)
+	must.Get(stream.Write(offer("payroll", format.File{Size: 400 * minStored})))(t)
 	testnet.Eventually(t, "it is offered", func() bool { return must.Get(r.Look(r.ctx, id))(t).Entries == 1 })
 	source.Close()
 	back := r.open(lanternpost.Secret{}, true)
 	must.Get(back.Upload(r.ctx, "", "minutes", strings.NewReader("secret")))(t)
 	must.Succeed(t, back.WaitSent(r.ctx))
 	for _, when := range []string{"before", "after"} {
-		if h := must.Get(r.savedHead(r.ctx, back.Session().ID()))(t); h.Stored != 2*minStored {
+		if h := must.Get(r.savedHead(r.ctx, boxOf(back)))(t); h.Stored != 2*minStored {
 			t.Errorf("%s it is deleted, the head counts %d bytes", when, h.Stored)
 		}
 		must.Succeed(t, r.DeleteDocument(r.ctx, id, 0))

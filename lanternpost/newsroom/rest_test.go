@@ -44,8 +44,8 @@ func TestAConversationThatHasEndedKeepsNoKeyOfItsOwn(t *testing.T) {
 	}
 	for _, c := range talks {
 		testnet.Eventually(t, "it is folded and packed", func() bool {
-			own, _ := keys.Load(c.Session().ID())
-			return own == false && records(t, far, c.Session().ID(), "log/") == 0
+			own, _ := keys.Load(c.Box())
+			return own == false && records(t, far, c.Box(), "log/") == 0
 		})
 	}
 	if vanished.Load() > 0 {
@@ -64,9 +64,9 @@ func TestAConversationThatHasEndedKeepsNoKeyOfItsOwn(t *testing.T) {
 	download(t, far, talks[3].ID, 0, content)
 	must.Succeed(t, far.Change(ctx, talks[0].ID, newsroom.Change{Label: "city"}))
 	testnet.Eventually(t, "the label is listed", func() bool { return near.Catalogue().Card(talks[0].ID).Filing().Labels.Has("city") })
-	var sessions []wick.SessionID
+	var boxes []wick.SessionID
 	for _, c := range talks {
-		sessions = append(sessions, c.Session().ID())
+		boxes = append(boxes, c.Box())
 	}
 	back := talks[1]
 	reply(t, far, back.ID, back.editor[0]) // a late retry
@@ -80,7 +80,7 @@ func TestAConversationThatHasEndedKeepsNoKeyOfItsOwn(t *testing.T) {
 			t.Errorf("after its deletion: %v", err)
 		}
 	}
-	nothingLeft(t, near, sessions...)
+	nothingLeft(t, near, boxes...)
 	if archive.parts() > 0 {
 		t.Errorf("%d parts are left", archive.parts())
 	}

@@ -6,18 +6,15 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -191,48 +188,72 @@ func (f *lateFolder) Get(ctx context.Context, name string, n int) ([]byte, error
 	return f.Folder.Get(ctx, name, n)
 }
 
-func TestARestoredCellLearnsFromTheArchiveOfALaterOneThatIsOffTheRoster(t *testing.T) {
+// The backup has a session that is open, and a thief has that session's folder.
+func TestAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
 	t.Parallel()
-	folder := &lateFolder{Folder: newsroom.Folder(t.TempDir())}
-	r := rig.StartWithRoster(t, newsroom.Config{Archive: folder, Watched: true})
-	_, restore := tipAndBackUp(t, r, 0)
-	leave := r.AddCell()
-	watch(t, r.Rooms[1])
-	probeOnce(t, r.Rooms[1])
-	away := r.BeginIn(1)
-	away.Close()
-	leave()
-	folder.late.Store(true)
+	ctx := testservice.Context(t)
+	folder := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	sources, restore := tipAndBackUp(t, r, 1)
+	stolen := sources[0]
+	stolen.Close()
+	must.Succeed(t, must.Get(comeBack(t, r, stolen))(t).Void(ctx))
+	awaitMemos(t, folder, 1)
 	restore()
-
-	back := r.Open(lanternpost.Config{Secret: away.Config.Secret, Return: true})
-	brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	if _, err := r.Rooms[0].Look(brief, away.ID); errors.Is(err, newsroom.ErrNotFound) {
-		t.Error("an editor is told that there is no such conversation")
+	testnet.Eventually(t, "it is void again", func() bool { return must.Get(r.Rooms[0].Look(ctx, stolen.ID))(t).Void })
+	reply(t, r.Rooms[0], stolen.ID, "not for the thief")
+	stolen.Resume()
+	failsOpenly(t, stolen.Session())
+	if history := must.Get(stolen.History(ctx))(t); len(history) != 1 {
+		t.Errorf("the old session has %+v", history)
 	}
-	brief, cancel = context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if err := back.WaitReady(brief); errors.Is(err, lanternpost.ErrUnknown) {
-		t.Fatal("its codename is called unknown")
-	}
-	folder.late.Store(false)
-	testnet.Eventually(t, "the other cell counts as down", func() bool {
-		_, err := r.Rooms[0].Look(testservice.Context(t), away.ID)
-		silent, _ := errors.AsType[fanout.Silence](err)
-		return slices.Equal(silent, fanout.Silence{1})
-	})
 }
 
-func TestARestoredCellWaitsForNoneThatTheArchiveHasAsRetired(t *testing.T) {
+func TestARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
 	t.Parallel()
-	folder := newsroom.Folder(t.TempDir())
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder, Watched: true})
-	_, restore := tipAndBackUp(t, r, 0)
-	tenancy := must.Get(folder.Get(t.Context(), "mark-0", 0))(t)
-	must.Succeed(t, errors.Join(folder.Put(t.Context(), "mark-1", 0, tenancy), folder.Put(t.Context(), "mark-1-retired", 0, tenancy)))
-	restore()
-	if _, err := r.Rooms[0].Look(testservice.Context(t), lanternpost.ID{1}); !errors.Is(err, newsroom.ErrNotFound) {
-		t.Errorf("a conversation that never was gives %v", err)
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	sources, restore := tipAndBackUp(t, r, 2)
+	away, moving := sources[0], sources[1]
+	if !r.Rooms[0].Restored().IsZero() || !must.Get(r.Rooms[0].Look(ctx, away.ID))(t).Restored.IsZero() {
+		t.Error("a restore is told of before there is any")
 	}
+	away.Close()
+	reply(t, r.Rooms[0], away.ID, "do not come on Friday")
+	moving.Say("after the backup")
+	must.Succeed(t, moving.WaitSent(ctx))
+	later := r.Begin()
+	moving.Close()
+	restore()
+
+	room := r.Rooms[0]
+	for _, s := range sources {
+		if v := must.Get(room.Look(ctx, s.ID))(t); v.Restored.IsZero() || v.RestoredAt != 1 || room.Restored().IsZero() {
+			t.Errorf("editors are shown %+v", v.Summary)
+		}
+	}
+	away.Resume()
+	testnet.Eventually(t, "the session that goes on is told", func() bool { return !away.Status(ctx).Restored.IsZero() })
+	if must.Get(comeBack(t, r, moving))(t).Status(ctx).Restored.IsZero() {
+		t.Error("a return on a new device is not told")
+	}
+	_, err := comeBack(t, r, later)
+	if unknown, ok := errors.AsType[*lanternpost.UnknownError](err); !ok || unknown.Restored.IsZero() {
+		t.Errorf("a source that began after the backup is told %v", err)
+	}
+}
+
+func TestAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	sources, restore := tipAndBackUp(t, r, 1)
+	s := sources[0]
+	reply(t, r.Rooms[0], s.ID, "thanks")
+	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"thanks"})
+	restore()
+	failsOpenly(t, s.Session())
+	reply(t, r.Rooms[0], s.ID, "thanks")
+	must.Succeed(t, s.Reconnect(ctx))
+	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"thanks"})
 }

@@ -21,8 +21,8 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 // startOn starts the node with an archive, and folds at once.
@@ -56,8 +56,8 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 	sayAndFold := func(text string) (h head) {
 		e := must.Get(c.Send(r.ctx, "", []byte(text+strings.Repeat(" ", leastFold))))(t)
 		testnet.Eventually(t, "it is folded", func() bool {
-			h, _ = r.savedHead(r.ctx, c.Session().ID())
-			return h.folded() > e.Position
+			h, _ = r.savedHead(r.ctx, boxOf(c))
+			return h.Folded() > e.Position
 		})
 		return h
 	}
@@ -65,7 +65,7 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 
 	r.revoke()
 	h := sayAndFold("after")
-	number := segmentNumber(1, h.Segments[1])
+	number := h.Segments[1].Number(1)
 	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(archive.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
 		t.Error("the stolen key opens the later segment")
 	}
@@ -75,8 +75,8 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 		tx.Delete(key)
 		return none{}, nil
 	})
-	must.Get(removeMethod.Ask(r.ctx, r.node, c.Session().ID(), ledger.Head))(t)
-	if got := initials(must.Get(r.History(r.ctx, secret.ID()))(t)); got != "ban" {
+	must.Get(removeMethod.Ask(r.ctx, r.node, boxOf(c), conversation.HeadKey))(t)
+	if got := initials(must.Get(r.History(r.ctx, c.ID()))(t)); got != "ban" {
 		t.Errorf("editors see %q", got)
 	}
 }
@@ -87,11 +87,11 @@ func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 	r, archive := startArchivingRoom(t)
 	var secret lanternpost.Secret
 	c := r.open(secret, false)
-	session := c.Session().ID()
+	session := boxOf(c)
 	awaitFolded := func(e lanternpost.Entry) (h head) {
 		testnet.Eventually(t, "it is folded", func() bool {
 			h, _ = r.savedHead(r.ctx, session)
-			return h.folded() > e.Position
+			return h.Folded() > e.Position
 		})
 		return h
 	}
@@ -109,11 +109,11 @@ func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 	})
 	must.Get(r.fold(r.ctx, session))(t)
 	h := awaitFolded(last)
-	number := segmentNumber(1, h.Segments[1])
+	number := h.Segments[1].Number(1)
 	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(archive.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
 		t.Error("the stolen key opens the later segment")
 	}
-	if history := must.Get(r.History(r.ctx, secret.ID()))(t); string(history[last.Position].Text) != "after" {
+	if history := must.Get(r.History(r.ctx, c.ID()))(t); string(history[last.Position].Text) != "after" {
 		t.Errorf("editors see %v", history)
 	}
 }
@@ -122,14 +122,14 @@ func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	t.Parallel()
 	r, archive := startArchivingRoom(t)
 	const rest = 100
-	id := format.Hello{}.ID()
 	content := make([]byte, format.PartSize+rest)
 	bulk := must.Get(r.rawChat(format.Hello{}).Session().OpenStream(r.ctx, wick.Bulk))(t)
-	must.Get(bulk.Write(format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content)})))(t)
+	must.Get(bulk.Write(offer("minutes", format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)})))(t)
 	must.Get(bulk.Write(content[:format.PartSize]))(t)
-	awaitSaved := func(size int) (saved record) {
+	id := r.rawID()
+	awaitSaved := func(size int) (saved conversation.Document) {
 		testnet.Eventually(t, "the archive to have it", func() bool {
-			stored := must.Get(r.documentRecord(r.ctx, id, 0))(t)
+			stored := must.Get(r.node.Record(r.ctx, wick.SessionID(id), conversation.DocumentKey(0)))(t)
 			return json.Unmarshal(stored, &saved) == nil && saved.Document.Saved == int64(size)
 		})
 		return saved
@@ -139,7 +139,7 @@ func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	r.revoke()
 	must.Get(bulk.Write(content[format.PartSize:]))(t)
 	awaitSaved(len(content))
-	number := partNumber(format.PartSize, rest)
+	number := conversation.PartNumber(format.PartSize, rest)
 	if _, err := stolen.Key.Open(number, must.Get(archive.Get(r.ctx, stolen.Name, number))(t)); err == nil {
 		t.Error("the stolen key opens the later part")
 	}
@@ -182,20 +182,21 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 	live := Folder(t.TempDir())
 	r.startOn(stuckFolder{live})
 	must.Succeed(t, r.mark(r.ctx))
-	id := format.Hello{}.ID()
 	content := []byte("the minutes")
 	session := r.rawChat(format.Hello{}).Session()
+	id := r.rawID()
+	box := wick.SessionID(id)
 	bulk := must.Get(session.OpenStream(r.ctx, wick.Bulk))(t)
-	must.Get(bulk.Write(append(format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
-	testnet.Eventually(t, "the bytes to be on their way", func() bool { return r.isMoving(session.ID()) })
-	must.Get(r.node.Status(r.ctx, session.ID())) // which answers once they are saved
+	must.Get(bulk.Write(append(offer("minutes", format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
+	testnet.Eventually(t, "the bytes to be on their way", func() bool { return r.isMoving(box) })
+	must.Get(r.node.Status(r.ctx, box)) // which answers once they are saved
 	cfg := &r.service.Configs[0]
 	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
 	defer admin.Close()
 	var backup bytes.Buffer
 	must.Succeed(t, admin.Backup(r.ctx, &backup))
 	downloads := func() bool {
-		r.node.Status(r.ctx, session.ID()) // which loads the session
+		r.node.Status(r.ctx, box) // which loads the session
 		_, reader, err := r.Document(r.ctx, id, 0)
 		if err != nil {
 			return false
@@ -218,19 +219,18 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 		r.startOn(stuckFolder{live})
 		const cut intake.SessionMethod[none, none] = "test.cut"
 		cut.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
-			return none{}, r.step(tx, func(s *step) error {
-				if len(s.Uploads) == 0 {
-					return nil
-				}
-				return errors.Join(s.renewKey(&s.Uploads[0]), s.closeUploads())
-			})
+			if err := r.step(tx, nil); err != nil { // which draws the new key
+				return none{}, err
+			}
+			tx.Abort("cut")
+			return none{}, r.step(tx, nil)
 		})
-		must.Get(cut.Ask(r.ctx, r.node, session.ID(), none{}))(t)
+		must.Get(cut.Ask(r.ctx, r.node, box, none{}))(t)
 		r.Close()
 	}
 	r.startOn(live)
 	moved := func() bool {
-		for range r.node.Records(r.ctx, session.ID(), partTable) {
+		for range r.node.Records(r.ctx, box, conversation.PartTable) {
 			return false
 		}
 		return true
@@ -255,7 +255,7 @@ func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	r, archive := startArchivingRoom(t)
 	must.Succeed(t, r.mark(r.ctx))
 	var secret lanternpost.Secret
-	session := r.tip(secret).Session().ID()
+	session := boxOf(r.tip(secret))
 	cfg := &r.service.Configs[0]
 	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
 	defer admin.Close()
@@ -263,7 +263,7 @@ func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	must.Succeed(t, admin.Backup(r.ctx, &backup))
 	content := []byte("the minutes")
 	key := format.NewDocumentKey()
-	number := partNumber(0, len(content))
+	number := conversation.PartNumber(0, len(content))
 	must.Succeed(t, archive.Put(r.ctx, "document", number, key.Seal(number, content)))
 	r.Close()
 
@@ -272,7 +272,7 @@ func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	r.startOn(archive)
 	const spool intake.SessionMethod[none, none] = "test.spool"
 	spool.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
-		tx.Put(partKey("document", 0), key.Seal(number, content))
+		tx.Put(conversation.PartKey("document", 0), key.Seal(number, content))
 		return none{}, nil
 	})
 	must.Get(spool.Ask(r.ctx, r.node, session, none{}))(t)
@@ -286,7 +286,7 @@ func withOtherKey(t *testing.T) (r *loneRoom, needed []Part, live, other Folder)
 	must.Succeed(t, r.mark(r.ctx))
 	content := make([]byte, format.PartSize+100)
 	bulk := must.Get(r.rawChat(format.Hello{}).Session().OpenStream(r.ctx, wick.Bulk))(t)
-	must.Get(bulk.Write(append(format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
+	must.Get(bulk.Write(append(offer("minutes", format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
 	must.Get(io.ReadAll(bulk))(t) // its receipt
 	cfg := r.service.Configs[0]
 	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)

@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 )
 
 // A stubborn archive counts the names that it is asked to delete, and deletes none until it relents.
@@ -47,7 +48,7 @@ func TestChoresWaitWithoutGoroutinesAndNoneHoldsUpTheRest(t *testing.T) {
 	const method intake.SessionMethod[none, none] = "test.owe"
 	method.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
 		for i := range chores {
-			tx.Put(choreKey(fmt.Sprint("document-", i)), []byte(sweep(wick.SessionID{})))
+			tx.Put(choreKey(fmt.Sprint("document-", i)), []byte(conversation.Sweep(wick.SessionID{})))
 		}
 		return none{}, nil
 	})

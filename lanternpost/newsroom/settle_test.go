@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -28,21 +29,33 @@ func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
 	return n, service
 }
 
-func TestSealingFilesWhatWasAcknowledged(t *testing.T) {
+// beginByHand reads a session's hello, and welcomes it.
+func beginByHand(t *testing.T, n *Newsroom, session wick.SessionID) (box wick.SessionID) {
+	const method intake.SessionMethod[none, wick.SessionID] = "test.handle"
+	method.Serve(n.node, func(tx *wick.Tx, _ none) (wick.SessionID, error) {
+		box, _ := intake.Box(tx)
+		return box, n.handle(tx)
+	})
+	testnet.Eventually(t, "its hello is read", func() bool {
+		box, _ = method.Ask(t.Context(), n.node, session, none{})
+		return box != wick.SessionID{}
+	})
+	must.Get(callClaimed.ask(t.Context(), n, box, none{}))(t)
+	return box
+}
+
+func TestASessionThatYieldsFirstFilesWhatItAcknowledged(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	n, service := startWithHandlerPutOff(t)
 	c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source()}))(t)
 	defer c.Close()
-	session := c.Session().ID()
-	must.Succeed(t, c.WaitReady(ctx))
-	callStage.ask(ctx, n, session, none{}) // it is refused, and its step reads the hello
-	must.Succeed(t, callJoin.tell(ctx, n, session, nil))
-
+	box := beginByHand(t, n, c.Session().ID())
 	must.Get(c.Send(ctx, "", []byte("last words")))(t)
 	must.Succeed(t, c.WaitSent(ctx))
-	if r := must.Get(callFreeze.ask(ctx, n, session, lanternpost.Secret{}.ID()))(t); r.Entries != 1 {
-		t.Errorf("the successor would copy %d entries", r.Entries)
+	must.Succeed(t, callYield.tell(ctx, n, box, yielding{lanternpost.Secret{}.ID(), c.Session().ID()}))
+	if h := must.Get(n.savedHead(ctx, box))(t); h.Entries != 1 || !h.Over {
+		t.Errorf("the head is %+v", h)
 	}
 }
 
@@ -52,82 +65,27 @@ func TestATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
 	n, service := startWithHandlerPutOff(t)
 	c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source()}))(t)
 	defer c.Close()
-	session := c.Session().ID()
+	box := beginByHand(t, n, c.Session().ID())
 	must.Get(c.Send(ctx, "", []byte("first and last words")))(t)
-	must.Succeed(t, c.WaitSent(ctx))
 	must.Succeed(t, c.End(ctx))
-
-	callStage.ask(ctx, n, session, none{}) // the session's first step
-	if r := must.Get(callStage.ask(ctx, n, session, none{}))(t); r.Entries != 1 || !r.Over {
-		t.Errorf("the head is %+v", r)
+	must.Get(callRecover.ask(ctx, n, box, none{}))(t) // any step will do
+	if h := must.Get(n.savedHead(ctx, box))(t); h.Entries != 1 || !h.Over {
+		t.Errorf("the head is %+v", h)
 	}
 }
 
 // What a deleted conversation left unread must not begin another.
 func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	t.Parallel()
-	ctx := t.Context()
-	n, service := startWithHandlerPutOff(t)
-	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
-	defer session.Close()
-	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
-	hello := format.Encode(format.Hello{})
-	must.Get(chat.Write(append(hello, hello...)))(t)
-	must.Succeed(t, chat.WaitSaved(ctx))
-
-	callStage.ask(ctx, n, session.ID(), none{})
-	must.Succeed(t, callJoin.tell(ctx, n, session.ID(), nil))
-	must.Get(callFreeze.ask(ctx, n, session.ID(), format.Hello{}.Proof.ID()))(t)
-	must.Get(callPurge.ask(ctx, n, session.ID(), ""))(t)
-	if r, err := callStage.ask(ctx, n, session.ID(), none{}); err != errAbsent {
-		t.Errorf("got %+v, %v", r, err)
-	}
-}
-
-// A node reads a returning session's head, and is paused. By the time that it wakes, that session
-// has taken the conversation up, handed it on, and been removed.
-func TestALateJobDoesNotSealItsSuccessor(t *testing.T) {
-	t.Parallel()
-	ctx := testservice.Context(t)
-	service := testservice.New(t, testnet.Options{}, intake.Config{})
-	n := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)
-	defer n.Close()
-	id := lanternpost.Secret{}.ID()
-	var sessions []wick.SessionID
-	for _, returning := range []bool{false, true, true} {
-		c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source(), Return: returning}))(t)
-		defer c.Close()
-		must.Succeed(t, c.WaitReady(ctx))
-		sessions = append(sessions, c.Session().ID())
-		testnet.Eventually(t, "a line of the newest session alone", func() bool {
-			r, _ := callStage.ask(ctx, n, c.Session().ID(), none{})
-			return r != nil && !r.unsettled()
-		})
-	}
-
-	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id, Opened: n.now()}, Accepted: n.now(), Stage: joining, Return: true})
-
-	if r := must.Get(callStage.ask(ctx, n, sessions[2], none{}))(t); r.Stage != live || r.Over {
-		t.Errorf("the newest session's head is %+v", r)
-	}
-}
-
-// One job finds nothing to return to. Before it says so, another finds that the conversation has begun.
-func TestALateRefusalLosesToAJobThatReadTheLineAfterIt(t *testing.T) {
-	t.Parallel()
-	ctx := testservice.Context(t)
-	n, service := startWithHandlerPutOff(t)
-	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
-	defer session.Close()
-	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
-	must.Get(chat.Write(format.Encode(format.Hello{Return: true})))(t)
-	must.Succeed(t, chat.WaitSaved(ctx))
-	callStage.ask(ctx, n, session.ID(), none{}) // its step reads the hello
-
-	seen := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t)
-	must.Succeed(t, callQueue.tell(ctx, n, session.ID(), none{}))
-	if err := callRefuse.tell(ctx, n, session.ID(), rejection{Queued: seen.Queued}); err != errMoved {
-		t.Errorf("the refusal gave %v", err)
+	r := startLoneRoom(t)
+	chat := r.rawChat(format.Hello{})
+	id := r.rawID()
+	must.Get(chat.Write(format.Encode(format.Hello{})))(t)
+	testnet.Eventually(t, "it fails", func() bool { return chat.Session().Err() != nil })
+	must.Succeed(t, r.Delete(r.ctx, id))
+	callVisit.tell(r.ctx, r.Newsroom, chat.Session().ID(), none{})
+	if _, err := r.Find(r.ctx, format.Hello{}.LookupKey()); err != ErrNotFound {
+		t.Errorf("its codename gives %v", err)
 	}
 }
 
@@ -141,7 +99,7 @@ func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 
 	forgotten := wick.SessionID{1}
 	successor := wick.SessionID{2}
-	must.Succeed(t, n.doChore(ctx, successor, "minutes", sweep(forgotten)))
+	must.Succeed(t, n.doChore(ctx, successor, "minutes", conversation.Sweep(forgotten)))
 	if _, err := n.cfg.Archive.Get(ctx, "minutes", 0); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the part is still in the archive: %v", err)
 	}
@@ -152,7 +110,6 @@ func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)
 	n, service := startWithHandlerPutOff(t)
-	id := format.Hello{}.ID()
 	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
 	defer session.Close()
 	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
@@ -161,16 +118,16 @@ func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 		must.Succeed(t, stream.WaitSaved(ctx))
 	}
 	say(chat, format.Encode(format.Hello{}))
-	callStage.ask(ctx, n, session.ID(), none{}) // it is refused, and its step reads the hello
-	must.Succeed(t, callJoin.tell(ctx, n, session.ID(), nil))
-	must.Succeed(t, callChange.tell(ctx, n, session.ID(), about(ctx, id, Change{Spam: new(true)})))
+	box := beginByHand(t, n, session.ID())
+	id := lanternpost.ID(box)
+	must.Succeed(t, callChange.tell(ctx, n, box, about(ctx, id, Change{Spam: new(true)})))
 
-	say(chat, format.Encode(format.Text("a tip")))
-	say(must.Get(session.OpenStream(ctx, wick.Bulk))(t), append(format.Encode(format.Offer{Size: 99, Name: "minutes"}), "\xff\xff\xff\xff\xff\xff\xff\xff"...))
-	if err := callDeleteOn.tell(ctx, n, session.ID(), about(ctx, id, Grounds{Arrived: new(0)})); err != ErrChanged {
+	say(chat, message(1, "a tip"))
+	say(must.Get(session.OpenStream(ctx, wick.Bulk))(t), append(offer("minutes", format.File{Size: 99}), "\xff\xff\xff\xff\xff\xff\xff\xff"...))
+	if err := callDelete.tell(ctx, n, box, about(ctx, id, conversation.Deletion{Grounds: Grounds{Arrived: new(0)}})); err != ErrChanged {
 		t.Errorf("a deletion of what was shown as empty gives %v", err)
 	}
-	if h := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t); h.Arrived != 1 || h.Over {
+	if h := must.Get(n.savedHead(ctx, box))(t); h.Arrived != 1 || h.Over {
 		t.Errorf("%d have arrived, and it is over: %t", h.Arrived, h.Over)
 	}
 }
@@ -194,10 +151,10 @@ func TestTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive(t *testing.T) {
 	key := format.NewDocumentKey()
 	folder := Folder(t.TempDir())
 	for theirs, sound := range map[string]bool{"minutes": true, "another": false} {
-		n.cfg.Archive = overtaken{folder, key.Seal(partNumber(0, len("minutes")), []byte(theirs))}
-		l := &load{bytes: []byte("minutes")}
-		l.record.Document = &lanternpost.Document{Size: int64(len(l.bytes))}
-		l.record.Parts = &parts{Name: "overtaken", Key: key, Archived: true}
+		n.cfg.Archive = overtaken{folder, key.Seal(conversation.PartNumber(0, len("minutes")), []byte(theirs))}
+		l := &conversation.Load{Bytes: []byte("minutes")}
+		l.Document.Document = &lanternpost.Document{Size: int64(len(l.Bytes))}
+		l.Document.Parts = &conversation.Parts{Name: "overtaken", Key: key, Archived: true}
 		err := n.putLoad(t.Context(), l)
 		if (err == nil) != sound || n.health.putFailed.Load() == sound {
 			t.Errorf("reading back %q gave %v", theirs, err)

@@ -20,8 +20,9 @@ func TestAProofFromBeforeARevocationOpensNothing(t *testing.T) {
 	next := format.Proof{1}
 	seen := next.Earlier(1)
 	raw(t, r, [][]byte{format.Encode(format.Hello{Proof: seen})}, nil)
+	id := find(t, r.Rooms[0], seen)
 	returns := func() int {
-		summary, err := r.Rooms[0].Look(t.Context(), seen.ID())
+		summary, err := r.Rooms[0].Look(t.Context(), id)
 		if err != nil {
 			return -1
 		}
@@ -34,7 +35,7 @@ func TestAProofFromBeforeARevocationOpensNothing(t *testing.T) {
 	must.Succeed(t, os.Remove(revoked)) // this rig's node runs on the root's own file
 	r.Restart(0)
 
-	failsOpenly(t, raw(t, r, [][]byte{format.Encode(format.Hello{Return: true, Proof: seen})}, nil))
-	raw(t, r, [][]byte{format.Encode(format.Hello{Return: true, Proof: next, Revocations: 1})}, nil)
+	failsOpenly(t, raw(t, r, [][]byte{format.Append(format.Encode(format.Hello{Return: true, Proof: seen}), format.Ask{})}, nil))
+	raw(t, r, [][]byte{format.Append(format.Encode(format.Hello{Return: true, Proof: next, Revocations: 1}), format.Ask{})}, nil)
 	testnet.Eventually(t, "the source itself returns", func() bool { return returns() == 1 })
 }
