@@ -1,8 +1,7 @@
 package lanternpost
 
 import (
-	"errors"
-	"sync"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,36 +14,35 @@ import (
 	"example.org/wick/lanternpost/internal/format"
 )
 
-func TestAnEarlierSendingThatIsCancelledKeepsTheWarningOfTheLast(t *testing.T) {
+// The newsroom confirms the voiding at once, and answers the cancellations later than a farewell lasts.
+func TestVoidingWaitsForTheAnswersToItsCancellations(t *testing.T) {
 	t.Parallel()
-	service := testservice.Start(t, testnet.Options{}, intake.Config{})
-	ctx := testservice.Context(t)
-	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)
-	defer c.Close()
-	must.Succeed(t, c.update(ctx, func(s *step) error {
-		s.append(&Entry{Kind: Upload, Document: &Document{Hash: Hash{1}, Verdict: Damaged}}, time.Now())
-		return s.inheritCancellations([]Entry{{Document: &Document{Hash: Hash{1}, Cancelled: true, MayHaveArrived: true}}})
-	}))
-	if d := must.Get(c.History(ctx))(t)[0].Document; !d.Cancelled || !d.MayHaveArrived {
-		t.Errorf("it is %+v", d)
-	}
-}
-
-// The last has no turn until the newsroom has answered another, which it does later than a farewell lasts.
-func TestVoidingWaitsForTheWithdrawalsThatHaveNoTurnYet(t *testing.T) {
-	t.Parallel()
-	const withdrawals = format.MaxUploads + 1
 	var awake atomic.Bool
-	var answered sync.Map
-	answer := func(tx *wick.Tx) (err error) {
-		for _, st := range tx.Status().Streams {
-			if st.Class == wick.Bulk && st.Written == 0 && awake.Load() {
-				answered.Store(st.ID, true)
-				_, failure := tx.Write(st.ID, format.Encode(format.Receipt{Verdict: format.Verdict(Declined)}))
-				err = errors.Join(err, failure, tx.CloseWrite(st.ID))
-			}
+	var answered atomic.Int32
+	answer := func(tx *wick.Tx) error {
+		streams := tx.Status().Streams
+		if len(streams) == 0 {
+			return nil
 		}
-		return err
+		chat := streams[0].ID
+		for {
+			frame, n, _ := format.Decode(tx.Peek(chat))
+			switch f := frame.(type) {
+			case format.Hello:
+				frame = format.Welcome{Conversation: [16]byte{1}}
+			case format.Choice:
+			case format.Cancel:
+				if !awake.Load() {
+					return nil
+				}
+				tx.OnSaved(func() { answered.Add(1) })
+				frame = format.State{Span: format.Span{First: f.ID, Count: 1}, Fate: format.Fate{Verdict: format.Damaged, Deleted: true, Cancelled: true}}
+			default:
+				return nil
+			}
+			tx.Release(chat, n)
+			tx.Write(chat, format.Encode(frame))
+		}
 	}
 	service := testservice.Start(t, testnet.Options{}, intake.Config{
 		Handle: answer,
@@ -53,25 +51,15 @@ func TestVoidingWaitsForTheWithdrawalsThatHaveNoTurnYet(t *testing.T) {
 	ctx := testservice.Context(t)
 	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)
 	defer c.Close()
-	must.Succeed(t, c.update(ctx, func(s *step) error {
-		for position := range withdrawals {
-			s.append(&Entry{Kind: Upload, Document: &Document{Hash: Hash{1}, Verdict: Damaged, Cancelled: true}}, time.Now())
-			s.withdraw(position)
-		}
-		return nil
-	}))
-	go func() {
-		c.choose(ctx, format.Void) // if it fails, so does Void
-		time.Sleep(2 * farewell)
+	for range format.MaxUploads + 1 { // nothing of the last leaves
+		must.Get(c.Upload(ctx, "", "a", strings.NewReader("a")))(t)
+	}
+	time.AfterFunc(2*farewell, func() {
 		awake.Store(true)
 		service.Nodes[0].Call(ctx, c.Session().ID(), nil)
-	}()
+	})
 	must.Succeed(t, c.Void(ctx))
-	heard := 0
-	for range answered.Range {
-		heard++
-	}
-	if heard != withdrawals {
-		t.Errorf("the newsroom has answered %d withdrawals", heard)
+	if heard := answered.Load(); heard != format.MaxUploads {
+		t.Errorf("the newsroom has answered %d cancellations", heard)
 	}
 }

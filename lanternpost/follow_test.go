@@ -91,7 +91,7 @@ func TestAReturnOutwaitsCellsThatAreAllSlow(t *testing.T) {
 		session := tx.Session()
 		time.AfterFunc(2*time.Second, func() {
 			session.Update(ctx, func(tx *wick.Tx) error {
-				_, err := tx.Write(streams[0].ID, format.Encode(format.Welcome{Known: true}))
+				_, err := tx.Write(streams[0].ID, format.Encode(format.Welcome{Conversation: [16]byte{1}}))
 				return err
 			})
 		})

@@ -7,20 +7,17 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 )
 
-// folderFormat is the "source's folder" of package source, which holds these records.
-var folderFormat = version.Format{Name: "source's folder", Oldest: 2, Newest: 3}
-
+// The settings of a folder that is still to be converted hold these.
 func TestGoldenRecords(t *testing.T) {
-	golden.Record[head](t, "head", folderFormat)
-	golden.Record[Entry](t, "entry", folderFormat)
+	golden.Record[Entry](t, "entry", device.Format)
 }
 
 func TestGoldenMasthead(t *testing.T) {
@@ -35,7 +32,11 @@ func TestGoldenMasthead(t *testing.T) {
 func TestAFrameFromALaterReleaseEndsNothing(t *testing.T) {
 	t.Parallel()
 	const laterKind = 200
-	later := slices.Concat(format.Encode(format.Text("before")), []byte{laterKind, 0, 0}, format.Encode(format.Text("after")))
+	reply := func(id format.EntryID, kind format.Kind, text string) []byte {
+		return format.Encode(format.Entry{ID: id, Kind: kind, Body: []byte(text)})
+	}
+	welcome := format.Encode(format.Welcome{Conversation: [16]byte{1}})
+	later := slices.Concat(welcome, reply(1, laterKind, "?"), reply(2, format.Reply, "before"), []byte{laterKind, 0, 0}, reply(3, format.Reply, "after"))
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
 		if len(streams) == 0 || streams[0].Written > 0 {
@@ -50,7 +51,7 @@ func TestAFrameFromALaterReleaseEndsNothing(t *testing.T) {
 	testnet.Eventually(t, "the source to be told", c.Outdated)
 	must.Get(c.Send(ctx, "", []byte("this still goes")))(t)
 	must.Succeed(t, c.WaitSent(ctx))
-	if history := must.Get(c.History(ctx))(t); len(history) != 2 || string(history[0].Text) != "before" {
+	if history := must.Get(c.History(ctx))(t); len(history) != 3 || history[0].Kind != Unavailable || string(history[1].Text) != "before" {
 		t.Errorf("the history is %+v", history)
 	}
 }

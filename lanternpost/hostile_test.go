@@ -1,8 +1,12 @@
 package lanternpost
 
 import (
+	"errors"
+	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -13,21 +17,64 @@ import (
 )
 
 // Each move hangs up on the gateways and dials again, which a watcher of the link sees whatever the pacing.
-func TestAReturnIsSentElsewhereOnlyOnce(t *testing.T) {
+func TestAReturnIsSentElsewhereOnlyAFewTimes(t *testing.T) {
 	t.Parallel()
+	var sent atomic.Int32
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
 		if len(streams) == 0 || streams[0].Written > 0 {
 			return nil
 		}
+		tx.OnSaved(func() { sent.Add(1) })
 		_, err := tx.Write(streams[0].ID, format.Encode(format.Elsewhere{}))
 		return err
 	}})
 	ctx := testservice.Context(t)
 	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source(), Return: true}))(t)
 	defer c.Close()
-	if err := c.WaitReady(ctx); err == nil || ctx.Err() != nil {
-		t.Errorf("a newsroom that always says so gave %v", err)
+	if err := c.WaitReady(ctx); err == nil || ctx.Err() != nil || sent.Load() > 4 {
+		t.Errorf("a newsroom that always says so gave %v, after %d sessions", err, sent.Load())
+	}
+}
+
+// A cell that has yet to hear of the latest charter has not asked every other.
+func TestADenialUnderAnOlderCharterIsAskedAgain(t *testing.T) {
+	SetFirstPatience(t, 200*time.Millisecond)
+	var asked atomic.Int32
+	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
+		streams := tx.Status().Streams
+		if len(streams) == 0 || streams[0].Written > 0 {
+			return nil
+		}
+		var denial format.Unknown
+		if asked.Load() > 0 {
+			denial.Serial = math.MaxUint64
+		}
+		tx.OnSaved(func() { asked.Add(1) })
+		_, err := tx.Write(streams[0].ID, format.Encode(denial))
+		return err
+	}})
+	ctx := testservice.Context(t)
+	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source(), Return: true}))(t)
+	defer c.Close()
+	if err := c.WaitReady(ctx); !errors.Is(err, ErrUnknown) || asked.Load() < 2 {
+		t.Errorf("after %d answers it gave %v", asked.Load(), err)
+	}
+}
+
+func TestAnAcknowledgementWithNoWelcomeIsNotSaved(t *testing.T) {
+	t.Parallel()
+	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
+	ctx := testservice.Context(t)
+	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)
+	defer c.Close()
+	must.Get(c.Send(ctx, "", []byte("a tip")))(t)
+	testnet.Eventually(t, "the acknowledgement", func() bool {
+		chat := c.Session().Status().Streams[0]
+		return chat.Saved == chat.Written
+	})
+	if e := must.Get(c.History(ctx))(t)[0]; e.Delivery != wick.DeliverySent || e.Standing != Waiting {
+		t.Errorf("it is %+v", e)
 	}
 }
 

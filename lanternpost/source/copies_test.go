@@ -6,9 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
-	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
@@ -48,23 +46,23 @@ func TestUnlockingGoesByTheFolderAsItIsOnceTheCodenameIsStretched(t *testing.T) 
 	}
 }
 
-func TestASecondCopyLeavesAReconnectionAlone(t *testing.T) {
+func TestASecondCopyThatOpensDuringAReconnectionCarriesItOn(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	dir := t.TempDir()
 	c := p.enter(dir, Entrance{})
 	strand(t, r, c)
-	must.Succeed(t, c.Reconnect(duringTheCopy(t.Context(), dir, sync.OnceFunc(func() {
-		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if p.start(dir).unlock(briefly, false, func(settingsSalt) lanternpost.Secret { return p.secret }) == nil {
-			t.Error("it opens")
-		}
-	}))))
-	must.Succeed(t, c.current().conversation.WaitSent(t.Context()))
-	if err := c.CheckSent(); err != nil || p.sees(c) != "proof" {
-		t.Errorf("the source sees %q, and is told %v", p.sees(c), err)
+	r.Stop(0)
+	result := reconnecting(t.Context(), t, c)
+	second := p.unlock(dir)
+	r.Restart(0)
+	if result() == nil {
+		t.Error("both copies have the folder")
+	}
+	must.Succeed(t, second.current().conversation.WaitSent(t.Context()))
+	if err := second.CheckSent(); err != nil || p.sees(second) != "proof" {
+		t.Errorf("the source sees %q, and is told %v", p.sees(second), err)
 	}
 }
 
@@ -92,7 +90,7 @@ func TestOnlyOneOfTwoCopiesBeginsInAFolder(t *testing.T) {
 func TestSettingsThatAreSavedTooLateDoNotOutliveErasing(t *testing.T) {
 	c := New(t.TempDir(), nil)
 	var salt settingsSalt
-	err := c.commit(&opened{settings: settings{Folder: nameTry("", 0)}, key: salt.key(lanternpost.Secret{})})
+	err := c.commit(&opened{settings: settings{Folder: folderPrefix + rand.Text()}, key: salt.key(lanternpost.Secret{})})
 	if !errors.Is(err, ErrLocked) || c.Stored() {
 		t.Errorf("got %v", err)
 	}
@@ -106,18 +104,19 @@ func TestAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder(t *testing.T) {
 	c := newPerson(t, r.Network, r.Address).enter(link, Entrance{})
 	strand(t, r, c)
 	trying, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	if err := c.Reconnect(duringTheCopy(trying, link, giveUp)); err == nil || !c.Unlocked() {
+	r.Stop(0)
+	result := reconnecting(trying, t, c)
+	giveUp()
+	if err := result(); err == nil || !c.Unlocked() {
 		t.Errorf("after %v, the conversation is taken for erased", err)
 	}
 }
 
-// A second try first asks whether the first arrived. Clearing that question away must not let another copy in.
+// A codename that was not drawn here first asks whether it has begun. Clearing that question away must not let another copy in.
 func TestASecondTryAtBeginningKeepsOtherCopiesOut(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := filepath.Join(t.TempDir(), "folder")
-	var people []person
 	var copies []*Client
 	for range 2 {
 		p := newPerson(t, r.Network, r.Address)
@@ -125,10 +124,8 @@ func TestASecondTryAtBeginningKeepsOtherCopiesOut(t *testing.T) {
 		var salt settingsSalt
 		rand.Read(salt[:])
 		c.prepared = preparation{address: p.address, await: func() (lanternpost.Secret, settingsKey) { return p.secret, salt.key(p.secret) }}
-		people = append(people, p)
 		copies = append(copies, c)
 	}
-	copies[0].begun = people[0].secret.ID() // as after a try that was given up
 	entered := make(chan error)
 	stretch := copies[0].prepared.await
 	copies[0].prepared.await = func() (lanternpost.Secret, settingsKey) { // by now it has its claim

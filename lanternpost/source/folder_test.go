@@ -17,7 +17,6 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -28,10 +27,11 @@ type person struct {
 	network *wick.Network
 	address wick.Address
 	secret  lanternpost.Secret
+	id      *lanternpost.ID // of the conversation that was entered last
 }
 
 func newPerson(t *testing.T, network *wick.Network, address wick.Address) person {
-	p := person{t: t, network: network, address: address}
+	p := person{t: t, network: network, address: address, id: new(lanternpost.ID)}
 	rand.Read(p.secret[:])
 	return p
 }
@@ -45,12 +45,19 @@ func (p person) start(dir string) *Client {
 func (p person) enter(dir string, e Entrance) *Client {
 	p.t.Helper()
 	c := p.start(dir)
+	must.Succeed(p.t, c.Enter(p.t.Context(), p.prepare(c, e)))
+	*p.id = c.current().conversation.ID()
+	return c
+}
+
+// prepare stands for the drawing and the stretching of a codename.
+func (p person) prepare(c *Client, e Entrance) Entrance {
 	e.Address = p.address
+	e.drawn = &drawing{address: p.address}
 	var salt settingsSalt
 	rand.Read(salt[:])
 	c.prepared = preparation{address: p.address, await: func() (lanternpost.Secret, settingsKey) { return p.secret, salt.key(p.secret) }}
-	must.Succeed(p.t, c.Enter(p.t.Context(), e))
-	return c
+	return e
 }
 
 func (p person) unlock(dir string) *Client {
@@ -60,50 +67,46 @@ func (p person) unlock(dir string) *Client {
 	return c
 }
 
-// sees returns the texts and names that a client shows.
+// sees returns the texts and names of the entries that a client shows.
 func (p person) sees(c *Client) string {
 	p.t.Helper()
 	var all []string
 	for _, item := range must.Get(c.View(p.t.Context()))(p.t).Items {
-		all = append(all, item.Text+item.Name)
+		if !item.Notice {
+			all = append(all, item.Text+item.Name)
+		}
 	}
 	return strings.Join(all, ", ")
 }
 
-// answer has an editor reply once the session is over, and returns a wait until the desk shows that as saved.
-func (p person) answer(room *newsroom.Newsroom, text string) (awaitSaved func()) {
+// answer has an editor reply once the session is over, and returns the reply's position.
+func (p person) answer(room *newsroom.Newsroom, text string) int {
 	ctx := p.t.Context()
 	testnet.Eventually(p.t, "the newsroom knows that the session is over", func() bool {
-		view, err := room.Look(ctx, p.secret.ID())
+		view, err := room.Look(ctx, *p.id)
 		return err == nil && view.Over
 	})
-	position := must.Get(room.Send(ctx, p.secret.ID(), newsroom.Message{Text: []byte(text)}))(p.t)
-	return func() {
-		testnet.Eventually(p.t, "the desk shows the reply as saved", func() bool {
-			history, err := room.History(ctx, p.secret.ID())
-			return err == nil && history[position].Delivery == wick.DeliverySaved
-		})
-	}
+	return must.Get(room.Send(ctx, *p.id, newsroom.Message{Text: []byte(text)}))(p.t)
 }
 
-// A watchedContext has something happen whenever it is asked for its error.
-type watchedContext struct {
-	context.Context
-	asked func()
+func (p person) awaitSaved(room *newsroom.Newsroom, position int) {
+	testnet.Eventually(p.t, "the desk shows the reply as saved", func() bool {
+		history, err := room.History(p.t.Context(), *p.id)
+		return err == nil && history[position].Delivery == wick.DeliverySaved
+	})
 }
 
-func (c watchedContext) Err() error {
-	c.asked()
-	return c.Context.Err()
+// reconnecting starts a reconnection, and returns once its session is opening. result waits for its end.
+func reconnecting(ctx context.Context, t *testing.T, c *Client) (result func() error) {
+	old := c.current().conversation.Session()
+	done := make(chan error, 1)
+	go func() { done <- c.Reconnect(ctx) }()
+	testnet.Eventually(t, "the new session", func() bool { return c.current().conversation.Session() != old })
+	return func() error { return <-done }
 }
 
-// duringTheCopy returns a context that has something happen while a reconnection in dir copies a document.
-func duringTheCopy(ctx context.Context, dir string, happen func()) context.Context {
-	return watchedContext{ctx, func() {
-		if copies, _ := filepath.Glob(filepath.Join(dir, "*", "outbox", "*")); len(copies) > 1 {
-			happen()
-		}
-	}}
+func awaitEnd(t *testing.T, c *Client) {
+	testnet.Eventually(t, "the session's end", func() bool { return c.current().conversation.Session().Err() != nil })
 }
 
 // strand leaves a client with a document that has not arrived, and a session that is over.
@@ -121,26 +124,26 @@ func TestAReconnectionThatIsGivenUpLosesNoReply(t *testing.T) {
 	dir := t.TempDir()
 	c := p.enter(dir, Entrance{NoHistory: true})
 	strand(t, r, c)
-	awaitSaved := p.answer(r.Rooms[0], "stay away")
+	position := p.answer(r.Rooms[0], "stay away")
 
+	r.Stop(0)
 	trying, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	err := c.Reconnect(duringTheCopy(trying, dir, func() {
-		awaitSaved()
-		giveUp()
-	}))
-	if got := p.sees(c); err == nil || got != "proof, stay away" {
-		t.Errorf("after %v, the source sees %q", err, got)
+	result := reconnecting(trying, t, c)
+	giveUp()
+	if result() == nil {
+		t.Error("it has reconnected to a newsroom that is down")
+	}
+	r.Restart(0)
+	p.awaitSaved(r.Rooms[0], position)
+	if got := p.sees(c); got != "proof, stay away" {
+		t.Errorf("the source sees %q", got)
 	}
 	c.Lock()
 	c = p.unlock(dir)
-	if got := p.sees(c); got != "proof, stay away" {
-		t.Errorf("after a restart, the source sees %q", got)
-	}
 	must.Succeed(t, c.Reconnect(t.Context()))
 	must.Succeed(t, c.current().conversation.WaitSent(t.Context()))
-	if got := p.sees(c); got != "stay away, proof" {
-		t.Errorf("in the end, the source sees %q", got)
+	if got := p.sees(c); got != "proof, stay away" || c.CheckSent() != nil {
+		t.Errorf("after a restart, the source sees %q, and is told %v", got, c.CheckSent())
 	}
 	if left := must.Get(os.ReadDir(dir))(t); len(left) != 2 {
 		t.Errorf("the folder has %v", left)
@@ -152,11 +155,11 @@ func TestAReturnThatCrashesLosesNoReply(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	failSession(t, p.enter(t.TempDir(), Entrance{NoHistory: true}))
-	awaitSaved := p.answer(r.Rooms[0], "stay away")
+	position := p.answer(r.Rooms[0], "stay away")
 
 	dir := t.TempDir()
 	c := p.enter(dir, Entrance{Return: true})
-	awaitSaved()
+	p.awaitSaved(r.Rooms[0], position)
 	c.Lock()
 	must.Succeed(t, os.Remove(filepath.Join(dir, settingsFile))) // which is written last
 	if got := p.sees(p.enter(dir, Entrance{Return: true})); got != "stay away" {
@@ -179,7 +182,11 @@ func TestErasingLocksAProgramThatIsRunning(t *testing.T) {
 			return c.Reconnect(ctx)
 		},
 		"nor finish reconnecting": func(c *Client, erase func()) error {
-			return c.Reconnect(duringTheCopy(ctx, c.dir, erase))
+			r.Stop(0)
+			result := reconnecting(ctx, t, c)
+			erase()
+			r.Restart(0)
+			return result()
 		},
 	} {
 		dir := filepath.Join(t.TempDir(), "folder")
@@ -197,9 +204,9 @@ func TestAProgramNeverActsOnSettingsThatAnotherCopyHasChanged(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	for name, change := range map[string]func(*Client) error{
-		"it has reconnected": func(c *Client) error {
-			failSession(t, c)
-			return c.Reconnect(ctx)
+		"it has erased, and begun another": func(c *Client) error {
+			must.Succeed(t, c.Erase())
+			return c.Enter(ctx, newPerson(t, r.Network, r.Address).prepare(c, Entrance{}))
 		},
 		"it has chosen constant pacing": func(c *Client) error { return c.SetPacing(ctx, wick.Constant) },
 	} {
@@ -216,12 +223,37 @@ func TestAProgramNeverActsOnSettingsThatAnotherCopyHasChanged(t *testing.T) {
 	}
 }
 
+// There is one subfolder for all sessions, so a copy that reconnects takes the conversation as it now is.
+func TestACopyThatTakesTheFolderBackLosesNothingOfAnothersReconnection(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	first := p.enter(dir, Entrance{})
+	second := p.unlock(dir)
+	failSession(t, second)
+	must.Succeed(t, second.Reconnect(ctx))
+	r.Stop(0)
+	must.Succeed(t, second.Send(ctx, "", "the tip"))
+	second.Lock()
+	r.Restart(0)
+	if first.Send(ctx, "", "hello?") == nil {
+		t.Error("the first copy has sent in a session that it has lost")
+	}
+	must.Succeed(t, first.Reconnect(ctx))
+	must.Succeed(t, first.current().conversation.WaitSent(ctx))
+	if got := p.sees(first); got != "the tip" || first.CheckSent() != nil {
+		t.Errorf("it shows %q, and says %v", got, first.CheckSent())
+	}
+}
+
 func TestVoidingOvertakesNoMessage(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
-	session := c.current().conversation.Session().ID()
+	id := c.current().conversation.ID()
 	const messages = 1600 // three times what is in flight at once
 	r.Stop(0)
 	sent := make(chan error)
@@ -236,8 +268,9 @@ func TestVoidingOvertakesNoMessage(t *testing.T) {
 	must.Succeed(t, <-sent)
 	testnet.Eventually(t, "the newsroom has every message", func() bool {
 		arrived := 0
-		for e, err := range r.Rooms[0].Log(ctx, session, 0) {
-			if err == nil && e.Kind == lanternpost.FromSource {
+		history, _ := r.Rooms[0].History(ctx, id)
+		for _, e := range history {
+			if e.Kind == lanternpost.FromSource {
 				arrived++
 			}
 		}
@@ -363,24 +396,12 @@ func TestTwoRepliesOfTheSameWordsStayTwo(t *testing.T) {
 	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
 	for _, want := range []string{"yes", "yes, yes"} {
 		failSession(t, c)
-		awaitSaved := p.answer(r.Rooms[0], "yes")
+		position := p.answer(r.Rooms[0], "yes")
 		must.Succeed(t, c.Reconnect(t.Context()))
-		awaitSaved()
+		p.awaitSaved(r.Rooms[0], position)
 		if got := p.sees(c); got != want {
 			t.Errorf("the source sees %q, not %q", got, want)
 		}
-	}
-}
-
-// The source has its reply a day before the newsroom's clock says that it was written.
-func TestAReplyThatComesAgainShowsOnceWhateverTheClocks(t *testing.T) {
-	reply := func(at time.Time) []lanternpost.Entry {
-		return []lanternpost.Entry{{Kind: lanternpost.FromEditor, Text: []byte("yes"), Time: at}}
-	}
-	last := record{reply(time.Now()), lanternpost.Tally{Session: wick.SessionID{1}, Live: 1}}
-	next := record{reply(time.Now().Add(24 * time.Hour)), lanternpost.Tally{Heard: [8]uint64{format.Mark(last.tally.Session, 0)}}}
-	if kept := last.before(next); len(kept) > 0 {
-		t.Errorf("it is shown twice")
 	}
 }
 
@@ -390,9 +411,9 @@ func TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T)
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
 	failSession(t, c)
-	awaitSaved := p.answer(r.Rooms[0], "yes")
+	position := p.answer(r.Rooms[0], "yes")
 	must.Succeed(t, c.Reconnect(t.Context()))
-	awaitSaved()
+	p.awaitSaved(r.Rooms[0], position)
 	failSession(t, c)
 	failSession(t, p.enter(t.TempDir(), Entrance{Return: true}))
 	p.answer(r.Rooms[0], "yes")

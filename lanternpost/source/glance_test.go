@@ -11,7 +11,6 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -21,16 +20,27 @@ func TestAFloodOfRepliesDoesNotMakeAGlanceDearer(t *testing.T) {
 	const flood = 3000
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
-		if len(streams) == 0 || streams[0].Written > 0 || !bytes.Contains(tx.Peek(streams[0].ID), []byte("a tip")) {
+		if len(streams) == 0 {
 			return nil
 		}
-		_, err := tx.Write(streams[0].ID, bytes.Repeat(format.Encode(format.Text("x")), flood))
+		var frames []byte
+		if streams[0].Written == 0 {
+			frames = format.Encode(format.Welcome{Conversation: [16]byte{1}})
+		} else if streams[0].Written < flood && bytes.Contains(tx.Peek(streams[0].ID), []byte("a tip")) {
+			for id := range format.EntryID(flood) {
+				frames = format.Append(frames, format.Entry{ID: id + 1, Kind: format.Reply, Body: []byte("x")})
+			}
+		}
+		if frames == nil {
+			return nil
+		}
+		_, err := tx.Write(streams[0].ID, frames)
 		return err
 	}})
 	ctx := testservice.Context(t)
 	c := New(t.TempDir(), service.Network)
 	defer c.Lock()
-	must.Succeed(t, c.Enter(ctx, Entrance{Address: service.Address, Codename: lanternpost.NewCodename(), Constant: true}))
+	must.Succeed(t, c.Enter(ctx, Entrance{Address: service.Address, Constant: true}.Draw()))
 	must.Succeed(t, c.Send(ctx, "", "a tip"))
 	glance := func(seen int) *View { return must.Get(c.Glance(ctx, seen))(t) }
 	testnet.Eventually(t, "the flood", func() bool { return glance(math.MaxInt).Entries == 1+flood })

@@ -2,18 +2,21 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -30,6 +33,21 @@ func (p person) offered(c *Client) string {
 	return strings.Join(all, ", ")
 }
 
+func uploadAs(t *testing.T, c *Client, name, content string) {
+	t.Helper()
+	d := must.Get(c.Stage(name, strings.NewReader(content)))(t)
+	defer d.Close()
+	must.Succeed(t, c.Upload(t.Context(), d, name))
+}
+
+// settle waits until nothing is on its way, as nothing is to a newsroom that has no such conversation.
+func settle(t *testing.T, c *Client) {
+	t.Helper()
+	if err := c.current().conversation.WaitSent(t.Context()); !errors.Is(err, lanternpost.ErrUnknown) {
+		must.Succeed(t, err)
+	}
+}
+
 func TestWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
@@ -37,11 +55,11 @@ func TestWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{})
 	upload := func(name string) {
-		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader("the same bytes")))(t)
+		uploadAs(t, c, name, "the same bytes")
 	}
 	want := func(when, want string) {
 		t.Helper()
-		must.Succeed(t, c.current().conversation.WaitSent(ctx))
+		settle(t, c)
 		if got := p.offered(c); got != want {
 			t.Errorf("%s, the source is offered %q", when, got)
 		}
@@ -50,8 +68,8 @@ func TestWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
 	must.Succeed(t, c.Send(ctx, "", "yes"))
 	upload("first")
 	want("at first", "")
-	testnet.Eventually(t, "the deletion", func() bool { return r.Rooms[0].Delete(ctx, p.secret.ID()) == nil })
-	testnet.Eventually(t, "the session's end", func() bool { return c.current().conversation.Session().Err() != nil })
+	testnet.Eventually(t, "the deletion", func() bool { return r.Rooms[0].Delete(ctx, *p.id) == nil })
+	awaitEnd(t, c)
 	must.Succeed(t, c.Reconnect(ctx))
 	want("once the newsroom has lost them", "yes, yes, first")
 
@@ -83,16 +101,6 @@ func TestADocumentIsHandedOverThoughAnotherHasItsBytes(t *testing.T) {
 	}
 }
 
-// A return brings back no hash of what a document was before it was sealed.
-func TestSealedDocumentsThatCameBackAreNotAllAlike(t *testing.T) {
-	sealed := func(hash byte) []lanternpost.Entry {
-		return []lanternpost.Entry{{Kind: lanternpost.Upload, ID: string('a' + hash), Document: &lanternpost.Document{Name: "scan", Sealed: true, Hash: lanternpost.Hash{hash}}}}
-	}
-	if len(missing(sealed(1), sealed(2))) != 1 {
-		t.Error("one is taken for the other")
-	}
-}
-
 func TestOnlyTheSourcesOwnSendingMakesUpForAFailure(t *testing.T) {
 	for name, items := range map[string][]Item{
 		"a reply of the same words": {{Mine: true, Text: "yes", Tone: Bad}, {Text: "yes"}},
@@ -101,27 +109,6 @@ func TestOnlyTheSourcesOwnSendingMakesUpForAFailure(t *testing.T) {
 		if view := (View{Items: items}); !view.Missing() {
 			t.Errorf("%s does", name)
 		}
-	}
-}
-
-func TestACopyThatWasCancelledDoesNotMakeUpForALostDocument(t *testing.T) {
-	upload := func(id string, verdict lanternpost.Verdict, cancelled bool) []lanternpost.Entry {
-		return []lanternpost.Entry{{ID: id, Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: cancelled, Verdict: verdict}}}
-	}
-	if len(missing(upload("lost", lanternpost.Verified, false), upload("again", lanternpost.Unfinished, true))) != 1 {
-		t.Error("it does")
-	}
-	if len(missing(upload("lost", lanternpost.Verified, false), upload("again", lanternpost.Unfinished, false))) != 0 {
-		t.Error("nor does one that is on its way")
-	}
-}
-
-// A reconnection sends such a document again unasked, so its source must be able to stop that for good.
-func TestCancellingADocumentThatNeverArrivedSettlesIt(t *testing.T) {
-	unsent := []lanternpost.Entry{{ID: "old", Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a"}}}
-	history := []lanternpost.Entry{{ID: "again", Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: true}}}
-	if len(missing(unsent, history)) != 0 {
-		t.Error("it is still offered")
 	}
 }
 
@@ -145,8 +132,8 @@ func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
 		c.later.Verdict = lanternpost.Verified
 		client := new(Client)
 		view := View{Items: []Item{
-			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.failed, Delivery: wick.DeliveryFailed}, time.Now()),
-			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.later, Delivery: wick.DeliverySaved}, time.Now()),
+			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.failed, Delivery: wick.DeliveryFailed, Standing: lanternpost.Failed}, lanternpost.Status{}, time.Now()),
+			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.later, Delivery: wick.DeliverySaved, Standing: lanternpost.Arrived}, lanternpost.Status{}, time.Now()),
 		}}
 		if view.Missing() != c.missing {
 			t.Errorf("%s: missing is %v", name, view.Missing())
@@ -157,7 +144,7 @@ func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
 // The same verdict comes when an editor deletes one document as it arrives.
 func TestADeclinedDocumentDoesNotSayThatNoOtherIsTaken(t *testing.T) {
 	declined := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Verdict: lanternpost.Declined}, Delivery: wick.DeliveryFailed}
-	if state := new(Client).item(declined, time.Now()).State; !strings.Contains(state, "this document") {
+	if state := new(Client).item(declined, lanternpost.Status{}, time.Now()).State; !strings.Contains(state, "this document") {
 		t.Errorf("the source is told %q", state)
 	}
 }
@@ -186,59 +173,21 @@ func TestADocumentThatWasCutOffBeforeIsLeftBehindOnce(t *testing.T) {
 	c := p.enter(t.TempDir(), Entrance{})
 	must.Get(c.current().conversation.Upload(ctx, "", "payroll", bytes.NewReader(make([]byte, 30<<20))))(t)
 	testnet.Eventually(t, "its offer to arrive", func() bool {
-		history, _ := r.Rooms[0].History(ctx, p.secret.ID())
+		history, _ := r.Rooms[0].History(ctx, *p.id)
 		return len(history) > 0
 	})
 	failSession(t, c)
 	must.Succeed(t, c.Reconnect(ctx))
-	testnet.Eventually(t, "the deletion", func() bool { return r.Rooms[0].Delete(ctx, p.secret.ID()) == nil })
-	testnet.Eventually(t, "the session's end", func() bool { return c.current().conversation.Session().Err() != nil })
+	testnet.Eventually(t, "the deletion", func() bool { return r.Rooms[0].Delete(ctx, *p.id) == nil })
+	awaitEnd(t, c)
 	must.Succeed(t, c.Reconnect(ctx))
-	if got := p.offered(c); got != "" {
-		t.Errorf("while it is on its way, the source is offered %q", got)
+	items := must.Get(c.View(ctx))(t).Items
+	if len(items) != 1 || !items[0].Unsent || !items[0].Resendable {
+		t.Fatalf("the source is shown %+v", items)
 	}
-}
-
-func TestOnlyALaterSendingStandsForOneThatFailed(t *testing.T) {
-	sending := func(name string, verdict lanternpost.Verdict) lanternpost.Entry {
-		e := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: name, Verdict: verdict}, Delivery: wick.DeliveryFailed}
-		if verdict == lanternpost.Verified {
-			e.Delivery = wick.DeliverySaved
-		}
-		return e
-	}
-	cut := sending("a", lanternpost.Damaged)
-	whole := sending("a", lanternpost.Verified)
-	waiting := sending("a", lanternpost.Unfinished)
-	for name, c := range map[string]struct {
-		history []lanternpost.Entry
-		left    int
-	}{
-		"it arrived later":      {[]lanternpost.Entry{cut, cut, whole}, 0},
-		"it never arrived":      {[]lanternpost.Entry{cut, cut, waiting}, 1},
-		"it arrived earlier":    {[]lanternpost.Entry{whole, cut}, 1},
-		"another arrived":       {[]lanternpost.Entry{cut, sending("b", lanternpost.Verified)}, 1},
-		"two were on their way": {[]lanternpost.Entry{waiting, waiting}, 2},
-	} {
-		if left := len(leftBehind(nil, c.history)); left != c.left {
-			t.Errorf("%s: %d are left behind", name, left)
-		}
-	}
-}
-
-// All that the session had saved is in a gap, and the next return has no gap.
-func TestAMessageInAGapDoesNotPassForOneThatNeverArrived(t *testing.T) {
-	yes := func(seq int, d wick.Delivery) []lanternpost.Entry {
-		return []lanternpost.Entry{{Seq: seq, Text: []byte("yes"), Delivery: d}}
-	}
-	unsent := leftBehind(nil, yes(3, wick.DeliveryFailed))
-	for name, left := range map[string][]lanternpost.Entry{"at once": unsent, "after another gap": leftBehind(unsent, nil)} {
-		if len(missing(left, yes(2, wick.DeliverySaved))) != 1 {
-			t.Errorf("%s, an earlier one passes for it", name)
-		}
-		if len(missing(left, yes(3, wick.DeliverySaved))) != 0 {
-			t.Errorf("%s, it is not known when it turns up", name)
-		}
+	must.Succeed(t, c.Resend(ctx, items[0].Key))
+	if got := p.offered(c); got != "" || p.sees(c) != "payroll" {
+		t.Errorf("while it is on its way, the source sees %q, and is offered %q", p.sees(c), got)
 	}
 }
 
@@ -264,8 +213,9 @@ func TestAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived(t *testing.T
 	strandMessage(t, r, c, "yes")
 	restore()
 	must.Succeed(t, c.Reconnect(ctx))
-	if got := p.offered(c); got != "yes" {
-		t.Errorf("the source is offered %q", got)
+	settle(t, c)
+	if history := must.Get(r.Rooms[0].History(ctx, *p.id))(t); len(slices.DeleteFunc(history, isNote)) != 2 || p.sees(c) != "yes, yes" || c.CheckSent() != nil {
+		t.Errorf("the source sees %q, and the newsroom has %+v", p.sees(c), history)
 	}
 }
 
@@ -281,11 +231,18 @@ func TestAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack(t *testing.T
 	strandMessage(t, r, c, "the tip")
 	restore()
 	must.Succeed(t, c.Reconnect(ctx))
-	must.Succeed(t, c.Send(ctx, "", "the tip"))
+	settle(t, c)
 	if got := p.offered(c); got != "hello" {
 		t.Errorf("the source is offered %q", got)
 	}
+	must.Succeed(t, c.Send(ctx, "", "hello"))
+	settle(t, c)
+	if got := p.sees(c); got != "the tip, hello" || c.CheckSent() != nil {
+		t.Errorf("the source sees %q, and is told %v", got, c.CheckSent())
+	}
 }
+
+func isNote(e lanternpost.Entry) bool { return e.Kind == lanternpost.Note }
 
 // A sender is a source at a newsroom that seals documents.
 type sender struct {
@@ -305,15 +262,18 @@ func newSender(t *testing.T, cfg newsroom.Config) sender {
 
 func (s sender) spam(is bool) {
 	testnet.Eventually(s.t, "the filing", func() bool {
-		return s.rig.Rooms[0].Change(s.t.Context(), s.secret.ID(), newsroom.Change{Spam: &is}) == nil
+		return s.rig.Rooms[0].Change(s.t.Context(), *s.id, newsroom.Change{Spam: &is}) == nil
 	})
 }
 
 func (s sender) upload(size int) {
-	must.Get(s.current().conversation.Upload(s.t.Context(), "", "proof", bytes.NewReader(make([]byte, size))))(s.t)
+	uploadAs(s.t, s.Client, "proof", strings.Repeat("x", size))
 }
 
-func (s sender) settle() { must.Succeed(s.t, s.current().conversation.WaitSent(s.t.Context())) }
+func (s sender) settle() {
+	settle(s.t, s.Client)
+	*s.id = cmp.Or(s.current().conversation.ID(), *s.id)
+}
 
 func (s sender) reconnect() {
 	if s.current().conversation.Session().Err() == nil {
@@ -324,8 +284,8 @@ func (s sender) reconnect() {
 }
 
 func (s sender) filed() []lanternpost.Entry {
-	history, _ := s.rig.Rooms[0].History(s.t.Context(), s.secret.ID())
-	return history
+	history, _ := s.rig.Rooms[0].History(s.t.Context(), *s.id)
+	return slices.DeleteFunc(history, isNote)
 }
 
 func (s sender) shred(position int) {
@@ -333,7 +293,7 @@ func (s sender) shred(position int) {
 		filed := s.filed()
 		return len(filed) > position && filed[position].Document.Verdict == lanternpost.Verified
 	})
-	must.Succeed(s.t, s.rig.Rooms[0].DeleteDocument(s.t.Context(), s.secret.ID(), position))
+	must.Succeed(s.t, s.rig.Rooms[0].DeleteDocument(s.t.Context(), *s.id, s.filed()[position].Position))
 }
 
 func (s sender) want(sees string, told error) {
@@ -361,8 +321,8 @@ func TestASealedDocumentThatCameBackAndWasLostCanBeSentAgain(t *testing.T) {
 	s.upload(10)
 	s.settle()
 	s.reconnect()
-	must.Succeed(t, s.rig.Rooms[0].Delete(t.Context(), s.secret.ID()))
-	testnet.Eventually(t, "the session's end", func() bool { return s.current().conversation.Session().Err() != nil })
+	must.Succeed(t, s.rig.Rooms[0].Delete(t.Context(), *s.id))
+	awaitEnd(t, s.Client)
 	s.reconnect()
 	s.want("proof", ErrMissing)
 	s.upload(10)
@@ -399,7 +359,10 @@ func TestAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived(t *testi
 	other.upload(10)
 	other.shred(0)
 	s.reconnect()
-	s.want("A document, proof", nil)
+	s.want("proof, A document", nil)
+	if filed := s.filed(); len(filed) != 2 || filed[1].Document.Verdict != lanternpost.Verified {
+		t.Errorf("the newsroom has %+v", filed)
+	}
 }
 
 func TestADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
@@ -412,21 +375,18 @@ func TestADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
 	s.shred(sendings - 1)
 	for range 2 {
 		s.reconnect()
-		s.want(strings.Repeat("proof, ", sendings-1)+"proof", nil)
+		s.want("proof", nil)
 	}
 	s.spam(true)
 	s.upload(300 << 10)
 	s.settle()
 	s.reconnect()
-	s.want(strings.Repeat("proof, ", sendings)+"proof", ErrMissing)
+	s.want("proof, proof", ErrMissing)
 }
 
 // The copy of the folder stands for a source that was closed before it heard anything of its document.
 func TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 792) {
-		return
-	}
 	s := newSender(t, newsroom.Config{})
 	dir := s.dir
 	unaware := t.TempDir()
@@ -441,19 +401,19 @@ func TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain(t *testing.T) {
 	s.Client = s.person.unlock(unaware)
 	s.reconnect()
 	s.want("proof", nil)
+	if filed := s.filed(); len(filed) != 1 || !filed[0].Document.Deleted {
+		t.Errorf("the newsroom has %+v", filed)
+	}
 }
 
 func TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 793) {
-		return
-	}
 	s := newSender(t, newsroom.Config{})
 	s.upload(10)
 	s.settle()
 	s.Client = s.enter(t.TempDir(), Entrance{Return: true})
-	testnet.Eventually(t, "the deletion", func() bool { return s.rig.Rooms[0].Delete(t.Context(), s.secret.ID()) == nil })
-	testnet.Eventually(t, "the session's end", func() bool { return s.current().conversation.Session().Err() != nil })
+	testnet.Eventually(t, "the deletion", func() bool { return s.rig.Rooms[0].Delete(t.Context(), *s.id) == nil })
+	awaitEnd(t, s.Client)
 	s.reconnect()
 	s.upload(10)
 	s.settle()
@@ -471,21 +431,22 @@ func TestADocumentThatWasCutOffIsNotTakenForADeletedOneOfItsNumber(t *testing.T)
 	if other.filed()[0].Document.Verdict == lanternpost.Verified {
 		t.Skip("it was too quick to be cut off")
 	}
-	must.Succeed(t, s.rig.Rooms[0].Delete(t.Context(), s.secret.ID()))
-	testnet.Eventually(t, "the session's end", func() bool { return other.current().conversation.Session().Err() != nil })
+	must.Succeed(t, s.rig.Rooms[0].Delete(t.Context(), *s.id))
+	awaitEnd(t, other.Client)
 	other.reconnect()
 	other.upload(10)
+	other.settle()
 	other.shred(0)
 	s.Client = s.person.unlock(s.dir)
 	s.reconnect()
+	s.want("proof, A document", ErrMissing) // it was written for another conversation, so the source decides
+	must.Succeed(t, s.Resend(t.Context(), must.Get(s.View(t.Context()))(t).Items[0].Key))
+	s.settle()
 	s.want("A document, proof", nil)
 }
 
 func TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 693) {
-		return
-	}
 	s := newSender(t, newsroom.Config{})
 	restore := s.rig.BackUp(0)
 	s.upload(10)
@@ -496,21 +457,102 @@ func TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.
 	other.upload(20)
 	other.shred(0)
 	s.reconnect()
-	s.want("A document, proof", ErrMissing)
+	s.want("proof, A document", ErrMissing)
 }
 
 func TestASourceIsToldOfADeletedDocumentWithinItsSession(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 794) {
-		return
-	}
 	s := newSender(t, newsroom.Config{})
 	s.upload(10)
 	s.settle()
 	s.shred(0)
-	must.Get(s.rig.Rooms[0].Send(t.Context(), s.secret.ID(), newsroom.Message{Text: []byte("later")}))(t)
+	must.Get(s.rig.Rooms[0].Send(t.Context(), *s.id, newsroom.Message{Text: []byte("later")}))(t)
 	testnet.Eventually(t, "a later reply", func() bool { return s.sees(s.Client) == "proof, later" })
 	if item := must.Get(s.View(t.Context()))(t).Items[0]; !item.Deleted {
 		t.Errorf("the source is told %q", item.State)
+	}
+}
+
+func TestADocumentThatWasSentAgainFromAnotherDeviceDoesNotGoAgain(t *testing.T) {
+	t.Parallel()
+	for name, offered := range map[string]bool{"it was cut off": true, "nothing of it had arrived": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const size = 900 << 10
+			s := newSender(t, newsroom.Config{})
+			if !offered {
+				s.rig.Stop(0)
+			}
+			s.upload(size)
+			testnet.Eventually(t, "its offer to arrive", func() bool { return !offered || len(s.filed()) > 0 })
+			s.Lock()
+			if !offered {
+				s.rig.Restart(0)
+			}
+			other := sender{s.person, s.enter(t.TempDir(), Entrance{Return: true}), s.rig}
+			must.Succeed(t, other.SetPacing(t.Context(), wick.Fast))
+			other.upload(size)
+			other.settle()
+			other.want("proof", nil)
+			sendings := len(s.filed())
+
+			s.Client = s.person.unlock(s.dir)
+			s.reconnect()
+			s.want("proof", nil)
+			testnet.Eventually(t, "the copy to be removed", func() bool {
+				return !lanternpost.HasOutbox(filepath.Join(s.dir, s.current().settings.Folder))
+			})
+			if filed := s.filed(); len(filed) != sendings {
+				t.Errorf("the newsroom has %+v", filed)
+			}
+		})
+	}
+}
+
+func TestACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	states := func(c *Client) (states []string) {
+		for _, item := range must.Get(c.View(t.Context()))(t).Items {
+			states = append(states, strings.Split(item.State, ":")[0])
+		}
+		return states
+	}
+	s.upload(8 << 20)
+	testnet.Eventually(t, "its offer to arrive", func() bool { return len(s.filed()) > 0 })
+	must.Succeed(t, s.Cancel(t.Context(), entryPrefix+"0"))
+	s.settle()
+	s.spam(true)
+	s.upload(10)
+	s.settle()
+	s.spam(false)
+	want := []string{"Cancelled", "Not taken"}
+	if got := states(s.enter(t.TempDir(), Entrance{Return: true})); !slices.Equal(got, want[:len(s.filed())]) {
+		t.Errorf("another device shows %q", got)
+	}
+	s.reconnect()
+	if got := states(s.Client); !slices.Equal(got, want) {
+		t.Errorf("the first device shows %q", got)
+	}
+	s.upload(10)
+	s.settle()
+	if v := must.Get(s.View(t.Context()))(t); v.Tone() != Good {
+		t.Errorf("with the declined one sent again, it shows %+v", v.Items)
+	}
+}
+
+func TestACoveringMessageIsFiledAfterItsDocuments(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	const documents = format.MaxUploads + 2
+	s.rig.Stop(0)
+	for size := range documents {
+		s.upload(size + 1)
+	}
+	must.Succeed(t, s.Send(t.Context(), Covering("1"), "these are they"))
+	s.rig.Restart(0)
+	s.settle()
+	if filed := s.filed(); len(filed) != documents+1 || filed[documents].Kind != lanternpost.FromSource {
+		t.Errorf("the newsroom has %+v", filed)
 	}
 }

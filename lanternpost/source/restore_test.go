@@ -3,7 +3,7 @@ package source
 import (
 	"bytes"
 	"cmp"
-	"errors"
+	"context"
 	"log/slog"
 	"os"
 	"slices"
@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
@@ -58,7 +59,7 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 			must.Succeed(t, c.Send(ctx, "", strings.Repeat("before ", 50)))
 			must.Succeed(t, old.WaitSent(ctx))
 			testnet.Eventually(t, "that is folded", func() bool {
-				open, _ := room.Node().Record(ctx, old.Session().ID(), "log/open")
+				open, _ := room.Node().Record(ctx, wick.SessionID(old.ID()), "log/open")
 				return !strings.Contains(string(open), "before")
 			})
 
@@ -95,7 +96,7 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 					t.Errorf("the newsroom has lost %q, and the source is shown %+v", lost, item)
 				}
 			}
-			if kept := told[strings.TrimSpace(strings.Repeat("before ", 50))]; !withheld && kept.Tone != Good {
+			if kept := told[strings.TrimSpace(strings.Repeat("before ", 50))]; kept.Tone != Good {
 				t.Errorf("what the backup has is shown as %+v", kept)
 			}
 		})
@@ -145,9 +146,8 @@ func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
 			p := newPerson(t, r.Network, r.Address)
 			dir := t.TempDir()
 			c := p.enter(dir, Entrance{NoHistory: !story.choiceUndone})
-			testnet.Eventually(t, "the newsroom has it", func() bool { return must.Get(r.Rooms[0].Holds(ctx, p.secret.ID()))(t) })
 			reply := func(text string) {
-				must.Get(r.Rooms[0].Send(ctx, p.secret.ID(), newsroom.Message{Text: []byte(text)}))(t)
+				must.Get(r.Rooms[0].Send(ctx, *p.id, newsroom.Message{Text: []byte(text)}))(t)
 			}
 			await := func(want string) {
 				testnet.Eventually(t, "the source to see "+want, func() bool { return p.sees(c) == want })
@@ -173,12 +173,10 @@ func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
 			restore()
 			reply("d")
 			if story.givenUp {
-				o := *c.current()
-				stopped := errors.New("given up")
-				if err := c.connect(ctx, o, true, func(*opened) error { return stopped }); err != stopped {
-					t.Fatal(err)
-				}
-				c.noteTries(c.current())
+				trying, giveUp := context.WithCancel(ctx)
+				result := reconnecting(trying, t, c)
+				giveUp()
+				result()
 				await("a, b, c, d")
 			}
 			must.Succeed(t, c.Reconnect(ctx))
@@ -204,7 +202,7 @@ func TestWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
 	say("yes")
 	older := r.BackUp(0)
 	say("the tip")
-	must.Get(r.Rooms[0].Send(ctx, p.secret.ID(), newsroom.Message{Text: []byte("thanks")}))(t)
+	must.Get(r.Rooms[0].Send(ctx, *p.id, newsroom.Message{Text: []byte("thanks")}))(t)
 	testnet.Eventually(t, "the reply", func() bool { return strings.Contains(p.sees(c), "thanks") })
 	newer := r.BackUp(0)
 	say("yes")
@@ -215,5 +213,52 @@ func TestWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
 	}
 	if p.sees(c) != "yes, the tip, thanks, yes" || p.offered(c) != "yes" {
 		t.Errorf("the source sees %q, and is offered %q", p.sees(c), p.offered(c))
+	}
+}
+
+// A source who has closed a private window has only the codename, and so cannot be told what exactly is gone.
+func TestEveryDeviceIsToldOfARestore(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	told := func(c *Client) bool {
+		return slices.ContainsFunc(must.Get(c.View(ctx))(t).Items, func(item Item) bool {
+			return item.Notice && strings.Contains(item.Text, "restored from a backup on")
+		})
+	}
+	away := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	away.enter(dir, Entrance{}).Lock()
+	returning := newPerson(t, r.Network, r.Address)
+	c := returning.enter(t.TempDir(), Entrance{})
+	withholding := newPerson(t, r.Network, r.Address)
+	withholding.enter(t.TempDir(), Entrance{NoHistory: true}).Lock()
+	restore := r.BackUp(0)
+
+	must.Get(r.Rooms[0].Send(ctx, *away.id, newsroom.Message{Text: []byte("do not come on Friday")}))(t)
+	must.Succeed(t, c.Send(ctx, "", "after the backup"))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	if told(c) {
+		t.Error("it is told before there has been one")
+	}
+	must.Succeed(t, c.Erase())
+	late := newPerson(t, r.Network, r.Address)
+	late.enter(t.TempDir(), Entrance{}).Lock()
+	restore()
+
+	c = away.unlock(dir)
+	testnet.Eventually(t, "a source whose reply is lost to be told", func() bool { return c.Reconnect(ctx) == nil && told(c) })
+	if v := must.Get(c.View(ctx))(t); v.Replies() != 0 {
+		t.Errorf("the notice counts as a reply: %+v", v.Items)
+	}
+	for _, p := range []person{returning, withholding} {
+		if !told(p.enter(t.TempDir(), Entrance{Return: true})) {
+			t.Error("a fresh device is not told")
+		}
+	}
+	c = late.start(t.TempDir())
+	err := c.Enter(ctx, late.prepare(c, Entrance{Return: true}))
+	if said, _ := Describe(c.Language(), err); !strings.Contains(said, "restored from a backup on") {
+		t.Errorf("a source whose whole conversation is lost is told %q", said)
 	}
 }

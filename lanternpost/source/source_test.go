@@ -113,44 +113,13 @@ func TestOnlyWhatHasAllArrivedIsGood(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatNeverArrivedIsOfferedAgain(t *testing.T) {
-	var history []lanternpost.Entry
-	say := func(id, text string, d wick.Delivery) {
-		history = append(history, lanternpost.Entry{ID: id, Seq: len(history), Text: []byte(text), Delivery: d})
-	}
-	say("", "yes", wick.DeliverySaved)
-	for _, text := range []string{"arrived", "yes", "yes", "last"} {
-		say("", text, wick.DeliveryFailed)
-	}
-	unsent := leftBehind(nil, history)
-	want := func(when string, want ...lanternpost.Entry) {
-		t.Helper()
-		if got := missing(unsent, history); !reflect.DeepEqual(got, want) {
-			t.Errorf("%s: got %+v", when, got)
-		}
-	}
-	history = history[:1]
-	say("", "arrived", wick.DeliverySaved)
-	want("after the return", unsent[1:]...)
-	say("", "last", wick.DeliverySaved)
-	want("with the last typed again, out of turn", unsent[1:3]...)
-	say(unsent[2].ID, "yes", wick.DeliverySent)
-	want("with one of two that are alike sent again", unsent[1])
-
-	unsent = leftBehind(missing(unsent, history), history)
-	history = history[:3]
-	if len(missing(unsent, history)) != 2 {
-		t.Errorf("after another failure, both should be offered: %+v", missing(unsent, history))
-	}
-}
-
 func TestProgressLeavesOutTheFirstRoundTrip(t *testing.T) {
 	c := &Client{speeds: map[int]speedometer{}}
 	e := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Size: 30e6}}
 	var item Item
 	for second := range int64(15) {
 		e.Document.Saved = max(0, second-4) * 100e3
-		item = c.item(e, time.Unix(second, 0))
+		item = c.item(e, lanternpost.Status{}, time.Unix(second, 0))
 	}
 	if want := "1.0 MB of 30.0 MB · 100 kB a second · about 5 minutes left"; item.Progress != want {
 		t.Errorf("got %q", item.Progress)
