@@ -75,7 +75,7 @@ func runNewsroom(t *testing.T) {
 		left.archive[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
 	}
 
-	must.Succeed(t, room.Delete(ctx, lanternpost.Secret{}.ID()))
+	must.Succeed(t, room.Delete(ctx, must.Get(room.Find(ctx, lanternpost.Secret{}.ID()))(t)))
 	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Version: must.Get(room.Node().Get(ctx, "audit-bundle/1"))(t).Version}))
 	left.emptied = backUp()
 }

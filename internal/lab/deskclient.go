@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/pquerna/otp/totp"
+
+	"example.org/wick/lanternpost"
 )
 
 const (
@@ -180,9 +182,9 @@ func (c *deskClient) signIn(ctx context.Context, node Process) (token string, er
 
 // write hands one session's letters to the desk, each under one id however often it has to ask. It
 // returns the desk's last word, which may be a refusal, and fails only if ctx ends.
-func (c *deskClient) write(ctx context.Context, letters []letter) (answer[reply], error) {
+func (c *deskClient) write(ctx context.Context, id lanternpost.ID, letters []letter) (answer[reply], error) {
 	session := letters[0].Session
-	path := "/api/conversations/" + c.layout.secret(session).ID().String() + "/batch"
+	path := "/api/conversations/" + id.String() + "/batch"
 	var messages []map[string]string
 	for _, l := range letters {
 		messages = append(messages, map[string]string{"id": strconv.Itoa(l.Number), "text": string(l.Content)})

@@ -28,7 +28,7 @@ func TestANewsroomCannotMakeAConstantSourceDialAgain(t *testing.T) {
 		}
 		var answer format.Frame = format.Elsewhere{}
 		if welcoming.Load() {
-			answer = format.Welcome{Known: true}
+			answer = format.Welcome{Conversation: [16]byte{1}}
 		}
 		_, err := tx.Write(streams[0].ID, format.Encode(answer))
 		return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,9 @@ const (
 	givesUpAfter = 3 * time.Minute
 )
 
+// tipWord fills an honest tip, and nothing of the attacker's.
+const tipWord = "tip "
+
 // bystanders are the honest sources and editors of a trial.
 type bystanders struct {
 	*troupe
@@ -46,7 +50,7 @@ type bystanders struct {
 	staff   []*editor // do the chores
 	sources []*lanternpost.Conversation
 	ids     []lanternpost.ID
-	honest  sync.Map // by the ID of every honest conversation: whether its tip has been saved
+	honest  sync.Map // has the ID of every honest conversation whose tip has been saved
 	owed    atomic.Int64
 	arrived atomic.Int64            // newcomers
 	gone    chan lanternpost.Secret // of newcomers who have left, and may return
@@ -78,7 +82,6 @@ func (s *trial) gather() {
 	for i := range s.sources {
 		cfg := lanternpost.Config{Secret: newSecret()}
 		cfg.Events.Received = func(e lanternpost.Entry) { s.received(i, string(e.Text)) }
-		s.ids[i] = cfg.Secret.ID()
 		dials.Go(func() { s.sources[i], errs[i] = s.leaveTip(cfg) })
 		time.Sleep(openEvery)
 	}
@@ -90,6 +93,9 @@ func (s *trial) gather() {
 		dials.Wait()
 	})
 	must.Succeed(s.t, errors.Join(errs...))
+	for i, c := range s.sources {
+		s.ids[i] = c.ID()
+	}
 	time.Sleep(settleFor * s.Trial.Network.Hold)
 }
 
@@ -97,19 +103,18 @@ func (s *trial) gather() {
 func (s *trial) leaveTip(cfg lanternpost.Config) (*lanternpost.Conversation, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, givesUpAfter)
 	defer cancel()
-	s.honest.Store(cfg.Secret.ID(), false)
 	c, err := s.open(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.Send(ctx, "", append(bytes.Repeat([]byte("tip "), 500), keyword(cfg.Secret)...))
+	_, err = c.Send(ctx, "", append(bytes.Repeat([]byte(tipWord), 500), keyword(cfg.Secret)...))
 	if err == nil {
 		err = c.WaitSent(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	s.honest.Store(cfg.Secret.ID(), true)
+	s.honest.Store(c.ID(), true)
 	return c, nil
 }
 
@@ -179,13 +184,14 @@ func (s *trial) newcomer(waits *[]float64) {
 		return
 	}
 	s.note(waits, start)
+	id := c.ID()
 	err = newsroom.ErrNotFound
 	for ; err == newsroom.ErrNotFound && time.Since(start) < givesUpAfter; time.Sleep(time.Second / 4) {
-		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+secret.ID().String(), map[string]string{"label": "real"}, nil)
+		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+id.String(), map[string]string{"label": "real"}, nil)
 	}
 	s.complain("an editor could not label a new tip", err)
 	if s.Thorough && mixnet.Rand.IntN(searchShare) == 0 {
-		s.visitors.Go(func() { s.search(secret) })
+		s.visitors.Go(func() { s.search(secret, id) })
 	}
 	if s.arrived.Add(1)%documentShare == 1 {
 		s.uploaders.Go(func() {
@@ -202,7 +208,7 @@ func (s *trial) newcomer(waits *[]float64) {
 func keyword(secret lanternpost.Secret) string { return fmt.Sprintf("w%x", secret[:6]) }
 
 // search looks for a tip that has been saved. It must be found, or the answer must say that it is not whole.
-func (s *trial) search(secret lanternpost.Secret) {
+func (s *trial) search(secret lanternpost.Secret, id lanternpost.ID) {
 	time.Sleep(s.Every) // as an editor types
 	var page struct {
 		Conversations []struct{ ID lanternpost.ID }
@@ -214,7 +220,7 @@ func (s *trial) search(secret lanternpost.Secret) {
 	switch {
 	case err != nil:
 		s.complain("an editor could not search", err)
-	case len(page.Conversations) > 0 && page.Conversations[0].ID == secret.ID():
+	case len(page.Conversations) > 0 && page.Conversations[0].ID == id:
 		s.note(&s.result.Found, start)
 	case page.Next != "" || page.Incomplete:
 		s.note(&s.result.Behind, start)
@@ -281,12 +287,18 @@ func (s *trial) doChores(end time.Time) {
 }
 
 func (s *trial) deleteOne(e *editor) error {
-	var inbox struct{ Conversations []struct{ ID lanternpost.ID } }
+	var inbox struct {
+		Conversations []struct {
+			ID      lanternpost.ID
+			Preview string
+		}
+	}
 	if err := s.call(s.ctx, e.token, http.MethodGet, "/api/conversations", nil, &inbox); err != nil {
 		return err
 	}
 	for _, c := range inbox.Conversations {
-		if _, honest := s.honest.Load(c.ID); honest {
+		// An honest tip is listed before its source has been told the ID.
+		if _, honest := s.honest.Load(c.ID); honest || strings.HasPrefix(c.Preview, tipWord+tipWord) {
 			continue
 		}
 		path := "/api/conversations/" + c.ID.String()
@@ -310,10 +322,7 @@ func (s *trial) checkTips() {
 	}
 	var checks errgroup.Group
 	checks.SetLimit(64)
-	for id, saved := range s.honest.Range {
-		if !saved.(bool) {
-			continue // its source was kept out, which has been reported as that
-		}
+	for id := range s.honest.Range {
 		checks.Go(func() error {
 			return s.call(ctx, s.writer.token, http.MethodGet, "/api/conversations/"+id.(lanternpost.ID).String(), nil, nil)
 		})
