@@ -661,7 +661,7 @@ func (c *court) lastListing(e *Event, listed map[string]Row) {
 		inbox := !t.Spam && t.Length > 0
 		in := map[string]bool{"": inbox, "spam": t.Spam, "silent": !t.Spam && t.Length == 0, "unread": inbox && t.Unread > 0, "title": inbox && t.Unread > 0,
 			"mine": inbox && t.Assignee == e.Who, "unassigned": inbox && t.Assignee == "",
-			"documents": inbox && slices.ContainsFunc(t.Entries, func(e Entry) bool { return e.Kind == "document" }),
+			"documents": inbox && slices.ContainsFunc(t.Entries, func(e Entry) bool { return e.Kind == "document" && !e.Deleted }),
 			marker:      inbox && slices.ContainsFunc(t.Entries, func(e Entry) bool { kind, _ := kindOf(e.Tok); return kind != 0 })}
 		for _, label := range t.Labels {
 			in["label="+label] = inbox

@@ -238,21 +238,3 @@ func (d *Desk) apiDelete(v *visit) error {
 	remove := func(ctx context.Context) error { return d.room.Delete(ctx, v.id) }
 	return v.finish(d.room.AsItStands(v.ctx, v.id, remove), "")
 }
-
-type eventJSON struct {
-	event
-	Editor   string `json:"editor,omitempty"`
-	EditorID string `json:"editor_id,omitempty"`
-}
-
-func (d *Desk) apiAudit(v *visit) error {
-	events, rest, err := d.eventsFor(v, v.r.URL.Query().Get("after"))
-	if err != nil {
-		return err
-	}
-	list := make([]eventJSON, len(events))
-	for i, e := range events {
-		list[i] = eventJSON{e, nameOf(e.Editor), e.Editor}
-	}
-	return v.json(http.StatusOK, naming(rest.Silent, map[string]any{"events": list, "next": rest.Next}))
-}

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -23,8 +24,10 @@ const (
 	// maxUnbundling how many bundles a node reads at once for that.
 	findingsTime  = 5 * time.Second
 	maxUnbundling = 16
-	// attemptPatience is how long the line of a failed action waits for the cluster: an election's worth.
-	attemptPatience = 2 * time.Second
+	// outcomePatience is how long an action's outcome waits for the cluster: an election's worth.
+	outcomePatience = 2 * time.Second
+
+	actionGuess = "failed to sign in"
 )
 
 // An event is one line of the audit log. It never holds a message or a note.
@@ -35,6 +38,7 @@ type event struct {
 	Action        string           `json:"action"`
 	Detail        string           `json:"detail,omitempty"`
 	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+	result
 	// Paged says that it is one page of a search that has others.
 	Paged bool `json:"paged,omitempty"`
 	// Deleted counts the conversations that it no longer names, and DayOnly says that Time has lost its time of day.
@@ -55,12 +59,7 @@ func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
 	return event{Editor: v.editor.ID(), From: v.from(), Action: action, Detail: detail, Conversations: ids}
 }
 
-// record notes what the visit's editor is about to do.
-func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
-	return d.audit(v.ctx, v.event(action, detail, ids...))
-}
-
-// recordReading is record for reading a conversation. A live page reads every
+// recordReading notes that the editor is being shown a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
 func (d *Desk) recordReading(v *visit) error {
 	key := reading{v.editor.ID(), v.id}
@@ -68,7 +67,7 @@ func (d *Desk) recordReading(v *visit) error {
 	if last, ok := d.readings.Load(key); ok && now.Sub(last.(time.Time)) < readingLasts {
 		return nil
 	}
-	err := d.record(v, "read", "", v.id)
+	err := d.audit(v.ctx, v.event("read", "", v.id))
 	if err == nil {
 		d.readings.Store(key, now)
 	}
@@ -78,7 +77,7 @@ func (d *Desk) recordReading(v *visit) error {
 // recordFailure notes a failed sign-in. The editor is empty if the name has no account,
 // since it may be a passphrase in the wrong box.
 func (d *Desk) recordFailure(v *visit, editor string) error {
-	return d.audit(v.ctx, event{Editor: editor, Action: "failed to sign in", From: v.from()})
+	return d.audit(v.ctx, event{Editor: editor, Action: actionGuess, From: v.from(), result: result{Outcome: outcomeFailed}})
 }
 
 type reading struct {
@@ -112,16 +111,10 @@ func (d *Desk) auditLine(e event) intake.Entry {
 	return intake.Entry{Key: key, Value: encoded(e)}
 }
 
+// audit saves a line whose outcome is known. That is "done", unless it says otherwise.
 func (d *Desk) audit(ctx context.Context, e event) error {
+	e.Outcome = cmp.Or(e.Outcome, outcomeDone)
 	return d.saveLine(ctx, d.auditLine(e))
-}
-
-// auditAttempt saves the line of an action that has failed, and so may not have saved the line itself.
-// It does so even if the editor has hung up.
-func (d *Desk) auditAttempt(ctx context.Context, line intake.Entry) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptPatience)
-	defer cancel()
-	return d.saveLine(ctx, line)
 }
 
 // auditRest is what a page of the log leaves out.
@@ -161,11 +154,15 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 		return nil, rest, err
 	}
 	others, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), auditMethod, after, fanout.Patience)
-	// Two cells have the line of a failed message, and those of a cell that is closing.
+	// Two cells may have the lines of one that is closing.
 	lines = firstLines(append(lines, slices.Concat(others...)...))
 	if len(lines) > auditPageSize {
-		lines = lines[:auditPageSize]
-		rest.Next = strings.TrimPrefix(lines[auditPageSize-1].Key, auditPrefix)
+		end := auditPageSize
+		if lines[end].Key == lines[end-1].Key+outcomeMark { // those two stay together
+			end--
+		}
+		lines = lines[:end]
+		rest.Next = strings.TrimPrefix(lines[end-1].Key, auditPrefix)
 	}
 	rest.Silent = silent
 	page = make([]event, len(lines))
@@ -175,21 +172,5 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 		}
 		page[i].key = line.Key
 	}
-	return page, rest, nil
-}
-
-func (d *Desk) auditPage(v *visit) error {
-	events, rest, err := d.eventsFor(v, v.r.Form.Get("after"))
-	if err != nil {
-		return err
-	}
-	r, err := d.roster(v.ctx)
-	if err != nil {
-		return err
-	}
-	return d.render(v, "audit", page{Title: "Audit log", Data: struct {
-		Events []event
-		Roster roster
-		auditRest
-	}{events, r, rest}})
+	return withOutcomes(page), rest, nil
 }

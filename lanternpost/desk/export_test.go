@@ -96,11 +96,11 @@ func TestAnExportThatLacksADocumentFails(t *testing.T) {
 		}
 		defer response.Body.Close()
 		sealed, err := io.ReadAll(response.Body)
-		if err == nil {
+		if err == nil && response.StatusCode == http.StatusOK {
 			plain := must.Get(io.ReadAll(must.Get(age.Decrypt(bytes.NewReader(sealed), key))(t)))(t)
 			must.Get(zip.NewReader(bytes.NewReader(plain), int64(len(plain))))(t)
 		}
-		return err != nil
+		return err != nil || response.StatusCode != http.StatusOK
 	})
 }
 

@@ -11,6 +11,7 @@ package desk
 // Every failure gets the same words after the same time, so none of this gives a name away.
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -40,6 +41,28 @@ type guesser struct{ origin, name string }
 type guessers struct {
 	mu     sync.Mutex
 	limits map[guesser]*rate.Limiter
+	// unaudited counts the failures that have no line in the audit log yet, by editor.
+	unaudited map[string]int
+}
+
+func (g *guessers) addUnaudited(editor string, tries int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.unaudited[editor] += tries
+}
+
+// auditGuesses gives those failures one line for each editor.
+func (d *Desk) auditGuesses(ctx context.Context) {
+	d.guessers.mu.Lock()
+	unaudited := maps.Clone(d.guessers.unaudited)
+	clear(d.guessers.unaudited)
+	d.guessers.mu.Unlock()
+	for editor, tries := range unaudited {
+		e := event{Editor: editor, Action: actionGuess, Detail: count(tries, "more time"), result: result{Outcome: outcomeFailed}}
+		if d.audit(ctx, e) != nil {
+			d.guessers.addUnaudited(editor, tries)
+		}
+	}
 }
 
 // allow counts a guess, and reports whether it is to be judged. A full table still takes in an

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"html/template"
 	"net/url"
-	"strconv"
 	"strings"
 
 	"example.org/wick/lanternpost/fanout"
@@ -61,7 +60,7 @@ type peoplePage struct {
 	Invitations []invitationNote
 	Stranded    []stranding
 	Silent      fanout.Silence // cells that could not say what is stranded there
-	Done        string
+	report
 	// The form for an invitation, and the link that it has made.
 	Name, Link string
 	Admin      bool
@@ -71,10 +70,7 @@ type peoplePage struct {
 }
 
 func (d *Desk) peoplePage(v *visit) error {
-	var p peoplePage
-	if n, err := strconv.Atoi(v.r.Form.Get("handed")); err == nil {
-		p.Done = count(n, "conversation") + ": handed over."
-	}
+	p := peoplePage{report: reportOf(v.r.Form)}
 	if v.r.Form.Has("settled") {
 		p.Done = "The account is settled: no change that was asked for earlier can still be made. This is how it stands."
 	}
@@ -97,9 +93,11 @@ func (d *Desk) peopleForm(v *visit) (err error) {
 	case form.Has("cancel"):
 		err = d.cancelInvitation(v, form.Get("cancel"))
 	case form.Has("stranded"):
-		var done int
-		done, err = d.reassign(v, form.Get("stranded"), form.Get("heir"))
-		next += "?handed=" + strconv.Itoa(done)
+		t, err := d.reassign(v, form.Get("stranded"), form.Get("heir"))
+		if err != nil {
+			return d.renderPeople(v, peoplePage{}, err)
+		}
+		next += "?" + t.fields("reassign").Encode()
 	default:
 		return d.inviteForm(v)
 	}

@@ -17,16 +17,16 @@ import (
 	"example.org/wick/lanternpost/remind"
 )
 
-// A tally is a channel that counts what it is given.
-type tally struct {
+// A countingChannel is a channel that counts what it is given.
+type countingChannel struct {
 	sent   atomic.Int64
 	before func(context.Context) error // if set, it may fail the sending
 }
 
-func (*tally) Name() string                { return "mail" }
-func (*tally) Check(context.Context) error { return nil }
+func (*countingChannel) Name() string                { return "mail" }
+func (*countingChannel) Check(context.Context) error { return nil }
 
-func (c *tally) Send(ctx context.Context, _ remind.Reminder) (bool, error) {
+func (c *countingChannel) Send(ctx context.Context, _ remind.Reminder) (bool, error) {
 	if c.before != nil {
 		if err := c.before(ctx); err != nil {
 			return false, err
@@ -42,7 +42,7 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 	for _, d := range c.all {
 		d.cfg.Reminders.Schedule = schedule
 	}
-	channel := &tally{}
+	channel := &countingChannel{}
 	// look has all running nodes look at once.
 	look := func() {
 		var nodes sync.WaitGroup
@@ -102,7 +102,7 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 	// A node dies with the claim, and before it has sent anything.
 	nextDay()
 	dying, die := context.WithCancel(t.Context())
-	doomed := &tally{before: func(context.Context) error {
+	doomed := &countingChannel{before: func(context.Context) error {
 		c.Stop(0)
 		die()
 		return errors.New("dead")
@@ -139,7 +139,7 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 
 func TestADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing.T) {
 	o := open(t)
-	channel := &tally{}
+	channel := &countingChannel{}
 	d := New(o.Rooms[0], Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)})
 	d.now = o.now
 	schedule := must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)

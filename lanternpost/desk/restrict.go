@@ -120,8 +120,10 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 func (e *event) withhold(admitted map[lanternpost.ID]bool) {
 	named := len(e.Conversations)
 	e.Conversations = slices.DeleteFunc(e.Conversations, func(id lanternpost.ID) bool { return !admitted[id] })
+	e.NotDone = slices.DeleteFunc(e.NotDone, func(id lanternpost.ID) bool { return !admitted[id] })
 	e.Withheld = named - len(e.Conversations)
 	if e.Withheld > 0 {
 		e.Detail = ""
+		e.Reason = ""
 	}
 }

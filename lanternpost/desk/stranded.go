@@ -103,16 +103,16 @@ func (r roster) strandings(audiences map[audience]int) (all []stranding) {
 	return all
 }
 
-// reassign restricts the stranded conversations of an audience to one editor instead, and returns how many it has.
-func (d *Desk) reassign(v *visit, key, heir string) (done int, err error) {
+// reassign restricts the stranded conversations of an audience to one editor instead.
+func (d *Desk) reassign(v *visit, key, heir string) (*tally, error) {
 	heirs, err := d.chosen(v, heir)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	former := strings.Split(key, ",")
 	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), strandedMethod, audienceOf(former), patience/2)
 	if len(silent) > 0 {
-		return 0, silent
+		return nil, silent
 	}
 	var picks []pick
 	for _, s := range slices.Concat(cells...) {
@@ -120,10 +120,9 @@ func (d *Desk) reassign(v *visit, key, heir string) (done int, err error) {
 	}
 	picks = picks[:min(len(picks), maxBulk)]
 	if err := d.record(v, "handed over from removed editors", nameOf(heir), idsOf(picks)...); err != nil {
-		return 0, err
+		return nil, err
 	}
-	done, _, err = onEach(newsroom.As(v.ctx, former[0]), picks, func(ctx context.Context, p pick) error {
-		return d.room.Change(ctx, p.ID, newsroom.Change{Editors: &heirs})
+	return v.onEach(picks, func(ctx context.Context, p pick) error {
+		return d.room.Change(newsroom.As(ctx, former[0]), p.ID, newsroom.Change{Editors: &heirs})
 	})
-	return done, err
 }

@@ -59,6 +59,13 @@ func (s *Summary) Admits(editor string) bool {
 // Unread counts what the source has sent since an editor last looked.
 func (s *Summary) Unread(editor string) int { return s.Arrived - s.Read[editor] }
 
+// summary returns the head's as editors are shown it, which counts only the documents that have not been deleted.
+func (h *head) summary() Summary {
+	s := h.Summary
+	s.Count[lanternpost.Upload] = max(s.Count[lanternpost.Upload]-h.Shredded, 0)
+	return s
+}
+
 func listOf(editors []string) []string { return slices.Compact(slices.Sorted(slices.Values(editors))) }
 
 // restrict takes the conversation away from an assignee who could no longer answer it.

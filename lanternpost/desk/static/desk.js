@@ -55,17 +55,21 @@ function tidy(root) {
   for (const region of root.querySelectorAll("ol[data-live]")) region.replaceChildren(...region.children);
 }
 
+// rowsOf returns what a page's rows say, but for their ages.
+const rowsOf = (page) => [...page.querySelectorAll("#rows :is(input, .name, .tags)")].map((part) => part.value ?? part.textContent).join();
+
 async function refresh() {
   const address = new URL(location), last = [...document.querySelectorAll(".message")].at(-1);
   if (last) address.searchParams.set("shown", last.dataset.position);
   const fresh = new DOMParser().parseFromString(await ask(address), "text/html");
   tidy(fresh);
   // Rows must not move while the editor is choosing among them.
-  const choosing = $(".list :checked, .list:focus-within") || (matchMedia("(hover)").matches && $("#rows a:hover, #rows input:hover"));
+  const choosing = $(".list :checked, #rows :focus-visible") || (matchMedia("(hover)").matches && $("#rows a:hover, #rows input:hover"));
   for (const region of document.querySelectorAll("[data-live]")) {
     const id = region.getAttribute("id"); // a form's .id is its field of that name, if it has one
     if (!(choosing && region.dataset.live === "still")) patch(region, fresh.getElementById(id));
   }
+  if ($("#paused")) $("#paused").hidden = !choosing || rowsOf(document) === rowsOf(fresh);
   if (!choosing && $("#drawn")) $("#drawn").value = fresh.getElementById("drawn").value;
 }
 
@@ -173,6 +177,14 @@ if ($("[data-every]")) stayLive(Number($("[data-every]").dataset.every));
 for (const form of document.querySelectorAll("[data-draft]")) compose(form);
 // Once the editor has begun to choose, a form keeps the version that it showed. If anyone files meanwhile, the desk refuses it.
 document.addEventListener("input", ({ target }) => target.form?.removeAttribute("data-live"));
+// A double click is one press. The second would abandon the first, and be told that its work was gone.
+let pressed = -Infinity;
+document.addEventListener("submit", (event) => {
+  if (event.defaultPrevented) return;
+  if (event.timeStamp - pressed < 1000) event.preventDefault();
+  pressed = event.timeStamp;
+});
+window.addEventListener("pageshow", () => (pressed = -Infinity));
 if ($("#page")) {
   $("#page").hidden = false;
   $("#page").addEventListener("change", ({ target }) => {

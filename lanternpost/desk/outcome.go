@@ -1,0 +1,129 @@
+package desk
+
+// Every line of the audit log has an outcome. An action's line is saved before the action is taken, with none. Afterwards
+// a copy that has the outcome is saved under the next key, and readers are shown only that. So no line is ever overwritten,
+// and the outcome of one that has no copy is unknown.
+//
+// A message's line is saved in the message's own commit, and so says at once that it is done. Only a failure adds a copy.
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+)
+
+const (
+	outcomeDone    = "done"
+	outcomePartly  = "partly"
+	outcomeFailed  = "failed" // nothing was done
+	outcomeUnknown = "unknown"
+
+	// outcomeMark ends the key of a copy.
+	outcomeMark = "-"
+)
+
+// A result is what came of an action.
+type result struct {
+	Outcome string `json:"outcome,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+	// Missed counts the conversations that an action on several is not known to have reached. NotDone names them.
+	Missed  int              `json:"missed,omitempty"`
+	NotDone []lanternpost.ID `json:"not_done,omitempty"`
+}
+
+func resultOf(p problem) result {
+	reason, _, _ := strings.Cut(p.text, ". ") // the rest is advice
+	r := result{Reason: strings.TrimSuffix(reason, ".")}
+	switch {
+	case p == problem{}:
+		r.Outcome = outcomeDone
+	case p.status == statusUntold:
+		r.Outcome = outcomePartly
+	case p.status < http.StatusInternalServerError:
+		r.Outcome = outcomeFailed
+	default:
+		r.Outcome = outcomeUnknown
+	}
+	return r
+}
+
+// record notes what the visit's editor is about to do. The line gets its outcome when the visit ends.
+func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
+	line := d.auditLine(v.event(action, detail, ids...))
+	err := d.saveLine(v.ctx, line)
+	if err == nil {
+		v.attempts = append(v.attempts, line)
+	}
+	return err
+}
+
+// conclude saves the outcome of all that a visit has recorded: its own result if it has set one, or else that of its problem.
+func (d *Desk) conclude(v *visit) {
+	r := v.result
+	if r.Outcome == "" {
+		r = resultOf(v.problem)
+	}
+	if r.Outcome == outcomeUnknown && v.r.Method != http.MethodPost && v.r.Method != http.MethodPatch && v.r.Method != http.MethodDelete {
+		r.Outcome = outcomeFailed // nothing can be read late
+	}
+	d.saveOutcome(v.ctx, r, v.attempts...)
+	v.attempts = nil
+}
+
+// saveOutcome does so even if the editor has hung up. If it fails, the log says "unknown".
+func (d *Desk) saveOutcome(ctx context.Context, r result, lines ...intake.Entry) {
+	if len(lines) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), outcomePatience)
+	defer cancel()
+	err := forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error {
+		e := decoded[event](line.Value)
+		e.result = r
+		return d.saveLine(ctx, intake.Entry{Key: line.Key + outcomeMark, Value: encoded(e)})
+	})
+	if err != nil {
+		d.cfg.Log.Warn("the audit log lacks the outcome of an action", "outcome", r.Outcome, "err", err)
+	}
+}
+
+// withOutcomes makes one event of each line and its copy. The events are in the order of their keys.
+func withOutcomes(lines []event) []event {
+	events := []event{}
+	for _, e := range lines {
+		e.Outcome = cmp.Or(e.Outcome, outcomeUnknown)
+		last := len(events) - 1
+		switch {
+		case last < 0 || e.key != events[last].key+outcomeMark:
+			events = append(events, e)
+		case events[last].Outcome != outcomeDone || e.Outcome == outcomePartly: // a commit knows better than a desk that got no answer
+			events[last] = e
+		}
+	}
+	return events
+}
+
+// inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.
+func (d *Desk) inTurn(fn func(*visit) error) func(*visit) error {
+	return func(v *visit) error {
+		request := [...]string{v.editor.ID(), v.r.URL.String(), v.r.PostForm.Encode()}
+		over := make(chan struct{})
+		defer close(over)
+		for {
+			earlier, waiting := d.turns.LoadOrStore(request, over)
+			if !waiting {
+				defer d.turns.Delete(request)
+				return fn(v)
+			}
+			select {
+			case <-earlier.(chan struct{}):
+			case <-v.ctx.Done():
+				return v.ctx.Err()
+			}
+		}
+	}
+}
