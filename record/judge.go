@@ -660,11 +660,11 @@ func (c *court) lastListing(e *Event, listed map[string]Row) {
 		rows[t.ID] = t.Row
 		inbox := !t.Spam && t.Length > 0
 		in := map[string]bool{"": inbox, "spam": t.Spam, "silent": !t.Spam && t.Length == 0, "unread": inbox && t.Unread > 0, "title": inbox && t.Unread > 0,
-			"mine": inbox && t.Assignee == e.Who, "unassigned": inbox && t.Assignee == "",
+			"mine": !t.Spam && t.Assignee == e.Who, "unassigned": inbox && t.Assignee == "",
 			"documents": inbox && slices.ContainsFunc(t.Entries, func(e Entry) bool { return e.Kind == "document" && !e.Deleted }),
 			marker:      inbox && slices.ContainsFunc(t.Entries, func(e Entry) bool { kind, _ := kindOf(e.Tok); return kind != 0 })}
 		for _, label := range t.Labels {
-			in["label="+label] = inbox
+			in["label="+label] = !t.Spam
 		}
 		for view, is := range in {
 			if is {
@@ -715,9 +715,13 @@ func (c *court) audit(e *Event) {
 	}
 	has := map[[3]string]int{}
 	searched := map[string]int{}
+	wordless := map[string]int{} // by editor: the searches whose words are kept from this reader
 	for _, line := range e.Lines {
 		has[[3]string{line.Editor, line.Action}]++
 		searched[line.Detail]++
+		if line.Action == "searched" && line.Detail == "" {
+			wordless[line.Editor]++
+		}
 		for _, id := range line.Conversations {
 			has[[3]string{line.Editor, line.Action, id}]++
 			t := c.threads[id]
@@ -739,7 +743,12 @@ func (c *court) audit(e *Event) {
 		case r.Op == "spam" || r.Op == "mark read":
 			action = map[string]string{"spamtrue": "marked as spam", "spamfalse": "marked as not spam", "mark readtrue": "marked as read", "mark readfalse": "marked as unread"}[r.Op+r.Arg]
 		case r.Op == "search" && strings.HasPrefix(r.Toks[0], "absent"):
-			c.hold(searched[r.Toks[0]] == r.List.Pages, "P57 a search is not in the audit log once", e, r.Toks, searched[r.Toks[0]], "at", r.T)
+			shown := searched[r.Toks[0]]
+			if r.Who != e.Who && shown < r.List.Pages { // its editor may have had a restricted conversation
+				wordless[r.Who] -= r.List.Pages - shown
+				shown = r.List.Pages + min(wordless[r.Who], 0)
+			}
+			c.hold(shown == r.List.Pages, "P57 a search is not in the audit log once", e, r.Toks, searched[r.Toks[0]], "at", r.T)
 		}
 		if action == "" {
 			continue

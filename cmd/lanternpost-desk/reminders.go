@@ -46,6 +46,7 @@ func (c config) reminders() (all desk.Reminders, err error) {
 		if err != nil {
 			return all, fmt.Errorf("[reminders.mail]: %w", err)
 		}
+		channel.Host = c.host()
 		all.Channels = append(all.Channels, channel)
 	}
 	if r.Webhook != "" {

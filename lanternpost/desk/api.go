@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -37,16 +38,17 @@ func conversationOf(s newsroom.Summary, editor string) conversationJSON {
 }
 
 type entryJSON struct {
-	Position int           `json:"position"`
-	Kind     string        `json:"kind"`
-	Time     time.Time     `json:"time"`
-	DayOnly  bool          `json:"day_only,omitempty"`
-	ID       string        `json:"id,omitempty"`
-	Author   string        `json:"author,omitempty"`
-	AuthorID string        `json:"author_id,omitempty"`
-	Text     string        `json:"text,omitempty"`
-	Delivery string        `json:"delivery,omitempty"`
-	Document *documentJSON `json:"document,omitempty"`
+	Position  int           `json:"position"`
+	Kind      string        `json:"kind"`
+	Time      time.Time     `json:"time"`
+	DayOnly   bool          `json:"day_only,omitempty"`
+	ID        string        `json:"id,omitempty"`
+	Author    string        `json:"author,omitempty"`
+	AuthorID  string        `json:"author_id,omitempty"`
+	Text      string        `json:"text,omitempty"`
+	Invisible int           `json:"invisible,omitempty"` // marks in the text
+	Delivery  string        `json:"delivery,omitempty"`
+	Document  *documentJSON `json:"document,omitempty"`
 }
 
 type documentJSON struct {
@@ -62,6 +64,7 @@ type documentJSON struct {
 
 func entryOf(e lanternpost.Entry) entryJSON {
 	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: nameOf(e.Author), AuthorID: e.Author, Text: clean(string(e.Text))}
+	j.Invisible = invisible.Count(j.Text)
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
 	}
@@ -211,7 +214,7 @@ func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
 		if err != nil {
 			return err
 		}
-		return d.room.Change(ctx, v.id, c)
+		return d.change(ctx, v.id, c)
 	}
 	return v.finish(d.room.AsItStands(v.ctx, v.id, change), "")
 }

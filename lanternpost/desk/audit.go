@@ -27,7 +27,8 @@ const (
 	// outcomePatience is how long an action's outcome waits for the cluster: an election's worth.
 	outcomePatience = 2 * time.Second
 
-	actionGuess = "failed to sign in"
+	actionSearch = "searched"
+	actionGuess  = "failed to sign in"
 )
 
 // An event is one line of the audit log. It never holds a message or a note.
@@ -41,6 +42,8 @@ type event struct {
 	result
 	// Paged says that it is one page of a search that has others.
 	Paged bool `json:"paged,omitempty"`
+	// WordsFor, unless it is nil, has the only editors who may read the words of a search: see searchwords.go.
+	WordsFor []string `json:"words_for,omitempty"`
 	// Deleted counts the conversations that it no longer names, and DayOnly says that Time has lost its time of day.
 	Deleted int  `json:"deleted,omitempty"`
 	DayOnly bool `json:"day_only,omitempty"`

@@ -65,6 +65,11 @@ func TestAnExportIsSealedAndWhole(t *testing.T) {
 	if len(files.File) != 3 || unseal(read("documents/1-_it_s.csv.age")) != "the ledger" || !strings.Contains(read("conversation.json"), `"deleted": true`) {
 		t.Errorf("the export has %d files, and\n%s", len(files.File), read("conversation.json"))
 	}
+	for _, file := range files.File {
+		if file.Method != zip.Deflate {
+			t.Errorf("a reader of a stream cannot find the end of %s", file.Name)
+		}
+	}
 	if text := read("conversation.txt"); !strings.Contains(text, "Note by bo, not sent\n    Ask legal.") || strings.Contains(text, "\n2027-01-05T08:00:00Z, ada") {
 		t.Errorf("the transcript is\n%s", text)
 	}

@@ -46,7 +46,7 @@ func (d *Desk) restrictForm(v *visit) error {
 	if err := d.intendRestriction(v, &c, editors); err != nil {
 		return err
 	}
-	return v.finish(d.room.Change(v.ctx, v.id, c), "")
+	return d.finishFiling(v, "restrict", d.room.Change(v.ctx, v.id, c))
 }
 
 // An admission asks which of some conversations an editor may see.
@@ -114,6 +114,7 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 		}
 		events[i].withhold(admitted)
 	}
+	d.withholdWords(v, events)
 	return events, rest, nil
 }
 

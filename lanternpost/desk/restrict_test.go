@@ -105,16 +105,18 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	s.Say("the minister's harbour")
 	api := "/api/conversations/" + s.ID.String()
 	cy.want(204, "PATCH", api, map[string]any{"label": "early"})
+	cy.want(200, "GET", "/api/conversations?q=early+mistake", nil)
 	cy.want(204, "PATCH", api, map[string]any{"editors": []string{"cy"}, "label": "cabinet"})
 	cy.await("/?label=cabinet", "minister", true)
 	cy.await("/?q=minister", s.ID.String(), true)
 	cy.want(200, "GET", "/api/conversations?q=airport", nil)
+	cy.want(200, "GET", "/?view=spam&q="+url.QueryEscape(nickname(s.ID)), nil)
 
 	cy.await("/audit", "cabinet", true)
 	cy.want(200, "GET", "/audit", nil, nickname(s.ID), "cabinet", "searched (<bdi>minister")
-	ada.want(200, "GET", "/audit", nil, "searched (<bdi>airport", "labelled", "1 conversation deleted, or not yours to see")
+	ada.want(200, "GET", "/audit", nil, "(words withheld)", "labelled", "1 conversation deleted, or not yours to see")
 	for _, path := range []string{"/audit", "/api/audit"} {
-		ada.lack(path, s.ID.String(), nickname(s.ID), "early", "cabinet")
+		ada.lack(path, s.ID.String(), nickname(s.ID), "early", "cabinet", "airport", "words_for")
 	}
 	c.Stop(1)
 	ada.lack("/api/audit", s.ID.String(), "early")
@@ -122,7 +124,10 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	cy.await(api, "minister", true)
 	cy.want(204, "DELETE", api, nil)
 	cy.await("/", s.ID.String(), false)
-	ada.lack("/api/audit", s.ID.String(), "early", "cabinet")
+	ada.lack("/api/audit?action=labelled", "early")
+	ada.lack("/api/audit", s.ID.String(), "cabinet", "airport", nickname(s.ID))
+	cy.want(200, "GET", "/api/conversations?q=railway", nil)
+	ada.want(200, "GET", "/audit", nil, "searched (<bdi>railway") // she has no secret any more
 }
 
 func TestOnlyAnAdministratorDeletes(t *testing.T) {

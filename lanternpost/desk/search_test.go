@@ -128,7 +128,7 @@ func TestSketchesChangeNoAnswer(t *testing.T) {
 	testnet.Eventually(t, "a deleted document's name leaves the sketch", func() bool {
 		s.sketch(d)
 		words, covered := d.sketches.get(d.catalogue.Card(one.ID), make([]byte, slotSize))
-		return covered == 3 && !words.has(parseSearch("ledger").bits)
+		return covered == 3 && !words.mayHave(parseSearch("ledger").terms)
 	})
 
 	must.Succeed(t, s.Rooms[0].Delete(t.Context(), one.ID))

@@ -132,8 +132,6 @@ func reportOf(form url.Values) (r report) {
 	if reasons := t.reasons(); reasons != "" {
 		r.Missed = reasons + ". Look again."
 	}
-	if t.done > 0 || r.Missed == "" {
-		r.Done = fmt.Sprintf("%s: %s.", count(t.done, "conversation"), a.done)
-	}
+	r.Done = fmt.Sprintf("%s: %s.", count(t.done, "conversation"), a.done)
 	return r
 }

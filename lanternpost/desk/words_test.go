@@ -16,7 +16,7 @@ func finds(typed, text string) bool {
 	s := parseSearch(typed)
 	words := make(sketch, sketchSize)
 	words.add(text)
-	return words.has(s.bits) && len(strike(s.terms, text)) == 0
+	return words.mayHave(s.terms) && len(strike(s.terms, text)) == 0
 }
 
 func TestSearchIgnoresAccentsAndPlurals(t *testing.T) {
@@ -43,10 +43,36 @@ func TestSearchIgnoresAccentsAndPlurals(t *testing.T) {
 	}
 }
 
+func TestSearchFindsWhatAnotherKeyboardTyped(t *testing.T) {
+	for _, same := range [][2]string{
+		{"٧٧٤٢١", "77421"}, {"۷۷۴۲۱", "٧٧٤٢١"}, {"९८७६५", "98765"}, {"๑๒๓", "123"}, {"１２３", "123"}, {"𝟡𝟘", "90"},
+		{"مرکزی", "مركزي"}, {"رشوه", "رشوة"}, {"کتاب\u200cها", "کتابها"}, {"کتاب\u200cها", "کتاب ها"}, {"ज़मीन", "जमीन"},
+		{"kick\u200bback", "kickback"}, {"p\u200bo\u200cs\u200dt\u2060p\u200e\u200bo\u200bn\ufe0fe\U000e0041d", "postponed"}, {"обʼєкт", "об'єкт"}, {"ΟΔΟΣ", "οδός"},
+		{"O'Brien", "obrien"}, {"O’Brien", "O'Brien"}, {"e-mail", "email"}, {"e\u2011mail", "e-mails"}, {"U.S.A.", "USA"}, {"צה״ל", `צהל`},
+		{"1,200,000", "1200000"}, {"1.200.000", "1,200,000"}, {"1 200 000", "1200000"}, {"1'200'000", "1200000"}, {"12,00,000", "1200000"}, {"١٬٢٠٠", "1200"},
+	} {
+		for _, quote := range []string{"", `"`} {
+			plural := quote != "" && strings.HasSuffix(same[1], "mails")
+			if !plural && (!finds(quote+same[0]+quote, same[1]) || !finds(quote+same[1]+quote, same[0])) {
+				t.Errorf("%q and %q do not find each other between %q", same[0], same[1], quote)
+			}
+		}
+	}
+	for typed, want := range map[string]bool{
+		"obrien": true, "brien": true, "smith": true, "obri*": true, "1200000": true, `"an email"`: true, `"an e mail"`: true,
+		"15": false, "anemail": false, "bri": false, "12": false, `"email an"`: false, `"paid obriensmiths"`: false,
+	} {
+		if finds(typed, "O'Brien-Smith's firm sent an e-mail: $1,200,000.00 at 1.5%, paid") != want {
+			t.Errorf("%s: want %t", typed, want)
+		}
+	}
+}
+
 func BenchmarkSketch(b *testing.B) {
 	for name, text := range map[string]string{
 		"prose":   string(must.Get(os.ReadFile("../../LICENSE"))(b)),
 		"phrases": strings.Repeat("\ufdfa ", 1000),
+		"joints":  strings.Repeat("a-", 1000),
 		"Han":     strings.Repeat("東", 1000),
 		"rare":    strings.Repeat("\U00020000", 1000),
 	} {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/mail"
 	"net/smtp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -19,6 +20,7 @@ const implicitTLSPort = "465"
 // Mail sends through an SMTP server. It insists on TLS, unless that server is on this machine.
 type Mail struct {
 	Server         string // host and port
+	Host           string // this machine's name, for the greeting
 	From           *mail.Address
 	To             []*mail.Address
 	User, Password string         // if the server wants them
@@ -72,6 +74,10 @@ func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
 	if err != nil {
 		return fmt.Errorf("the mail server sent no greeting (%w): check its port, which is usually 587 or 465, and its certificate", err)
 	}
+	name := greeting(m.Host, conn.LocalAddr().(*net.TCPAddr).IP)
+	if err := c.Hello(name); err != nil {
+		return fmt.Errorf("the mail server refused this desk's greeting, as %s (%w): set host to this machine's full name, and see that the server relays for it", name, err)
+	}
 	if err := secure(c, settings, conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
 		return err
 	}
@@ -81,6 +87,18 @@ func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
 	err = fn(c)
 	c.Quit() // a courtesy: the server has answered for the message already
 	return err
+}
+
+// greeting returns a full name, or else an address in brackets, as RFC 5321 asks. Some relays hang up on anything else.
+func greeting(host string, local net.IP) string {
+	host = strings.TrimSuffix(host, ".")
+	switch {
+	case strings.Contains(host, ".") && net.ParseIP(host) == nil:
+		return host
+	case local.To4() == nil:
+		return "[IPv6:" + local.String() + "]"
+	}
+	return "[" + local.String() + "]"
 }
 
 func secure(c *smtp.Client, settings *tls.Config, local bool) error {
@@ -102,10 +120,39 @@ func (m Mail) signIn(c *smtp.Client, host string) error {
 	if m.User == "" {
 		return nil
 	}
-	if err := c.Auth(smtp.PlainAuth("", m.User, m.Password, host)); err != nil {
-		return fmt.Errorf("the mail server did not take the user and password (%w): correct the credentials file, and see that the server allows AUTH PLAIN", err)
+	_, offered := c.Extension("AUTH")
+	mechanisms := strings.Fields(strings.ToUpper(offered))
+	var auth smtp.Auth
+	switch {
+	case slices.Contains(mechanisms, "PLAIN"):
+		auth = smtp.PlainAuth("", m.User, m.Password, host)
+	case slices.Contains(mechanisms, "LOGIN"):
+		auth = &loginAuth{m.User, m.Password}
+	default:
+		return fmt.Errorf("the mail server offers neither AUTH PLAIN nor LOGIN (it offers %q): allow one of them there, or leave out credentials if it needs none", offered)
+	}
+	if err := c.Auth(auth); err != nil {
+		return fmt.Errorf("the mail server did not take the user and password (%w): correct the credentials file", err)
 	}
 	return nil
+}
+
+// loginAuth is the mechanism LOGIN, which net/smtp lacks: the server asks for the user, and then for the password.
+// It is used only once [secure] has succeeded.
+type loginAuth []string
+
+func (*loginAuth) Start(*smtp.ServerInfo) (string, []byte, error) { return "LOGIN", nil, nil }
+
+func (answers *loginAuth) Next(_ []byte, asked bool) ([]byte, error) {
+	if !asked {
+		return nil, nil
+	}
+	if len(*answers) == 0 {
+		return nil, errors.New("it asked for more")
+	}
+	answer := (*answers)[0]
+	*answers = (*answers)[1:]
+	return []byte(answer), nil
 }
 
 // address gives the server the sender and the recipients, and returns how many of those it took.

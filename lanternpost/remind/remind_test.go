@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/mail"
 	"net/smtp"
+	"net/textproto"
 	"strings"
 	"testing"
 	"time"
@@ -79,6 +80,45 @@ func TestMailIsNotSentInTheClearToAnotherMachine(t *testing.T) {
 	go io.WriteString(theirs, "220 hello\r\n250-hello\r\n250 AUTH PLAIN\r\n")
 	if err := secure(must.Get(smtp.NewClient(ours, "smtp.example.org"))(t), nil, false); err == nil {
 		t.Error("it went on")
+	}
+}
+
+// script plays a strict server, which gives each of some lines its answer, and hangs up on any other.
+func script(t *testing.T, answers map[string]string) (address string) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			talk := textproto.NewConn(conn)
+			for answer := "220 hello"; answer != ""; {
+				talk.PrintfLine("%s", answer)
+				line, _ := talk.ReadLine()
+				answer = answers[line]
+			}
+			conn.Close()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestMailGreetsAndSignsInAsItsServerAsks(t *testing.T) {
+	server := script(t, map[string]string{
+		"EHLO desk1.example.org": "250-hello\r\n250 AUTH XOAUTH2 LOGIN", "EHLO [127.0.0.1]": "250-hello\r\n250 AUTH XOAUTH2",
+		"EHLO other.example.org": "550 go away", "HELO other.example.org": "550 go away",
+		"AUTH LOGIN": "334 VXNlcm5hbWU6", "ZGVzaw==": "334 UGFzc3dvcmQ6", "d29yZHM=": "235 come in",
+		"MAIL FROM:<desk@example.org>": "250 ok",
+	})
+	m := Mail{Server: server, Host: "desk1.example.org", User: "desk", Password: "words", From: &mail.Address{Address: "desk@example.org"}}
+	must.Succeed(t, m.Check(t.Context()))
+	for host, want := range map[string]string{"localhost": `offers "XOAUTH2"`, "10.0.0.1": `offers "XOAUTH2"`, "other.example.org": "go away"} {
+		m.Host = host
+		if err := m.Check(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("as %s: %v", host, err)
+		}
 	}
 }
 

@@ -115,6 +115,7 @@ function compose(form) {
       keep();
       tell(unsent, "");
       $(".scroll").scrollTop = 0;
+      if (new URLSearchParams(location.search).has("from")) location.assign(location.pathname); // the latest page has it
       refresh().catch(() => {}); // stayLive reports it
     } catch (error) {
       tell(unsent, error.message);
@@ -185,6 +186,13 @@ document.addEventListener("submit", (event) => {
   pressed = event.timeStamp;
 });
 window.addEventListener("pageshow", () => (pressed = -Infinity));
+// A label's limit is in bytes, which maxlength does not count.
+document.addEventListener("input", ({ target }) => {
+  if (!target.dataset.bytes) return;
+  const fits = new TextEncoder().encode(target.value.trim()).length <= target.dataset.bytes;
+  target.setCustomValidity(fits ? "" : "That is too long for a label.");
+  target.reportValidity();
+});
 if ($("#page")) {
   $("#page").hidden = false;
   $("#page").addEventListener("change", ({ target }) => {
