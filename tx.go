@@ -54,7 +54,7 @@ func (tx *Tx) Status() Status {
 	status := Status{
 		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
 		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.SpoolFull,
-		Revocations: p.Revocations, Stranded: p.Stranded, NextCell: Cell(p.NextCell),
+		Revocations: p.Revocations, CaughtUp: p.CaughtUp, Stranded: p.Stranded, NextCell: Cell(p.NextCell),
 		Forgotten: p.Cause == session.LostState || p.Cause == session.Unknown, Era: p.Era,
 		Cuts: string(cmp.Or(p.Buried, tx.driver().Cuts())),
 	}

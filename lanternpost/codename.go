@@ -11,6 +11,7 @@ import (
 
 	"github.com/sethvargo/go-diceware/diceware"
 	"golang.org/x/crypto/argon2"
+	"golang.org/x/text/unicode/norm"
 
 	"example.org/wick"
 	wasmargon2 "example.org/wick/lanternpost/internal/argon2"
@@ -39,13 +40,11 @@ func NewCodename() Codename {
 	return Codename(strings.Join(diceware.MustGenerate(CodenameWords), " "))
 }
 
-// ParseCodename reads a codename as a person types it, in any case and with
-// any spaces, commas or hyphens. Its errors point at the word that is wrong, and never
-// repeat one.
+// ParseCodename reads a codename as a person types or pastes it: only its letters count, in any case
+// or form. Its errors point at the word that is wrong, and never repeat one.
 func ParseCodename(typed string) (Codename, error) {
-	separates := func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Dash, r) || r == ',' }
 	var words []string
-	for _, w := range strings.FieldsFunc(strings.ToLower(typed), separates) {
+	for _, w := range plainWords(typed) {
 		// Four words of the list have a hyphen of their own. Their first halves are not in it.
 		if last := len(words) - 1; last >= 0 && wordList()[words[last]+"-"+w] {
 			words[last] += "-" + w
@@ -62,6 +61,17 @@ func ParseCodename(typed string) (Codename, error) {
 		}
 	}
 	return Codename(strings.Join(words, " ")), nil
+}
+
+// plainWords returns the runs of letters in a text, in lower case. Accents and characters of no width are left out.
+func plainWords(text string) []string {
+	text = strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.Mn, unicode.Cf) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFKD.String(text))
+	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
 }
 
 // A CodenameError says what is wrong with a codename as it was typed.

@@ -136,11 +136,7 @@ func readForm(fields js.Value) screens.Form {
 			continue
 		}
 		document, err := openDocument(value)
-		if err != nil {
-			form.Err = err
-			continue
-		}
-		form.Documents = append(form.Documents, document)
+		form.Attach(value.Get("name").String(), document, err)
 	}
 	return form
 }

@@ -9,7 +9,7 @@ import (
 
 var (
 	nothingElse = words.New("Nothing is sent any other way. Check that the proxy is running and connected.")
-	tryTor      = words.New("To go through Tor, start Lanternpost with --proxy. If it is the same everywhere, get the latest network file.")
+	tryTor      = words.New("If only web sites get through here, start Lanternpost with --web. To go through Tor, start it with --proxy. If it is the same everywhere, get the latest network file.")
 	getNewer    = words.New("Get the latest Lanternpost in the way that you got this one, or reload its page. Nothing is lost, so do not erase the conversation.")
 	justWait    = words.New("There is nothing to put right here. Wait, or try later.")
 )

@@ -82,6 +82,9 @@ func Read(typed string) (wick.Address, error) {
 	return wick.Address{}, words.New("The address has more than one typing mistake. Check each of its parts.")
 }
 
+// query matches what sites and mail programs add to the end of a link, such as ?utm_source=x.
+var query = regexp.MustCompile(`(?s)[?&][\w.;-]+=.*`)
+
 var prefixPattern = regexp.MustCompile(`^(w|vv)[il1]ck[il1]`)
 
 // ligatures are what copying from a PDF can give.
@@ -92,8 +95,9 @@ func simplify(typed string) string {
 	if unescaped, err := url.PathUnescape(typed); err == nil { // a browser turns a space into %20
 		typed = unescaped
 	}
-	typed = strings.TrimRight(strings.TrimSpace(typed), "/")
-	typed = typed[strings.LastIndexAny(typed, "#/")+1:]
+	typed = typed[strings.LastIndex(typed, "#")+1:]
+	typed = strings.TrimRight(strings.TrimSpace(query.ReplaceAllString(typed, "")), "/")
+	typed = typed[strings.LastIndex(typed, "/")+1:]
 	return strings.Map(func(r rune) rune {
 		switch {
 		case r == '|':

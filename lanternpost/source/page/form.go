@@ -60,9 +60,6 @@ func (s *Server) readPart(f *screens.Form, part *multipart.Part) error {
 		return source.ErrLocked
 	}
 	document, err := s.client.Stage(part.FileName(), part)
-	if err != nil {
-		return err
-	}
-	f.Documents = append(f.Documents, document)
-	return nil
+	f.Attach(part.FileName(), document, err)
+	return f.Err
 }

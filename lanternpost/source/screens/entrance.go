@@ -23,12 +23,15 @@ func (s *Screens) readAddress(typed string) error {
 	return err
 }
 
-// find takes a newsroom's address. A form without one asks to be asked for another.
+// find takes a newsroom's address, or asks to be asked for another.
 func (s *Screens) find(_ context.Context, f Form) (string, error) {
-	if f.Has("address") {
+	if f.Has("address") && !f.Has("another") {
 		return "", s.readAddress(f.Get("address"))
 	}
-	s.change(func(st *state) { st.Wanted = wick.Address{} })
+	s.change(func(st *state) {
+		st.Wanted = wick.Address{}
+		st.dropCodename()
+	})
 	return "", nil
 }
 
@@ -43,11 +46,7 @@ func (s *Screens) blame(f Form, field string, err error) error {
 
 func (s *Screens) readEntrance(f Form) (source.Entrance, error) {
 	err := s.readAddress(f.Get("address"))
-	st := s.change(func(st *state) {
-		st.Constant = f.Get("constant") != ""
-		st.NoHistory = f.Get("no-history") != ""
-	})
-	return source.Entrance{Address: st.Wanted, Constant: st.Constant, NoHistory: st.NoHistory}, err
+	return source.Entrance{Address: s.now().Wanted}, err
 }
 
 func (s *Screens) begin(_ context.Context, f Form) (string, error) {
@@ -56,6 +55,9 @@ func (s *Screens) begin(_ context.Context, f Form) (string, error) {
 		return "", err
 	}
 	e.Codename = lanternpost.NewCodename()
+	if earlier := s.now().Entrance; earlier != nil && !earlier.Return && earlier.Address == e.Address {
+		e.Codename = earlier.Codename // the source has only gone back a step, and may have noted it
+	}
 	s.client.Prepare(e)
 	s.change(func(st *state) {
 		st.Entrance = &e
@@ -106,7 +108,10 @@ func (s *Screens) goDirectly(ctx context.Context, f Form) (string, error) {
 func (s *Screens) retry(context.Context, Form) (string, error) {
 	st := s.now()
 	if st.Noted && st.Entrance != nil && !s.mustAsk(st) {
-		enter := func(ctx context.Context) error { return s.client.Enter(ctx, *st.Entrance) }
+		e := *st.Entrance
+		e.Constant = st.Constant
+		e.NoHistory = st.NoHistory
+		enter := func(ctx context.Context) error { return s.client.Enter(ctx, e) }
 		s.attempt(connecting, enter, (*state).dropCodename)
 	}
 	return "", nil

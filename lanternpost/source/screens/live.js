@@ -16,8 +16,12 @@ let lastSubmit;
 addEventListener("submit", (event) => (lastSubmit = event));
 addEventListener("beforeunload", (event) => {
   const isSubmitting = lastSubmit && !lastSubmit.defaultPrevented;
-  if (!isSubmitting && document.getElementById("text")?.value.trim()) event.preventDefault();
+  const hasWork = document.getElementById("text")?.value.trim() || document.getElementById("file")?.value;
+  if (!isSubmitting && hasWork) event.preventDefault();
 });
+
+// The second click of a double click may land on the next screen, and must approve nothing there. See also page.css.
+addEventListener("click", (event) => event.detail > 1 && event.target.closest?.("main button") && event.preventDefault(), { capture: true });
 
 addEventListener("visibilitychange", () => (document.title = "Lanternpost"));
 
@@ -26,7 +30,6 @@ addEventListener("visibilitychange", () => (document.title = "Lanternpost"));
 async function followThread(ask) {
   const live = document.getElementById("live");
   const spoken = document.getElementById("spoken");
-  const compose = document.getElementById("compose");
   if (!live) return;
 
   function announce(text) {
@@ -54,9 +57,6 @@ async function followThread(ask) {
     while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
   }
 
-  // The thread's own buttons take the draft along, as the screen's others do.
-  live.addEventListener("formdata", (event) => event.formData.set("text", compose.text.value));
-
   // dropOmitted takes out the older replies that fresh leaves out, or patch would take all that follow them for new.
   function dropOmitted(fresh) {
     if (!fresh.querySelector("#omitted")) return;
@@ -73,6 +73,7 @@ async function followThread(ask) {
     const text = await ask(version);
     if (text === null || !live.isConnected) return;
     const { body } = new DOMParser().parseFromString(text, "text/html");
+    body.querySelector("#compose")?.remove(); // a stand-in for this screen's own
     dropOmitted(body);
     const before = version ? replies().length : Infinity;
     version = body.dataset.version;

@@ -1,0 +1,67 @@
+package terminal
+
+import (
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// fileNames reads the name of one file, exactly as it is, or else of several, as a terminal writes those that are dragged into it.
+func fileNames(typed string) (names []string) {
+	whole := localPath(unquote(typed))
+	if _, err := os.Stat(whole); err == nil {
+		return []string{whole}
+	}
+	for _, word := range shellWords(strings.TrimPrefix(typed, "& ")) { // which PowerShell puts first
+		names = append(names, localPath(word))
+	}
+	return names
+}
+
+func unquote(name string) string { return strings.Trim(name, ` "'`) }
+
+// localPath reads ~/ as the home folder, and a file: URL as its path.
+func localPath(name string) string {
+	if u, err := url.Parse(name); err == nil && u.Scheme == "file" && (u.Host == "" || u.Host == "localhost") {
+		return filepath.FromSlash(u.Path)
+	}
+	home, err := os.UserHomeDir()
+	if err == nil && len(name) > 1 && name[0] == '~' && os.IsPathSeparator(name[1]) {
+		return filepath.Join(home, name[2:])
+	}
+	return name
+}
+
+// wordPiece matches spaces, or the next piece of a word: in single quotes, in double quotes, escaped, or bare.
+// A bare piece runs to the next slash, so an apostrophe inside a name opens no quotation.
+var wordPiece = regexp.MustCompile(`(?s) +|'[^']*'|"(?:[^"\\]|\\.)*"|\\.|[^ \\/]+|.`)
+
+// escapedInQuotes are the only characters that a backslash escapes between double quotes.
+var escapedInQuotes = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `\$`, `$`, "\\`", "`")
+
+// shellWords splits a line into words as a shell does, and expands nothing.
+func shellWords(typed string) (words []string) {
+	typed = filepath.ToSlash(typed) // on Windows a backslash escapes nothing
+	word := ""
+	for _, piece := range wordPiece.FindAllString(typed+"  ", -1) {
+		first := piece[0]
+		closed := len(piece) > 1 && piece[len(piece)-1] == first
+		switch {
+		case first == ' ' && word != "":
+			words = append(words, word)
+			word = ""
+		case first == ' ':
+		case first == '\\':
+			word += piece[1:]
+		case first == '\'' && closed:
+			word += piece[1 : len(piece)-1]
+		case first == '"' && closed:
+			word += escapedInQuotes.Replace(piece[1 : len(piece)-1])
+		default:
+			word += piece
+		}
+	}
+	return words
+}

@@ -1,0 +1,101 @@
+package terminal
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/source"
+)
+
+// A script runs the program on a conversation that is already in its folder.
+type script struct {
+	t        *testing.T
+	r        *rig.Rig
+	client   *source.Client
+	codename string
+	id       lanternpost.ID
+}
+
+func newScript(t *testing.T) script {
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	client := source.New(t.TempDir(), r.Network)
+	codename := lanternpost.NewCodename()
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: codename}))
+	client.Lock()
+	return script{t, r, client, string(codename), codename.Secret(r.Address.String()).ID()}
+}
+
+func (s script) run(options Options, input string) (output string, err error) {
+	var out strings.Builder
+	err = Run(s.t.Context(), s.client, strings.NewReader(input), &out, options)
+	return out.String(), err
+}
+
+func TestAPipeShowsTheRepliesThatWereWaiting(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	for round, ending := range []string{"", "/quit\nnot for sending\n"} {
+		for n := range 5 { // more than a stream's window takes
+			text := fmt.Sprint(strings.Repeat("long ", 7000), "\nend of ", round, "-", n)
+			testnet.Eventually(t, "the editor can write", func() bool {
+				_, err := s.r.Rooms[0].Send(t.Context(), s.id, newsroom.Message{ID: fmt.Sprint(round, "-", n), Text: []byte(text)})
+				return err == nil
+			})
+		}
+		output, err := s.run(Options{}, s.codename+"\n"+ending)
+		if err != nil || !strings.Contains(output, fmt.Sprint("end of ", round, "-4")) || strings.Contains(output, "not for sending") {
+			t.Fatalf("with %q it ended with %v, after:\n%s", ending, err, output[max(len(output)-500, 0):])
+		}
+	}
+
+	s.r.Stop(0)
+	if _, err := s.run(Options{patience: time.Second}, s.codename+"\n"); err != source.ErrNotFetched {
+		t.Errorf("with the newsroom away, it ended with %v", err)
+	}
+}
+
+func TestAPipeSendsNothingThatWasNotMeant(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	const marked = "post\u200bponed"
+	utf16 := "\xff\xfe" + strings.Join(strings.Split(s.codename+"\n", ""), "\x00") + "\x00"
+	for input, want := range map[string]error{
+		s.codename + "\n" + s.codename + "\n":     source.ErrRevealing,
+		s.codename + "\nSe\xf1or Pe\xf1a\nnext\n": source.ErrNotUTF8,
+		utf16:                                  source.ErrNotUTF8,
+		s.codename + "\n" + marked + "\nyes\n": errMarked,
+	} {
+		if _, err := s.run(Options{}, input); !errors.Is(err, want) {
+			t.Errorf("%q ended with %v, and not %v", input, err, want)
+		}
+	}
+	for _, marks := range []Marks{RemoveMarks, KeepMarks} {
+		must.Get(s.run(Options{Invisible: marks}, "\ufeff"+s.codename+".\r\n"+marked+"\r\n"))(t)
+	}
+	var got []string
+	testnet.Eventually(t, "both messages", func() bool {
+		got = nil
+		for _, e := range must.Get(s.r.Rooms[0].History(t.Context(), s.id))(t) {
+			got = append(got, string(e.Text))
+		}
+		return len(got) >= 2
+	})
+	if strings.Join(got, "|") != "postponed|"+marked {
+		t.Errorf("the newsroom has %+q", got)
+	}
+}
+
+func TestHintsOfDirectionAreNotShownAsDamage(t *testing.T) {
+	s := &screen{width: maxWidth}
+	if got := s.wrap("", "شكرا PDF!\u200f \u202b\u2067a\u2069\u202c\u061c \u202eb"); got != "شكرا PDF! a \ufffdb\n" {
+		t.Errorf("got %+q", got)
+	}
+}
