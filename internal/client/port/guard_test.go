@@ -26,6 +26,7 @@ type town struct {
 	network  *directory.Network
 	gateways map[string]*fakeGateway
 	offline  atomic.Bool  // the source's dials hang
+	hungUp   atomic.Int64 // dials that it has given up meanwhile
 	slow     atomic.Int64 // nanoseconds before a gateway turns to a new connection
 	uplink   uplink
 	client   *Client
@@ -139,6 +140,7 @@ func (w *town) arrive(t *testing.T, saved []directory.Peer) {
 		SlowLink: w.saved.SlowLink,
 		Seed:     w.saved.Seed,
 		Dial:     w.dial,
+		Proxied:  w.saved.Proxied,
 		OnGateways: func(gateways []directory.Peer, absences map[link.Key]Absence) {
 			w.saved.Absences = absences
 			if !slices.Equal(gateways, w.saved.Gateways) {
@@ -153,6 +155,7 @@ func (w *town) arrive(t *testing.T, saved []directory.Peer) {
 func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	for ; w.offline.Load(); time.Sleep(time.Second) {
 		if ctx.Err() != nil {
+			w.hungUp.Add(1)
 			return nil, ctx.Err()
 		}
 	}

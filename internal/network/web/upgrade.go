@@ -43,7 +43,7 @@ func Dialer(dial link.DialFunc) link.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		raw, err := dial(ctx, network, net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")))
+		raw, err := dial(ctx, network, HostPort(u))
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@
 package web
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -30,6 +31,9 @@ func ParseAddress(address string) (*url.URL, error) {
 	}
 	return nil, fmt.Errorf("%q is not a gateway's address on the web; write one such as \"wss://example.org/\"", address)
 }
+
+// HostPort returns what is dialled to reach an address.
+func HostPort(u *url.URL) string { return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")) }
 
 // isHost is stricter than url.Parse, since the host goes into a content security policy.
 func isHost(host string) bool {
