@@ -27,6 +27,7 @@ func (m Mistake) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Wh
 
 // Decode decodes text into v. Where the text is at fault, the error is a [Mistake].
 func Decode(text []byte, v any) error {
+	text = WithoutMark(text)
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
@@ -35,7 +36,7 @@ func Decode(text []byte, v any) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return Mistake{line, explain(bad)}
+		return Mistake{line, Explain(text, bad)}
 	}
 	return err
 }
@@ -57,14 +58,15 @@ var wanted = []struct {
 	{regexp.MustCompile(`^cannot (decode|store) `), "has the wrong kind of value: compare it with the example in the documents"},
 }
 
-func explain(bad *toml.DecodeError) string {
+// Explain says what the decoder found wrong in text.
+func Explain(text []byte, bad *toml.DecodeError) string {
 	message := strings.TrimPrefix(bad.Error(), "toml: ")
 	for _, w := range wanted {
 		if w.message.MatchString(message) {
 			return cmp.Or(strings.Join(bad.Key(), "."), "this") + " " + w.advice
 		}
 	}
-	return message
+	return cmp.Or(oddity(text, bad), message)
 }
 
 // IsAddress reports whether s is a host, which may be empty, and a port that can exist.
@@ -81,7 +83,7 @@ func DecodeVersioned(text []byte, format version.Format, v any) error {
 		Version int `toml:"version"`
 	}{Version: 1}
 	// Decode finds any mistake again, and names its line.
-	if toml.Unmarshal(text, &header) == nil {
+	if toml.Unmarshal(WithoutMark(text), &header) == nil {
 		if err := format.Check(header.Version); err != nil {
 			return err
 		}

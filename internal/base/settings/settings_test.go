@@ -1,8 +1,12 @@
 package settings
 
 import (
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
+
+	"example.org/wick/internal/base/version"
 )
 
 func TestMistakesNameNothingOfGo(t *testing.T) {
@@ -33,6 +37,45 @@ func TestMistakesNameNothingOfGo(t *testing.T) {
 			t.Errorf("%s gave %v", text, err)
 		}
 	}
+}
+
+func TestFilesAsEditorsSaveThem(t *testing.T) {
+	format := version.Format{Name: "file", Newest: 1}
+	for text, want := range map[string]string{
+		"\ufeffdir = 'é'\r\n":          "",
+		"\ufeffversion = 2\nnew = 1":   "upgrade",
+		"\ndir\u00a0= 'é'":             "line 2: column 4 has a no-break or other special space (U+00A0)",
+		"dir =\u00a0'é'":               "(U+00A0)",
+		"dir = 'é'\u00a0\n":            "(U+00A0)",
+		"\u3000dir = 'é'":              "(U+3000)",
+		"dir = “é”":                    "“ is a curly quotation mark (U+201C)",
+		"dir = \"é”\n":                 "” is a curly quotation mark (U+201D)",
+		"dir = 'é’":                    "’ is a curly quotation mark (U+2019)",
+		"version = 1\n\u200bdir = 'é'": "an invisible character (U+200B)",
+		"version = –1":                 "– (U+2013) cannot stand here",
+		"dir = '\xe9'":                 "not UTF-8",
+		"\xff\xfed\x00i\x00r\x00":      "may be UTF-16",
+	} {
+		var file struct {
+			Version int
+			Dir     string
+		}
+		err := DecodeVersioned([]byte(text), format, &file)
+		if want == "" && (err != nil || file.Dir != "é") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%+q gave %+v, %v", text, file, err)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte("\ufeffdir = \"é”\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var plain, marked struct{ Dir string }
+		text = WithoutMark(text)
+		if Decode(text, &plain) == nil && (Decode(append([]byte("\ufeff"), text...), &marked) != nil || marked != plain) && !strings.HasPrefix(string(text), "\ufeff") {
+			t.Errorf("%+q reads otherwise after a byte-order mark", text)
+		}
+	})
 }
 
 func TestIsAddress(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"example.org/wick/internal/base/settings"
 )
 
 // A document is a TOML file that remembers where each key came from, so that
@@ -33,12 +35,15 @@ type problem struct {
 
 func readDocument(file string, text []byte, sets []string) (*document, error) {
 	d := &document{file: file, root: map[string]any{}, lines: map[string]int{}, sets: map[string]string{}}
+	text = settings.WithoutMark(text)
 	if err := toml.Unmarshal(text, &d.root); err != nil {
 		line := 1
+		what := err.Error()
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ = at.Position()
+			what = settings.Explain(text, at)
 		}
-		return nil, &Error{fmt.Sprintf("%s:%d", file, line), strings.TrimPrefix(err.Error(), "toml: ")}
+		return nil, &Error{fmt.Sprintf("%s:%d", file, line), what}
 	}
 	d.findLines(text)
 	for _, set := range sets {

@@ -49,7 +49,7 @@ func Load(path string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	k, err := parse(string(text))
+	k, err := parse(string(settings.WithoutMark(text)))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
