@@ -24,7 +24,7 @@ func TestGoldenRecords(t *testing.T) {
 }
 
 func TestGoldenMasthead(t *testing.T) {
-	m := Masthead{Name: "The Courier", Words: map[string]string{"en": "Write to us."}}
+	m := Masthead{Name: "The Courier", Words: map[string]string{"en": "Write to us."}, Recipients: []string{hardwareKey(t)}}
 	for _, sample := range golden.Samples(t, "masthead", mastheadFormat, func() []byte { return must.Get(m.Marshal())(t) }) {
 		if got := must.Get(ParseMasthead(sample))(t); got.Name != m.Name || !maps.Equal(got.Words, m.Words) {
 			t.Errorf("the masthead is %+v", got)

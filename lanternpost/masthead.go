@@ -18,7 +18,11 @@ import (
 // MaxRecipients keeps a sealed document's header small. Each costs about 100 bytes.
 const MaxRecipients = 16
 
-var mastheadFormat = version.Format{Name: "masthead", Newest: 1}
+// Version 2 may name post-quantum and hardware keys. A masthead with neither is still written as version 1.
+var (
+	mastheadFormat = version.Format{Name: "masthead", Oldest: 1, Newest: 2}
+	plainMasthead  = version.Format{Name: "masthead", Newest: 1}
+)
 
 // ErrUnsealed means that the newsroom has named no key to seal to.
 var ErrUnsealed = errors.New("the newsroom's masthead names no key to seal to: add one with `lanternpost-desk masthead`")
@@ -29,7 +33,7 @@ type Masthead struct {
 	Name string `json:"name,omitempty"`
 	// Words are the newsroom's greeting to a source, as plain text, by language tag: "en", "pt-BR".
 	Words map[string]string `json:"words,omitempty"`
-	// Recipients are age public keys, "age1…". Any one of their holders can open a sealed document.
+	// Recipients are age public keys: "age1…", "age1pq1…", "age1tag1…" or "age1tagpq1…". Any one of their holders can open a sealed document.
 	// If there are none, documents are not sealed, and a server can read them.
 	Recipients []string `json:"recipients,omitempty"`
 }
@@ -56,7 +60,11 @@ func (m Masthead) Marshal() ([]byte, error) {
 		return nil, err
 	}
 	text, err := json.Marshal(m)
-	return append(mastheadFormat.Append(nil), text...), err
+	format := plainMasthead
+	if m.NeedsNewPrograms() {
+		format = mastheadFormat
+	}
+	return append(format.Append(nil), text...), err
 }
 
 func (m Masthead) check() error {
@@ -68,18 +76,6 @@ func (m Masthead) check() error {
 	}
 	_, err := m.recipients()
 	return err
-}
-
-func (m Masthead) recipients() ([]age.Recipient, error) {
-	var all []age.Recipient
-	for i, text := range m.Recipients {
-		r, err := age.ParseX25519Recipient(text)
-		if err != nil { // not repeated, since it may be a secret key given by mistake
-			return nil, fmt.Errorf("recipient %d is not an age public key: give the line that `age-keygen -y` prints, which starts with age1", i+1)
-		}
-		all = append(all, r)
-	}
-	return all, nil
 }
 
 // WordsIn returns the greeting that suits a language best, and the tag of the one that it is in.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost"
@@ -25,6 +27,9 @@ func (c mastheadCmd) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Masthead, err)
 	}
+	if len(card) > wick.MaxCard {
+		return fmt.Errorf("%s: it comes to %d bytes, and may have %d: shorten it. A post-quantum key takes about 2,000", c.Masthead, len(card), wick.MaxCard)
+	}
 	if c.Nodes == "" {
 		err = intake.SignCard(c.Root, card)
 	} else {
@@ -37,6 +42,12 @@ func (c mastheadCmd) Run() error {
 		fmt.Printf("Signed. New documents will be sealed to the keys in %s. Keep those off the servers, and keep a spare.\n", c.Masthead)
 	} else {
 		fmt.Println("Signed. Documents will NOT be sealed: whoever takes a server can read them.")
+	}
+	if strings.TrimSpace(m.Name) == "" {
+		fmt.Println(`Warning: it has no name, so sources will not see whose line this is. Add name = "…", and sign it again.`)
+	}
+	if m.NeedsNewPrograms() {
+		fmt.Println("Warning: it has post-quantum or hardware keys. A source whose program is too old for those cannot send documents, and is told to get a newer one.")
 	}
 	if c.Nodes == "" {
 		fmt.Println("It goes to the nodes with the next `wick network init --root`, or `wick key certify`. If they run on the root key itself, restart them.")

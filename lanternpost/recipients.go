@@ -1,0 +1,73 @@
+package lanternpost
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"filippo.io/age"
+	"filippo.io/age/plugin"
+	"filippo.io/age/tag"
+)
+
+// Errors never repeat a recipient, since it may be a secret key that was given by mistake.
+var (
+	errNoRecipient = errors.New("is not an age public key: give the line that `age-keygen -y` prints, which starts with age1")
+	errPlugin      = errors.New("needs a plug-in program, which a source does not have: " +
+		"for a hardware key, give the form that starts with age1tag1, which newer plug-ins print")
+	errSSH   = errors.New("is an SSH key, to which sources do not seal: make a key with age-keygen")
+	errMixed = errors.New("age cannot seal to post-quantum keys and others together, since the others would undo them: give only one sort")
+)
+
+// parseRecipient takes the kinds to which age's library encrypts by itself.
+func parseRecipient(text string) (r age.Recipient, err error) {
+	switch kind := recipientKind(text); {
+	case kind == "age":
+		r, err = age.ParseX25519Recipient(text)
+	case kind == "age1pq":
+		r, err = age.ParseHybridRecipient(text)
+	case kind == "age1tag" || kind == "age1tagpq":
+		r, err = tag.ParseRecipient(text)
+	case strings.HasPrefix(text, "ssh-"), strings.HasPrefix(text, "sk-"), strings.HasPrefix(text, "ecdsa-"):
+		return nil, errSSH
+	default:
+		if _, _, err := plugin.ParseRecipient(text); err == nil {
+			return nil, errPlugin
+		}
+	}
+	if r == nil || err != nil {
+		return nil, errNoRecipient
+	}
+	return r, nil
+}
+
+// recipientKind returns what comes before the last 1, which in Bech32 says what the rest is.
+func recipientKind(text string) string { return text[:max(strings.LastIndex(text, "1"), 0)] }
+
+func (m Masthead) recipients() (all []age.Recipient, err error) {
+	quantum := 0
+	for i, text := range m.Recipients {
+		r, err := parseRecipient(text)
+		if err != nil {
+			return nil, fmt.Errorf("recipient %d %w", i+1, err)
+		}
+		if strings.HasSuffix(recipientKind(text), "pq") {
+			quantum++
+		}
+		all = append(all, r)
+	}
+	if quantum > 0 && quantum < len(all) {
+		return nil, errMixed
+	}
+	return all, nil
+}
+
+// NeedsNewPrograms reports whether the masthead names a kind of key that the programs of its first version do not know.
+func (m Masthead) NeedsNewPrograms() bool {
+	for _, text := range m.Recipients {
+		if recipientKind(text) != "age" {
+			return true
+		}
+	}
+	return false
+}
