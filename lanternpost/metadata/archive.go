@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"example.org/wick/lanternpost/invisible"
 )
 
 // costToList is paid for each byte of a ZIP file's directory. It is high because
@@ -40,27 +42,32 @@ func (i *inspector) zipFile(r *io.SectionReader) {
 			i.found(packed, f.Name)
 		}
 	}
+	marks := 0
 	for _, f := range z.File {
 		i.unpack(f.Open, func(part []byte) {
 			if office && slices.Contains([]string{".xml", ".rels", ".rdf", ".opf"}, path.Ext(f.Name)) {
-				i.officePart(f.Name, part)
+				marks += i.officePart(f.Name, part)
 			} else {
 				i.packedFile(f.Name, part)
 			}
 		})
 	}
+	i.foundMarks(marks)
 }
 
-func (i *inspector) officePart(name string, text []byte) {
+// officePart returns the number of invisible marks in the part's text.
+func (i *inspector) officePart(name string, text []byte) (marks int) {
 	listsProperties := strings.HasPrefix(name, "docProps/") || strings.HasPrefix(name, "customXml/") ||
 		name == "meta.xml" || path.Ext(name) == ".opf"
 	kind := body
 	if listsProperties {
 		kind = properties
 	}
+	i.prose = nil
 	if !i.markup(text, kind) {
 		i.unseen(unseenDamaged)
 	}
+	return invisible.Count(string(i.prose))
 }
 
 func (i *inspector) gzipFile(r *io.SectionReader) {

@@ -46,6 +46,8 @@ func traps() map[string]string {
 		"PDF of bombs":                   "%PDF-" + strings.Repeat("1 0 obj/ObjStm stream\n"+bomb, 30),
 		"PDF of streams":                 "%PDF-" + megabyteOf("/ObjStm stream\n\x78\x9c"),
 		"XMP without end":                megabyteOf("<rdf:RDF><a b=''>"),
+		"tags of tags":                   "ID3\x03" + megabyteOf("ID3\x03\x00\x00\x7f\x7f\x7f\x7fTPE1\x00\x00\x00\x01\x00\x00."),
+		"fields without end":             megabyteOf(`<meta a=b \author \'e9`),
 		"positions":                      megabyteOf("\xa9xyz+11.1111"),
 		"directories":                    megabyteOf("II*\x00\x08\x00\x00\x00\xff\xff"),
 	}

@@ -10,33 +10,33 @@ import (
 //
 //words:translate
 const (
-	author    = "Author"
-	editedBy  = "Edited or commented on by"
-	person    = "Person"
-	company   = "Organisation"
-	contact   = "Contact"
-	place     = "Place"
-	device    = "Device"
-	serial    = "Serial number"
-	made      = "Made on"
-	title     = "Title"
-	comment   = "Comment"
-	property  = "Other property"
-	folder    = "Saved in the folder"
-	linked    = "Linked to the file"
-	packed    = "Name in the archive"
-	account   = "User name"
-	invisible = "Invisible characters"
+	author      = "Author"
+	editedBy    = "Edited or commented on by"
+	person      = "Person"
+	company     = "Organisation"
+	contact     = "Contact"
+	place       = "Place"
+	device      = "Device"
+	serial      = "Serial number"
+	made        = "Made on"
+	title       = "Title"
+	comment     = "Comment"
+	property    = "Other property"
+	folder      = "Saved in the folder"
+	linked      = "Linked to the file"
+	packed      = "Name in the archive"
+	account     = "User name"
+	unseenMarks = "Invisible characters"
 )
 
 // fields says what is told by each name that XMP, PNG and the office formats
 // give to a field. They rarely disagree, so one table serves them all.
 var fields = map[string]string{
 	"artist": author, "author": author, "creator": author, "initial-creator": author, "contributor": author,
-	"ownername": author, "cameraownername": author, "copyright": author, "rights": author, "credit": author,
-	"lastmodifiedby": editedBy, "printed-by": editedBy, "captionwriter": editedBy,
+	"ownername": author, "cameraownername": author, "copyright": author, "rights": author, "credit": author, "performer": author, "composer": author,
+	"lastmodifiedby": editedBy, "lastauthor": editedBy, "printed-by": editedBy, "captionwriter": editedBy,
 	"personinimage": person, "persondisplayname": person, "displayname": person,
-	"company": company, "manager": company, "publisher": company,
+	"company": company, "manager": company, "publisher": company, "organization": company,
 	"contact": contact, "ciemailwork": contact, "citelwork": contact, "ciadrextadr": contact,
 	"city": place, "location": place, "state": place, "country": place, "gpslatitude": place, "gpslongitude": place,
 	"model": device, "hostcomputer": device,

@@ -58,6 +58,9 @@ func (i *inspector) markup(text []byte, kind markupKind) bool {
 			}
 		case xml.CharData:
 			i.elementText(kind, within, string(t))
+			if kind == body {
+				i.prose = append(i.prose, t...)
+			}
 		case xml.EndElement:
 			if t.Name.Space != "rdf" && t.Name.Space != "vt" {
 				within = element{}

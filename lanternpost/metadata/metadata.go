@@ -94,6 +94,7 @@ type inspector struct {
 	budget int64
 	in     string   // the name of the packed file being searched
 	depth  int      // how many packed parts enclose it
+	prose  []byte   // the text of the office document's part that is being searched
 	pdf    *pdfFile // the PDF being searched, if any
 }
 
@@ -136,6 +137,13 @@ func (i *inspector) file(r *io.SectionReader) {
 		i.search(r, commonMarks)
 	case bytes.Contains(head, []byte("%PDF-")):
 		i.pdfFile(r)
+	case hasAnyPrefix(head, "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1"):
+		i.unseen(unseenInOffice)
+		i.search(r, commonMarks, compoundMarks)
+	case isSound(head):
+		i.soundFile(r, head)
+	case hasAnyPrefix(head, "\xff\xfe", "\xfe\xff"):
+		i.utf16File(r)
 	default:
 		i.otherFile(r)
 	}

@@ -61,6 +61,19 @@ func png(kind, data string) string {
 	return "\x89PNG\r\n\x1a\n" + bigEndian(len(data)) + kind + data + "\x00\x00\x00\x00"
 }
 
+func littleEndian(numbers ...uint32) string {
+	b, _ := binary.Append(nil, binary.LittleEndian, numbers)
+	return string(b)
+}
+
+func counted(text string) string { return littleEndian(uint32(len(text))) + text }
+
+// word97 has a summary with a code page, an author, and in UTF-16 whoever saved it last.
+func word97(codePage uint32, author string) string {
+	set := littleEndian(0, 3, 1, 32, 8, 40, 4, 56) + littleEndian(2, codePage) + littleEndian(31, 3) + "B\x00o\x00\x00\x00\x00\x00" + littleEndian(30) + counted(author+"\x00")
+	return "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1" + strings.Repeat("\x00", 28) + compoundMarks[0].bytes + littleEndian(48) + set
+}
+
 func box(kind, data string) string { return bigEndian(8+len(data)) + kind + data }
 
 // oneTag is a TIFF file whose only directory has one entry.
@@ -127,6 +140,27 @@ var files = []struct {
 		`<rdf:RDF><rdf:Description ps:City="Oslo"><dc:creator><rdf:Seq><rdf:li>Ada</rdf:li></rdf:Seq></dc:creator></rdf:Description></rdf:RDF>`, "Place: Oslo; Author: Ada", unseenInPDF},
 	{"control characters", "%PDF-1.4 /Author(A\\033[2Jda)", "Author: A [2Jda", unseenInPDF},
 
+	{"Word 97", word97(1251, "\xc0\xe4\xe0"), "Edited or commented on by: Bo; Author: Ада", unseenInOffice},
+	{"Word 97 in UTF-8", word97(65001, "Zoë"), "Edited or commented on by: Bo; Author: Zoë", unseenInOffice},
+	{"RTF", `{\rtf1\ansi\ansicpg1250{\info{\author Zo\u235\'eb \'a3.}{\operator Bo}{\*\company Acme}}}`,
+		"Author: Zoë Ł.; Edited or commented on by: Bo; Organisation: Acme", unseenInMarkup},
+	{"web page", `<meta charset=utf-8><meta content='Zo&euml;' name=Author><META NAME="DC.creator" CONTENT="Bo">a&#8203;b&nbsp;c`,
+		"Author: Zoë; Author: Bo; Invisible characters: 1, which can mark whose copy this is", unseenInMarkup},
+	{"web page from Word", "<html>\xe9<o:DocumentProperties><o:Author>Ada</o:Author><o:LastAuthor>Bo</o:LastAuthor></o:DocumentProperties>",
+		"Author: Ada; Edited or commented on by: Bo", unseenInUnknown},
+	{"MP3", "ID3\x03\x00\x00\x00\x00\x00\x30APIC\x00\x00\x00\x02\x00\x00..TPE1\x00\x00\x00\x09\x00\x00\x01\xff\xfeZ\x00o\x00\xeb\x00\x00\x00", "Author: Zoë", unseenInRecording},
+	{"MP3 with the oldest tags", "ID3\x02\x00\x00\x00\x00\x00\x0aTP1\x00\x00\x04\x00Ada" + fmt.Sprintf("TAG%30s%-95s", "", "Bo"), "Author: Ada; Author: Bo", unseenInRecording},
+	{"WAV", "RIFF\x00\x00\x00\x00WAVELIST" + counted("INFOISFT"+counted("odd")+"\x00IART"+counted("Ada\x00")), "Author: Ada", unseenInRecording},
+	{"AIFF", "FORM\x00\x00\x00\x00AIFFAUTH" + bigEndian(3) + "Ada", "Author: Ada", unseenInRecording},
+	{"FLAC", "fLaC\x00\x00\x00\x01.\x84\x00\x00\x20" + counted("x") + littleEndian(1) + counted("artist=Ada"), "Author: Ada", unseenInRecording},
+	{"Opus", "OggS\x00OpusTags" + counted("x") + littleEndian(2) + counted("ENCODER=x") + counted("ARTIST=Ada"), "Author: Ada", unseenInRecording},
+	{"Matroska", "\x1aE\xdf\xa3\x45\xa3\x86ARTIST\x44\x87\x83Ada", "Author: Ada", unseenInRecording},
+	{"document with a watermark", zipped("[Content_Types].xml", "<Types/>", "word/document.xml", "<w:t>a\u200b&#8204;b نمی</w:t><w:t>\u200cخواهم</w:t>", "word/footer1.xml", "<w:t>\u2060</w:t>"),
+		"Invisible characters: 3, which can mark whose copy this is", unseenInOffice},
+	{"UTF-16 with a watermark", "\xff\xfea\x00\x0b\x20b\x00", "Invisible characters: 1, which can mark whose copy this is", unseenInUnknown},
+	{"UTF-16 the other way", "\xfe\xff\x00a\x20\x0b\x00b", "Invisible characters: 1, which can mark whose copy this is", unseenInUnknown},
+
+	{"Persian, and an emoji", "\ufeffنمی\u200cخواهم 👩\u200d💻", "", ""},
 	{"plain text", "Author: nobody hides this", "", ""},
 	{"empty", "", "", ""},
 	{"text with a watermark", "a\u200bb\u200cc", "Invisible characters: 2, which can mark whose copy this is", ""},

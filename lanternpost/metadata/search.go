@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
@@ -62,12 +63,12 @@ func init() {
 		{"Users", (*inspector).homeFolder},
 		{"home", (*inspector).homeFolder},
 		{"ustar", (*inspector).tarOwner},
-		{`{\author `, (*inspector).rtfAuthor},
 	}
 }
 
 // search reads what follows each of the marks, wherever it is in r.
-func (i *inspector) search(r *io.SectionReader, marks []mark) {
+func (i *inspector) search(r *io.SectionReader, lists ...[]mark) {
+	marks := slices.Concat(lists...)
 	for offset := int64(0); offset < r.Size(); offset += stride {
 		// The window has a margin on each side, so that no mark or field is cut in two.
 		margin := min(offset, maxField)
@@ -129,11 +130,6 @@ func (i *inspector) tarOwner(h hit) {
 		name, _, _ := bytes.Cut(first(h.after[3:], 32), []byte{0})
 		i.found(account, string(name))
 	}
-}
-
-func (i *inspector) rtfAuthor(h hit) {
-	name, _, _ := bytes.Cut(h.after, []byte("}"))
-	i.found(author, string(name))
 }
 
 var iso6709 = regexp.MustCompile(`([+-]\d\d\.\d+)([+-]\d\d\d\.\d+)`)

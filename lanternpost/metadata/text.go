@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"html"
 	"io"
 	"strings"
-	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
 
+	encoding "golang.org/x/text/encoding/unicode"
+
+	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -21,14 +24,35 @@ func (i *inspector) otherFile(r *io.SectionReader) {
 		i.failed(err)
 	case text.binary:
 		i.unseen(unseenInUnknown)
-		i.search(r, commonMarks)
+		if text.markup { // perhaps in an older encoding
+			i.search(r, commonMarks, markupMarks)
+		} else {
+			i.search(r, commonMarks)
+		}
 	case text.markup:
 		i.unseen(unseenInMarkup)
-		i.search(r, commonMarks)
+		i.search(r, commonMarks, markupMarks)
 	}
-	if text.invisible > 0 && !text.binary {
-		i.foundPhrase(invisible, words.New("{n}, which can mark whose copy this is", text.invisible))
+	if !text.binary {
+		i.foundMarks(text.invisible)
 	}
+}
+
+func (i *inspector) foundMarks(n int) {
+	if n > 0 {
+		i.foundPhrase(unseenMarks, words.New("{n}, which can mark whose copy this is", n))
+	}
+}
+
+// utf16File searches a file as it is too, since its first two bytes may be chance.
+func (i *inspector) utf16File(r *io.SectionReader) {
+	i.unseen(unseenInUnknown)
+	open := func() (io.ReadCloser, error) {
+		decoder := encoding.UTF16(encoding.BigEndian, encoding.UseBOM).NewDecoder()
+		return io.NopCloser(decoder.Reader(i.compressed(r))), nil
+	}
+	i.unpack(open, func(part []byte) { i.otherFile(section(part)) })
+	i.search(r, commonMarks)
 }
 
 // textTraits say how a file differs from text that shows all it holds.
@@ -39,18 +63,18 @@ type textTraits struct {
 }
 
 func (i *inspector) readText(r *io.SectionReader) (t textTraits, err error) {
-	const byteOrderMark = '\uFEFF'
-	const blankBraille = '\u2800'
+	const passageSize = 64 << 10
+	var passage []byte                             // marks are counted in many lines at once, since that takes their surroundings
 	t.markup = hasAnyPrefix(i.read(r, 0, 2), "%!") // PostScript
 	metered := io.NewSectionReader(&meter{i: i, r: r, perByte: costToSearch}, 0, r.Size())
 	runes := bufio.NewReader(metered)
 	var ends lineEnds
-	for n := 0; !t.binary; n++ {
+	for !t.binary {
 		c, size, err := runes.ReadRune()
 		ends.see(c)
 		switch {
 		case err == io.EOF:
-			t.invisible += ends.trailing + min(ends.withReturn, ends.without)
+			t.invisible += t.marksIn(passage) + ends.trailing + min(ends.withReturn, ends.without)
 			return t, nil
 		case err != nil:
 			return t, err
@@ -58,12 +82,23 @@ func (i *inspector) readText(r *io.SectionReader) (t textTraits, err error) {
 			t.binary = true
 		case c == '<', c == '{', c == '@':
 			t.markup = true
-		case c <= '~', c == byteOrderMark && n == 0:
-		case c == blankBraille, unicode.In(c, unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
-			t.invisible++
 		}
+		if c == '\n' && len(passage) > passageSize || len(passage) > 16*passageSize {
+			t.invisible += t.marksIn(passage)
+			passage = passage[:0]
+		}
+		passage = utf8.AppendRune(passage, c)
 	}
 	return t, nil
+}
+
+// marksIn also counts the marks that a web page spells out, such as &#8203;. Its no-break spaces are only layout.
+func (t textTraits) marksIn(passage []byte) int {
+	text := string(passage)
+	if t.markup {
+		text = html.UnescapeString(strings.ReplaceAll(text, "&nbsp;", " "))
+	}
+	return invisible.Count(text)
 }
 
 // lineEnds counts what can be hidden at the ends of lines: blanks, and a choice between two ways to end.
