@@ -203,7 +203,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await see(page, "Welcome back");
     await audit("unlock");
     await press(page, "Erase from this computer");
-    await follow(page, "I already have a codename");
+    await press(page, "I already have a codename");
     await page.getByLabel(ar("The newsroom's address")).fill(link);
     await codenameField.fill(codename);
     await audit("return");
@@ -219,7 +219,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await press(page, "Void my codename");
     await see(page, "Your codename is void");
     await audit("voided");
-    await follow(page, "I already have a codename");
+    await press(page, "I already have a codename");
     await page.getByLabel(ar("The newsroom's address")).fill(link);
     await codenameField.fill(codename);
     await press(page, "Bring it back");
@@ -244,7 +244,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     const held = new Promise((resolve) => (audited = resolve));
     await page.route("**/wait?*", (route) => held.then(() => route.continue()));
     await stage.source("library", page, `${origin}/tips/#${nobody}`);
-    await follow(page, "I already have a codename");
+    await press(page, "I already have a codename");
     await codenameField.fill(codename);
     await press(page, "Bring it back");
     await press(page, "Connect directly");

@@ -57,10 +57,13 @@ export class Stage {
 
   async open({ loss = "0.10", flags = [], prepare } = {}) {
     await this.openNewsroom(["--relays=3", `--loss=${loss}`, "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms", ...flags], prepare);
+    await this.launch();
+  }
 
+  async launch() {
     const executablePath = process.env.CHROMIUM ?? process.env.PATH.split(path.delimiter).map((dir) => path.join(dir, "chromium")).find(existsSync);
     assert(executablePath, "install chromium, or name a browser in CHROMIUM");
-    this.browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+    this.browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--ignore-certificate-errors"] });
     this.browsers.push(this.browser);
   }
 

@@ -212,7 +212,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
   await scene("the codename brings it back on another computer, with no JavaScript", async () => {
     const other = await stage.page({ javaScriptEnabled: false });
     await stage.source("library", other);
-    await follow(other, "I already have a codename");
+    await press(other, "I already have a codename");
     await other.getByLabel("The newsroom's address").fill(stage.address);
     await other.getByLabel("Your codename").fill(codename.toUpperCase());
     await press(other, "Bring it back");
@@ -273,7 +273,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
 
   await scene("the remaining pages", async () => {
     await press(source, "Erase from this computer");
-    await follow(source, "I already have a codename");
+    await press(source, "I already have a codename");
     await stage.audit(source, "return");
     const conversation = editor.url();
     await press(editor, "Delete…");

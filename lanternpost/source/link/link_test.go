@@ -3,6 +3,7 @@ package link
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -15,6 +16,19 @@ func someAddress(rng *rand.Rand) (a wick.Address) {
 		a[i] = byte(rng.Uint32())
 	}
 	return a
+}
+
+func TestWhatASiteAddsToALinkIsLeftOut(t *testing.T) {
+	a := wick.Address{9}
+	whole := "https://tips.example/#" + strings.Join(Parts(a), "-")
+	for _, typed := range []string{
+		whole + "?utm_source=x", whole + "/?utm_source=a%2Fb&utm_medium=c", whole + "&fbclid=Iw1", a.String() + "?s=20",
+		"https://tips.example/?utm_source=x#" + a.String(), "https://out.example/l?u=" + url.QueryEscape(whole) + "&h=AT0",
+	} {
+		if got, err := Read(typed); got != a {
+			t.Errorf("%s: %v", typed, err)
+		}
+	}
 }
 
 func TestALinkSurvivesPrint(t *testing.T) {

@@ -24,7 +24,7 @@ func TestWhatIsPastedIsReadWholeOrCalledCut(t *testing.T) {
 		"breaks":                 {"paid 10\v500\faccount 1\x1e2\r", []string{"paid 10\v500\faccount 1\x1e2"}},
 		"stray escapes":          {"1\x1b 2\x1b\r3\x1b[4\r5 and\r", []string{"1\x1b 2\x1b", "3\x1b[4", "5 and"}},
 		"arrows":                 {"ac\x1b[Db\x1b[1;5C\r", []string{"abc"}},
-		"no characters":          {"a\xffb\uFFFDc\r", []string{"a?b?c"}},
+		"no characters":          {"a\xffb\uFFFDc\r", []string{"a␦b?c"}},
 		"nearly too long":        {long[:2*fullLine-2] + "\r", []string{long[:2*fullLine-2]}},
 		"too long":               {long + "\r" + up + "\rshort\r", []string{"cut", "cut", "short"}},
 		"too long, and edited":   {long + backspace + "\r", []string{"cut"}},
