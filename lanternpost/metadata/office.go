@@ -40,7 +40,8 @@ func propertySet(name string, told map[uint32]string) mark {
 		nameAt        = 28 // in its stream, from whose start the set's own offset counts
 		maxProperties = 64
 		codePageID    = 1
-		narrow, wide  = 30, 31 // types of text
+		narrow        = 30 // a type of text
+		wide          = 31
 	)
 	return mark{name, func(i *inspector, h hit) {
 		set := i.read(h.file, h.start-nameAt+int64(uint32At(h.after, 0)), 4*maxField)

@@ -88,7 +88,8 @@ func (i *inspector) id3(h hit) {
 
 // id3Text reads a byte that names an encoding, a language if it is a comment, and text.
 func (i *inspector) id3Text(what string, frame []byte) {
-	const withOrderMark, bigEndian = 1, 2
+	const withOrderMark = 1
+	const bigEndian = 2
 	text := from(frame, 1)
 	if what == comment {
 		text = from(text, 3)
@@ -134,7 +135,8 @@ func (i *inspector) aiffAuthor(h hit) {
 
 // flac walks the blocks before the sound, each a kind and a length.
 func (i *inspector) flac(r *io.SectionReader) {
-	const comments, isLast = 4, 0x80
+	const comments = 4
+	const isLast = 0x80
 	for at := int64(len("fLaC")); ; {
 		header := i.read(r, at, 4)
 		if len(header) < 4 {
@@ -156,7 +158,9 @@ func (i *inspector) vorbisAfter(h hit) { i.vorbis(h.after) }
 func (i *inspector) vorbis(b []byte) {
 	b = from(b, uint32(4+len(prefixed(b, 1))))
 	count := uint32At(b, 0)
-	for b = from(b, 4); count > 0 && len(b) > 0 && i.spend(costOfHit); count-- {
+	b = from(b, 4)
+	for ; count > 0 && len(b) > 0; count-- {
+		i.spend(costOfHit)
 		field := prefixed(b, 1)
 		name, value, _ := strings.Cut(string(field), "=")
 		i.field(name, value)
