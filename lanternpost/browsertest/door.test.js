@@ -165,8 +165,8 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
       await page.getByRole("heading", { name }).waitFor();
       await press(page, "Send it as it is");
     }
-    await page.getByRole("progressbar", { name: "document-3.mp4" }).waitFor();
-    await page.getByRole("button", { name: "document-3.mp4" }).click();
+    await page.getByRole("progressbar", { name: "document-2.mp4" }).waitFor();
+    await page.getByRole("button", { name: "document-2.mp4" }).click();
     await see(page, "Cancelled");
     await press(page, "Send"); // the message waited, since a document was held back
     await see(page, "Saved by the newsroom");
