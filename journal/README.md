@@ -81,6 +81,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [listed-cells](listed-cells.md): the root signs the list of cells, since no cluster could infer it after a restore; keys with no list give no "unknown".
 - [one-newsroom](one-newsroom.md): over many cells there is no directory, twins are parted afterwards, and accounts merge; a page of a million takes 14 ms.
 - [editors](editors.md): an editor is a permanent ID, and a removal rewrites no conversation.
+- [outcomes](outcomes.md): an audit line gets its outcome from a second line, and a reply still costs one commit.
+- [desk-inputs](desk-inputs.md): who may read a search's words; compounds in a search; clashes; and what was left as it is.
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
 - [restricting](restricting.md): the conversation's owner checks who asks, the index files a restricted row under its editors, and the audit log names only what its reader may see.
 - [reminders](reminders.md): constant words at fixed times, and cells that take turns by the clock, so that one goes out whichever node dies.
@@ -90,6 +92,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [message-path](message-path.md): the audit line rides in the message's commit, a sign-in is a lease of a second, and a queue goes as one batch.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
 - [sealing](sealing.md): a document is sealed once, on its way into the outbox; a void codename leads nowhere, rather than to a refusal.
+- [what-a-source-means](what-a-source-means.md): one form for a screen and a conversation; what is held back; when a pipe has fetched its replies; what was not mended.
 - [deleting](deleting.md): overwriting in place beat shredding keys, and leaves nothing after six minutes; its cost was measured only on a busy machine.
 - [metadata](metadata.md): a search was shown as an all-clear; now it says what it cannot see, and one budget pays for all its work.
 - [proxy](proxy.md): SOCKS5 that fails closed, why torsocks is refused, and a conversation through a real Tor client.

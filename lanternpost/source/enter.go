@@ -65,6 +65,7 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 	if c.Stored() {
 		return ErrOccupied
 	}
+	c.note(e.Codename)
 	secret, key := c.prepare(e).await()
 	o := opened{settings: settings{Terms: c.Terms(e.Address, secret, e.Constant)}, key: key, asked: new(atomic.Bool)}
 	o.settings.Folder, err = c.subfolderFor(secret)
