@@ -41,7 +41,7 @@ func TestAReturnIsSentElsewhereOnlyAFewTimes(t *testing.T) {
 func TestADenialUnderAnOlderCharterIsAskedAgain(t *testing.T) {
 	SetFirstPatience(t, 200*time.Millisecond)
 	var asked atomic.Int32
-	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
+	service := testservice.New(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
 		if len(streams) == 0 || streams[0].Written > 0 {
 			return nil
@@ -54,6 +54,8 @@ func TestADenialUnderAnOlderCharterIsAskedAgain(t *testing.T) {
 		_, err := tx.Write(streams[0].ID, format.Encode(denial))
 		return err
 	}})
+	must.Succeed(t, intake.SignCard(service.Configs[0].Key, must.Get(Masthead{Name: "later"}.Marshal())(t)))
+	service.Start()
 	ctx := testservice.Context(t)
 	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source(), Return: true}))(t)
 	defer c.Close()

@@ -221,6 +221,11 @@ func TestEveryDeviceIsToldOfARestore(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
+	go r.Rooms[0].Watch(ctx) // as a desk does, which notes the cell's first era
+	testnet.Eventually(t, "that to be noted", func() bool {
+		noted, _ := r.Rooms[0].Node().Get(ctx, "conversation-era")
+		return noted.Value != nil
+	})
 	told := func(c *Client) bool {
 		return slices.ContainsFunc(must.Get(c.View(ctx))(t).Items, func(item Item) bool {
 			return item.Notice && strings.Contains(item.Text, "restored from a backup on")

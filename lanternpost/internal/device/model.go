@@ -74,6 +74,7 @@ type Head struct {
 	Count   [kinds]int     // by kind: the next Number
 	Weight  [kinds]int64   // by kind: what the newsroom counts against format.MaxChat, as far as this session has shown
 	LastID  format.EntryID `json:",omitempty"` // of the source's latest message
+	Spans   int            `json:",omitempty"` // that the messages' IDs make, of which the newsroom takes format.MaxSpans
 	Splices []Splice       `json:",omitempty"`
 
 	// Entries before the position Held never go by themselves.
@@ -197,6 +198,8 @@ type Census struct {
 	Asked  int `json:",omitempty"`
 	Listed Set `json:",omitempty"` // in the history
 	Stated Set `json:",omitempty"` // by a state
+	// Restored says that it has told of a restore which is new to this device.
+	Restored bool `json:",omitempty"`
 	// Run is how many new entries have come since the last that this device had.
 	Run int `json:",omitempty"`
 }

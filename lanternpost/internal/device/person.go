@@ -21,9 +21,6 @@ var (
 	ErrNoCopy    = errors.New("this device has no copy of that document: choose the file again")
 )
 
-// rangeWeight is what the newsroom counts for a message whose ID does not follow the last.
-const rangeWeight = 4<<10 + 256
-
 // A Moment is what a step needs from outside to make an entry.
 type Moment struct {
 	Now time.Time
@@ -64,26 +61,17 @@ func (d *Device) say(m Moment, e Entry, text []byte, replaced *Entry) (Entry, er
 	if err := d.admit(); err != nil {
 		return e, err
 	}
-	if d.Weight[format.Message]+format.Weight(text)+2*rangeWeight > format.MaxChat {
+	if d.Weight[format.Message]+format.Weight(text) > format.MaxChat || d.Spans >= format.MaxSpans {
 		return e, ErrFull
 	}
 	e.Kind = format.Message
 	d.add(m, &e, text, replaced)
-	d.weigh(e.ID, e.Kind, text)
+	d.weigh(e.Kind, text)
 	d.Outbox.Waiting++
 	return e, nil
 }
 
-func (d *Device) weigh(id format.EntryID, kind format.Kind, body []byte) {
-	d.Weight[slot(kind)] += format.Weight(body)
-	if kind != format.Message || id.Legacy() {
-		return
-	}
-	if id != d.LastID+1 {
-		d.Weight[kind] += rangeWeight
-	}
-	d.LastID = id
-}
+func (d *Device) weigh(kind format.Kind, body []byte) { d.Weight[slot(kind)] += format.Weight(body) }
 
 func (d *Device) add(m Moment, e *Entry, body []byte, replaced *Entry) {
 	e.ID = m.NewID(e.Kind)
@@ -251,6 +239,8 @@ func (d *Device) BeginAgain() error {
 	d.Conversation = ConversationID{}
 	d.Count = [kinds]int{}
 	d.Weight = [kinds]int64{}
+	d.Spans = 0
+	d.LastID = 0
 	d.Hops = 0
 	d.Leave(Route{Cell: &d.Home.Cell})
 	return nil

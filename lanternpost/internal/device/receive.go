@@ -44,6 +44,7 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 	case format.Restored:
 		if d.Restore == nil || d.Restore.Era != f.Era {
 			d.Restore = &Restore{f, d.Entries}
+			d.Census.Restored = returning
 		}
 		return nil
 	case format.Choice:
@@ -74,7 +75,7 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 
 // merge takes an entry, which this device may have already.
 func (d *Device) merge(m Moment, f format.Entry) error {
-	d.weigh(f.ID, f.Kind, f.Body)
+	d.weigh(f.Kind, f.Body)
 	tooMany := f.Kind == format.Document && d.Weight[f.Kind] > maxDocuments*format.Weight(make([]byte, format.MaxName))
 	if tooMany || d.Weight[slot(f.Kind)] > 2*format.MaxChat || f.Kind == format.Reply && d.Weight[f.Kind] > format.MaxChat {
 		return format.ErrMalformed

@@ -41,7 +41,6 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	d.Stage = Returning
 	d.Gap = nil
 	d.Weight = [kinds]int64{}
-	d.LastID = 0
 	hello.Return = true
 	hello.Known = d.Conversation
 	return []format.Frame{hello, d.ask()}

@@ -49,7 +49,9 @@ func (d *Device) judge(withheld, changed bool) {
 		switch {
 		case stated && (!whole || e.Document != nil): // a message that was filed can have been damaged since
 		case !e.Saved && !e.Foreign && position >= d.Held && !stated && e.Document.unjudged(): // rule 2
-		case whole || asked || changed || d.Absent.Has(position):
+		case whole || asked:
+			absent.add(position)
+		case (changed || d.Absent.Has(position)) && !d.Census.Restored: // only a restore brings anything back
 			absent.add(position)
 		case e.Own():
 			unconfirmed.add(position)
@@ -111,7 +113,7 @@ func (d *Device) takeUpMessages() {
 	for position := d.Held; position < d.Entries; position++ {
 		if e := d.Entry(position); e.Kind == format.Message && d.Standing(e) == Waiting {
 			d.Outbox.Waiting++
-			d.weigh(e.ID, e.Kind, d.Body(position))
+			d.weigh(e.Kind, d.Body(position))
 		}
 	}
 }
