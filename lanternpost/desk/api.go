@@ -30,11 +30,22 @@ type conversationJSON struct {
 	Void      bool           `json:"void"`
 	Returns   int            `json:"returns"`
 	Version   string         `json:"version"`
+	// Restored is set once the conversation has come back from a backup.
+	Restored *restoredJSON `json:"restored,omitempty"`
+}
+
+type restoredJSON struct {
+	Day    time.Time `json:"day"`
+	Length int       `json:"length"` // the conversation's, as it came back
 }
 
 func conversationOf(s newsroom.Summary, editor string) conversationJSON {
+	var restored *restoredJSON
+	if !s.Restored.IsZero() {
+		restored = &restoredJSON{s.Restored, s.RestoredAt}
+	}
 	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), nameOf(s.Assignee), namesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String()}
+		preview(s.Preview), append([]string{}, s.Labels...), nameOf(s.Assignee), namesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored}
 }
 
 type entryJSON struct {
@@ -48,6 +59,7 @@ type entryJSON struct {
 	Text      string        `json:"text,omitempty"`
 	Invisible int           `json:"invisible,omitempty"` // marks in the text
 	Delivery  string        `json:"delivery,omitempty"`
+	Unseen    bool          `json:"unseen,omitempty"` // its source voided the codename without being shown it
 	Document  *documentJSON `json:"document,omitempty"`
 }
 
@@ -67,6 +79,7 @@ func entryOf(e lanternpost.Entry) entryJSON {
 	j.Invisible = invisible.Count(j.Text)
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
+		j.Unseen = e.Unseen
 	}
 	if doc := e.Document; doc != nil {
 		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled}
@@ -113,7 +126,11 @@ func (d *Desk) apiList(v *visit) error {
 	for i, r := range found.Rows {
 		list[i] = conversationOf(r, v.editor.ID())
 	}
-	return v.json(http.StatusOK, naming(found.Silent, map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}))
+	answer := map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}
+	if !found.Restored.IsZero() {
+		answer["restored"] = found.Restored
+	}
+	return v.json(http.StatusOK, naming(found.Silent, answer))
 }
 
 // naming adds to an answer the cells that are missing from it, if there are any.

@@ -421,7 +421,7 @@ func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
 	d := c.all[1]
 	testnet.Eventually(t, "its card, and the time", func() bool {
 		_, sure := d.surelyPast()
-		return sure && d.catalogue.Card(s.ID) != nil && d.node.Owns(d.catalogue.Card(s.ID).Session)
+		return sure && d.catalogue.Card(s.ID) != nil && d.node.Owns(d.catalogue.Card(s.ID).Box)
 	})
 	c.pass(60 * day)
 	d.sweep(t.Context())

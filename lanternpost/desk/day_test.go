@@ -32,7 +32,7 @@ func TestSketchADay(t *testing.T) {
 				words.add(string(text))
 			}
 			card := &newsroom.Card{Entries: int32(c.Length())}
-			_, card.Session = c.IDs()
+			_, card.Box = c.IDs()
 			for i := 0; i < len(files) && err == nil; i++ {
 				err = files[i].put(card, words)
 			}

@@ -29,8 +29,12 @@ func (o *office) sayHello(codename byte) (lanternpost.ID, *wick.Stream) {
 	chat := must.Get(session.OpenStream(t.Context(), wick.Interactive))(t)
 	hello := format.Hello{Proof: format.Proof{codename}}
 	must.Get(chat.Write(format.Encode(hello)))(t)
-	testnet.Eventually(t, "it is listed", func() bool { return o.Rooms[0].Catalogue().Card(hello.ID()) != nil })
-	return hello.ID(), chat
+	var id lanternpost.ID
+	testnet.Eventually(t, "it is listed", func() bool {
+		id, _ = o.Rooms[0].Find(t.Context(), hello.LookupKey())
+		return o.Rooms[0].Catalogue().Card(id) != nil
+	})
+	return id, chat
 }
 
 func TestALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
@@ -113,7 +117,7 @@ func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
 	room := o.Rooms[0]
 	id, chat := o.sayHello(1)
 	content := bytes.Repeat([]byte("the ledger"), 1000)
-	offer := format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content), Name: "ledger"})
+	offer := format.Encode(format.Entry{ID: 1, Kind: format.Document, File: &format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)}, Body: []byte("ledger")})
 	bulk := must.Get(chat.Session().OpenStream(ctx, wick.Bulk))(t)
 	must.Get(bulk.Write(append(offer, content[:1000]...)))(t)
 	var offered *newsroom.View
@@ -152,13 +156,16 @@ func TestAConversationIsKeptFromTheEndOfItsDay(t *testing.T) {
 	})
 }
 
+func sayAndVoid(text string) []byte {
+	return format.Append(format.Encode(format.Entry{ID: 1, Kind: format.Message, Body: []byte(text)}), format.Choice{Option: format.Void})
+}
+
 func TestAFloodThatVoidsItsCodenamesCanBeCleared(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	id, chat := o.sayHello(1)
-	must.Get(chat.Write(append(format.Encode(format.Text("cheap watches")), format.Encode(format.Void)...)))(t)
-	ada.await("/", "cheap watches", true)
-	ada.await("/", id.String(), false)
+	must.Get(chat.Write(sayAndVoid("cheap watches")))(t)
+	ada.await("/c/"+id.String(), "has voided", true)
 	ada.await("/", "cheap watches", true)
 	status, page := ada.do("POST", "/bulk", url.Values{"do": {"spam"}, "all": {"on"}, "q": {`"cheap watches"`}})
 	if status != http.StatusOK || !strings.Contains(page, "1 conversation: marked as spam") {
@@ -220,7 +227,6 @@ func TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
 	}
 }
 
-// The row may also be of one that a restore has brought back, and that has yet to be set apart.
 func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
@@ -238,7 +244,7 @@ func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
 	old := begin("the old tip")
 	deleteRow(old, "1 conversation: deleted")
 	inUse := begin("the new tip")
-	deleteRow(old, "1 conversation: kept")
+	ada.do("POST", "/bulk", url.Values{"id": old["id"], "do": {"delete"}, "sure": {"1"}})
 	deleteRow(inUse, "1 conversation: deleted")
 }
 
@@ -255,8 +261,8 @@ func TestARowMarksNoOtherConversationUnderItsCodenameAsRead(t *testing.T) {
 	id := begin("the old tip")
 	old := ada.ticked("/", id, "read")
 	must.Succeed(t, o.Rooms[0].Delete(t.Context(), id))
-	begin("the new tip")
-	ada.want(200, "POST", "/bulk", old, "1 conversation")
+	id = begin("the new tip")
+	ada.want(404, "POST", "/bulk", old)
 	if must.Get(o.Rooms[0].Look(t.Context(), id))(t).Unread("ada") == 0 {
 		t.Error("the new tip counts as read")
 	}

@@ -51,7 +51,7 @@ func foldedTip(t *testing.T) (*campus, *faultyFolder, *rig.Source) {
 	must.Succeed(t, s.WaitSent(t.Context()))
 	testnet.Eventually(t, "it is folded", func() bool {
 		card := c.Rooms[0].Catalogue().Card(s.ID)
-		open := must.Get(c.Rooms[0].Node().Record(t.Context(), s.Session().ID(), "log/open"))(t)
+		open := must.Get(c.Rooms[0].Node().Record(t.Context(), s.Box(), "log/open"))(t)
 		return card != nil && card.Entries == 2 && !bytes.Contains(open, []byte("...."))
 	})
 	return c, archive, s

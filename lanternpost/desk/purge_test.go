@@ -12,7 +12,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
-	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -65,17 +64,15 @@ func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 	testnet.Eventually(t, "the idle session fails", func() bool { return idle.Err() != nil })
 }
 
-// A flood can have all its conversations set apart, by beginning each under one codename.
+// A flood can have all its conversations set apart, by voiding their codenames.
 func TestTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	o.clock.Store(time.Now().UnixNano())
 	window := Window{Since: time.Now().Add(-time.Minute), Until: time.Now().Add(time.Hour)}
-	for range 2 {
-		session := must.Get(wick.Dial(ctx, o.Address, wick.Config{Network: o.Network, Dir: t.TempDir(), Key: [32]byte{1}}))(t)
-		defer session.Close()
-		chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
-		must.Get(chat.Write(append(format.Encode(format.Hello{}), format.Encode(format.Text("junk"))...)))(t)
+	for codename := range byte(2) {
+		_, chat := o.sayHello(codename + 1)
+		must.Get(chat.Write(sayAndVoid("junk")))(t)
 	}
 
 	operator := Operator{URL: o.urls[0], Key: Key{1}, Client: http.DefaultClient}

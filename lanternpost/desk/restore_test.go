@@ -157,8 +157,8 @@ func TestARemovedEditorStaysOutThoughTheArchiveIsLostToo(t *testing.T) {
 	removed.want(401, "GET", "/api/conversations", nil)
 }
 
-// The desk reads a conversation to see what came after a length, and that too waits for the other cell.
-func TestAMarkingThatWaitsAtARestoredCellLeavesAnotherConversationUnread(t *testing.T) {
+// A program that ignores the rules has begun again in another cell, which is down.
+func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testing.T) {
 	c := openCellsWith(t, 2, 1, newsroom.Config{Watched: true})
 	ctx := t.Context()
 	ada := c.program("ada", true)
@@ -178,16 +178,33 @@ func TestAMarkingThatWaitsAtARestoredCellLeavesAnotherConversationUnread(t *test
 	c.Stop(0)
 	restore()
 	ada.await("/api/conversations", "the old tip", true)
-	answer := make(chan int, 1)
-	script := *ada
-	go func() {
-		status, _ := script.do("PATCH", api, map[string]any{"read": true, "length": 1, "label": "waiting"})
-		answer <- status
-	}()
-	ada.await("/api/audit", "waiting", true)
+	ada.want(204, "PATCH", api, map[string]any{"read": true, "length": 1, "label": "old"})
 	c.restart(0)
-	if status := <-answer; status < 400 {
-		t.Fatalf("it is answered with %d", status)
-	}
 	ada.await("/api/conversations?view=unread", "the new tip", true)
+}
+
+func TestEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
+	c := openCellsWith(t, 1, 1, newsroom.Config{Watched: true})
+	ada := c.withToken("ada")
+	s := c.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	s.Close()
+	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	for _, path := range []string{"/", page, "/api/conversations", api} {
+		if strings.Contains(ada.want(200, "GET", path, nil), "restored") {
+			t.Errorf("%s tells of a restore before there is any", path)
+		}
+	}
+	restore := c.backUp(0)
+	ada.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "Do not come on Friday"})
+	restore()
+	ada.await("/", "restored from a backup", true)
+	ada.want(200, "GET", "/api/conversations", nil, `"restored":"`)
+	ada.want(200, "POST", api+"/messages", map[string]any{"id": "2", "text": "See you soon"})
+	ada.want(200, "GET", api, nil, `"restored":{"day":"`, `"length":1}`)
+	order := regexp.MustCompile(`(?s)a tip.*restored from a backup.*See you soon`)
+	if !order.MatchString(ada.want(200, "GET", page, nil)) {
+		t.Error("the conversation does not show where it was cut off")
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -45,7 +44,7 @@ func (o *office) blur(id lanternpost.ID) {
 	})
 }
 
-func TestNoActReachesAnotherConversationUnderTheSameID(t *testing.T) {
+func TestNoActReachesAnotherConversationUnderTheSameCodename(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	ada := o.withToken("ada")
@@ -69,25 +68,26 @@ func TestNoActReachesAnotherConversationUnderTheSameID(t *testing.T) {
 		}
 	}
 	ada.want(204, "DELETE", api+"?version="+old, nil)
-	begin("the new tip")
+	anew := begin("the new tip")
 
 	ada.want(400, "DELETE", api+"?version=old", nil)
-	ada.want(409, "DELETE", api+"?version="+old, nil)
-	ada.want(409, "DELETE", api+"/documents/1?version="+old, nil)
-	ada.want(409, "PATCH", api+"?version="+old, map[string]any{"editors": []string{"ada"}})
-	ada.want(409, "POST", api+"/messages?version="+old, map[string]any{"id": "1", "text": "Thanks"})
-	ada.want(409, "GET", page+"/documents/1?version="+old, nil)
-	ada.want(409, "GET", page+"/export?version="+old, nil, "Look at it again")
+	ada.want(404, "DELETE", api, nil)
+	ada.want(404, "DELETE", api+"?version="+old, nil)
+	ada.want(404, "DELETE", api+"/documents/1?version="+old, nil)
+	ada.want(404, "PATCH", api+"?version="+old, map[string]any{"editors": []string{"ada"}})
+	ada.want(404, "POST", api+"/messages?version="+old, map[string]any{"id": "1", "text": "Thanks"})
+	ada.want(404, "GET", page+"/documents/1?version="+old, nil)
+	ada.want(404, "GET", page+"/export?version="+old, nil)
 	for _, to := range []string{"send", "note", "file", "restrict", "documents/1/delete"} {
-		ada.want(409, "POST", page+"/"+to, url.Values{"version": {old}, "id": {"1"}, "text": {"Thanks"}, "note": {"A crank"}, "do": {"spam"}})
+		ada.want(404, "POST", page+"/"+to, url.Values{"version": {old}, "id": {"1"}, "text": {"Thanks"}, "note": {"A crank"}, "do": {"spam"}})
 	}
 	for _, do := range []string{"read", "spam", "assign", "label", "delete"} {
-		ada.want(200, "POST", "/bulk", url.Values{"id": row["id"], "do": {do}, "argument": {"old"}, "sure": {"1"}}, "1 conversation: kept")
+		ada.do("POST", "/bulk", url.Values{"id": row["id"], "do": {do}, "argument": {"old"}, "sure": {"1"}})
 	}
-	if v := must.Get(o.Rooms[0].Look(ctx, id))(t); v.TakenUp() || v.Spam {
+	if v := must.Get(o.Rooms[0].Look(ctx, anew))(t); v.TakenUp() || v.Spam {
 		t.Errorf("the new one is %+v", v.Summary)
 	}
-	ada.want(200, "GET", api+"/documents/1", nil, "the new tip")
+	ada.want(200, "GET", "/api/conversations/"+anew.String()+"/documents/1", nil, "the new tip")
 }
 
 // desk.js renews each part of a page that is marked as live, and nothing else.
@@ -178,9 +178,6 @@ func TestAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
 }
 
 func TestAnUnreadConversationOpensThoughAScriptChangesItWithoutPause(t *testing.T) {
-	if known.Sometimes(t, 925) {
-		return
-	}
 	const most = 200
 	o := open(t)
 	ada := o.editor("ada", false)
@@ -224,14 +221,18 @@ func TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {
 	ada.want(200, "GET", api, nil, `"spam":false`)
 }
 
-// While an upgrade is under way, the page, the desk that serves its form and the owner may each be of level 3.
-func TestARowOfLevelThreeSaysWhenItsConversationBegan(t *testing.T) {
-	s := newsroom.Summary{ID: lanternpost.ID{1}, Opened: time.Unix(1700000000, 123).UTC(), Arrived: 2}
-	field := s.ID.String() + ".2.1700000000000000123"
-	if got := pickOf(s).String(); got != field {
-		t.Errorf("the row is %s", got)
+func TestEditorsKeepAConversationWhoseSourceVoidsItsCodename(t *testing.T) {
+	o := open(t)
+	ada := o.withToken("ada")
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	version := ada.find(api, `"version":"([^"]+)"`)
+	must.Succeed(t, s.Void(t.Context()))
+	shown := ada.want(200, "POST", page+"/send", url.Values{"version": {version}, "id": {"1"}, "text": {"A draft"}}, nickname(s.ID), "has voided", "Not seen")
+	if strings.Contains(shown, "returns") {
+		t.Error("the reply is said to wait for a return")
 	}
-	if p := must.Get(parsePick(field))(t); !p.grounds.Opened.Equal(s.Opened) || p.version != s.Version() {
-		t.Errorf("it is read as %v, and version %v", p.grounds.Opened, p.version)
-	}
+	ada.want(200, "GET", api, nil, `"void":true`, `"delivery":"failed","unseen":true`)
 }

@@ -224,7 +224,8 @@ func TestASourceWhoseCellIsLostBeginsInNoOther(t *testing.T) {
 	failsOpenly(t, s.Session())
 	s.Config.Wick.Cell = nil
 	s.Resume()
-	if err := s.Reconnect(ctx); !errors.Is(err, lanternpost.ErrUnknown) {
+	must.Succeed(t, s.Reconnect(ctx))
+	if err := s.WaitReady(ctx); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Fatalf("a return to the deleted conversation gives %v", err)
 	}
 	r.Stop(1)

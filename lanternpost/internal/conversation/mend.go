@@ -98,7 +98,7 @@ func (s *Step) mend() error {
 	sound := s.mendLog()
 	sound = s.mendDocuments() && sound
 	inStep, skipped := s.mendChat()
-	if skipped || s.Entries > known || note == noteRebuilt {
+	if skipped || stranger || s.Entries > known || note == noteRebuilt {
 		s.countLost()
 	}
 	behind := note != "" || stranger || skipped || s.Entries > known || !s.restrictionAgrees()
