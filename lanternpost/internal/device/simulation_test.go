@@ -59,9 +59,9 @@ func (s *story) act() {
 	position := s.rand.IntN(d.Entries + 1)
 	switch n := s.rand.IntN(200); {
 	case n < 100:
-		s.run(p.session, p)
+		s.run(p.session)
 	case n < 120:
-		s.run(s.sessions[s.rand.IntN(len(s.sessions))], p)
+		s.run(s.sessions[s.rand.IntN(len(s.sessions))])
 	case n < 140:
 		s.write(at, n%2 == 0)
 	case n < 150:
@@ -85,12 +85,12 @@ func (s *story) act() {
 	}
 }
 
-func (s *story) run(session *session, p *phone) {
+func (s *story) run(session *session) {
 	s.carry(session, false)
 	if s.rand.IntN(4) > 0 {
 		s.serve(session)
 	}
-	p.do(nil)
+	session.phone.do(nil) // a device files what it acknowledges in the same write
 }
 
 func (s *story) fault(at, which int) {
@@ -210,7 +210,7 @@ func (s *story) judge() {
 			}
 		}
 	}
-	for _, p := range s.phones[max(len(s.phones)-2, 0):] {
+	for _, p := range s.phones {
 		d := p.load()
 		replies := map[string]bool{}
 		for position := range d.Entries {

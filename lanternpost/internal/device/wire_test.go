@@ -29,6 +29,7 @@ type pipe struct {
 
 type session struct {
 	id      wick.SessionID
+	phone   *phone
 	pipes   []*pipe // the first is the chat
 	own     device.Map
 	box     wick.SessionID

@@ -295,7 +295,7 @@ func (p *phone) dial(d *device.Device) {
 	if p.session != nil {
 		p.session.overFor = true
 	}
-	p.session = &session{id: p.w.newName(), pipes: []*pipe{{}}, own: device.Map{}}
+	p.session = &session{id: p.w.newName(), phone: p, pipes: []*pipe{{}}, own: device.Map{}}
 	p.w.sessions = append(p.w.sessions, p.session)
 	for _, frame := range d.Greet(format.Hello{}, device.Place{}) {
 		p.Write(frame)
