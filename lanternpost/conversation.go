@@ -48,7 +48,8 @@ type Conversation struct {
 	run      string   // tells this Open from earlier ones
 	veil     [32]byte // the device's key
 	outdated atomic.Bool
-	links    wick.Links // unless cfg has its own
+	greeted  atomic.Bool // this Open has written a hello
+	links    wick.Links  // unless cfg has its own
 	recent   recent
 	// lastIDs has, by kind, the last ID that this Open has given out. A folder that kept them could be copied.
 	lastIDs [format.Document + 1]atomic.Uint64

@@ -25,7 +25,8 @@ var (
 	ErrBadName  = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
 	// ErrFull means that the source has written all that one conversation takes.
 	ErrFull = device.ErrFull
-	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is an [UnknownError] where that can say more.
+	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is never one
+	// that an earlier run was given. It is an [UnknownError] where that can say more.
 	ErrUnknown = device.ErrUnknown
 	// ErrReturning means that the history is still on its way to a device that has never had it.
 	ErrReturning = device.ErrReturning

@@ -86,7 +86,7 @@ func (s *step) searching() bool {
 // limitWait has a session replaced, if after a time it is still waiting where that is in vain.
 func (c *Conversation) limitWait(session *wick.Session, patience time.Duration) {
 	look := func(s *step) error {
-		if s.tx.Session() != session || s.Stage == device.Ready || s.Stage == device.Unknown || s.over {
+		if s.tx.Session() != session || s.Stage == device.Ready || s.Denied() || s.over {
 			return nil
 		}
 		status := s.tx.Status()

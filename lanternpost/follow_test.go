@@ -101,3 +101,28 @@ func TestAReturnOutwaitsCellsThatAreAllSlow(t *testing.T) {
 	defer c.Close()
 	must.Succeed(t, c.WaitReady(ctx))
 }
+
+// The folder is copied once its return has been denied. The codename then begins, and the copy is put back.
+func TestAnOldFolderRepeatsNoDenial(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	old := r.Open(lanternpost.Config{Return: true})
+	if err := old.WaitReady(ctx); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Fatal(err)
+	}
+	old.Close()
+	begun := r.Open(lanternpost.Config{})
+	must.Succeed(t, begun.WaitReady(ctx))
+
+	old.Resume()
+	must.Succeed(t, old.BeginAgain(ctx))
+	if err := old.WaitReady(ctx); !errors.Is(err, wick.ErrFailed) || old.Status(ctx).Unknown != nil {
+		t.Errorf("it gives %v", err)
+	}
+	must.Succeed(t, old.Reconnect(ctx))
+	must.Succeed(t, old.WaitReady(ctx))
+	if old.Conversation.ID() != begun.ID {
+		t.Error("it has another conversation")
+	}
+}

@@ -16,7 +16,8 @@ type Status struct {
 	Err     error
 	// ID is what editors know the conversation by. It is zero until the newsroom has welcomed this device.
 	ID ID
-	// Ready says that the newsroom has welcomed this session. Unknown is set if it has no such conversation.
+	// Ready says that the newsroom has welcomed this session. Unknown is set if it has said since [Open] that it has
+	// no such conversation, or has ever said that the codename is void.
 	Ready   bool
 	Unknown *UnknownError
 	// Lost and Unavailable say that the last return left some of the history out: because the newsroom
@@ -59,7 +60,7 @@ func statusOf(d *device.Device) Status {
 		Lost: d.Gap != nil && !d.Gap.Unavailable, Unavailable: d.Gap != nil && d.Gap.Unavailable,
 		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(),
 	}
-	if d.Stage == device.Unknown {
+	if d.Stage == device.Unknown || d.Denied() && d.Denial.Voided {
 		status.Unknown = unknownError(d.Denial)
 	}
 	if d.Restore != nil {

@@ -41,6 +41,7 @@ const (
 	Returning              // the history is on its way back
 	Ready                  // the newsroom has welcomed the session
 	Unknown                // the newsroom has no conversation under the codename
+	Lapsed                 // it said so in an earlier run, perhaps to another copy of the folder, and must be asked again
 )
 
 // A Place is where a session opens.

@@ -33,7 +33,7 @@ func (d *Device) admit() error {
 	switch {
 	case d.Choices[format.Void].Wanted:
 		return ErrVoid
-	case d.Stage == Unknown:
+	case d.Denied():
 		return ErrUnknown
 	case !d.rooted():
 		return ErrReturning
@@ -189,7 +189,7 @@ func (d *Device) latestSending(e Entry) Entry {
 // withdraw tells the newsroom of a cancellation, if it may have anything to delete.
 func (d *Device) withdraw(e Entry) {
 	told := slices.ContainsFunc(d.Cancels, func(c Cancel) bool { return c.Position == e.Position })
-	if e.Document.Offered && !e.Document.Fate.Deleted && !told && d.Stage != Unknown {
+	if e.Document.Offered && !e.Document.Fate.Deleted && !told && !d.Denied() {
 		d.Cancels = append(d.Cancels, Cancel{Position: e.Position})
 	}
 }

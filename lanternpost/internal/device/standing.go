@@ -98,6 +98,9 @@ func (d *Device) AllSent() bool {
 // Withheld reports whether the newsroom has saved the choice of no history.
 func (d *Device) Withheld() bool { return d.Choices[format.NoHistory].Saved }
 
+// Denied reports that the newsroom's last word was that it has no such conversation, so that there is no session.
+func (d *Device) Denied() bool { return d.Stage == Unknown || d.Stage == Lapsed }
+
 // rooted reports that this folder has begun or had a conversation, so its codename is not merely mistyped.
 func (d *Device) rooted() bool { return d.Home != nil || d.Converted }
 
