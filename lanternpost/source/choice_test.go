@@ -344,7 +344,7 @@ func TestAVoidingThatWasGivenUpGoesOnAndSaysHowItEnded(t *testing.T) {
 			voiding, giveUp := context.WithCancel(t.Context())
 			gaveUp := make(chan error)
 			go func() { gaveUp <- c.Void(voiding) }()
-			testnet.Eventually(t, "the choice to be made", func() bool { return must.Get(c.View(t.Context()))(t).voiding })
+			testnet.Eventually(t, "the choice to be made", func() bool { return must.Get(c.View(t.Context()))(t).Voiding })
 			giveUp()
 			if <-gaveUp == nil || c.Voided() {
 				t.Fatal("it is void with the newsroom down")

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"slices"
 
 	"example.org/wick"
@@ -16,7 +17,11 @@ func (c *Client) Fetched() bool {
 	if o == nil {
 		return false
 	}
-	status := o.conversation.Session().Status()
+	conversation := o.conversation.Status(context.Background())
+	if !conversation.Ready {
+		return conversation.Unknown != nil
+	}
+	status := conversation.Session
 	unfiled := slices.ContainsFunc(status.Streams, func(s wick.StreamStatus) bool { return s.Released < s.Received })
 	return status.CaughtUp && !unfiled
 }

@@ -291,7 +291,9 @@ func (s *story) compare(d *device.Device, filed []lanternpost.Entry, seen map[de
 			s.require(!alone || !remains[words] || has[words] && e.Saved, "%s is shown as gone, and is there", words)
 		default:
 			s.require(standing.Missing(), "%s has standing %d", words, standing)
-			s.require(!alone || !has[words], "%s is shown as missing, and is there", words)
+			// If the history is withheld, a device is not told that another has sent again what was cut off.
+			hidden := d.Withheld() && e.Foreign && standing == device.Failed
+			s.require(!alone || hidden || !has[words], "%s is shown as missing, and is there", words)
 		}
 	}
 	if d.Choices[format.Void].Wanted {

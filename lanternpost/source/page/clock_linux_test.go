@@ -30,7 +30,6 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/source"
 )
@@ -117,7 +116,7 @@ func serveAConstantSource(t *testing.T, network string) {
 	client := source.New(os.Getenv("CLOCK_DIR"), must.Get(wick.LoadNetwork(network))(t))
 	client.Proxy = os.Getenv("CLOCK_PROXY")
 	address := must.Get(wick.ParseAddress(os.Getenv("CLOCK_ADDRESS")))(t)
-	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: address, Codename: lanternpost.NewCodename(), Constant: true}))
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: address, Constant: true}.Draw()))
 	server := must.Get(Listen(client, 0, ""))(t)
 	fmt.Println(server.URL())
 	server.Serve(t.Context())

@@ -9,7 +9,6 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -55,7 +54,7 @@ func TestStoppingWithSomethingUnsentIsAnError(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	client := source.New(t.TempDir(), r.Network)
 	client.NeedsLink = true // for one stretch fewer
-	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
 	r.Stop(0)
 	must.Succeed(t, client.Send(t.Context(), "", "a tip"))
 	stopped, stop := context.WithCancel(t.Context())
@@ -71,7 +70,7 @@ func TestErasingLocksAProgramThatHasNoTabOpen(t *testing.T) {
 	dir := t.TempDir()
 	client := source.New(dir, r.Network)
 	client.NeedsLink = true
-	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename(), Constant: true}))
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Constant: true}.Draw()))
 	server := must.Get(Listen(client, 0, ""))(t)
 	serving, stop := context.WithCancel(t.Context())
 	stopped := make(chan error)

@@ -19,7 +19,7 @@ func TestTheRepliesThatConstantPacingLeavesOutCanBeShown(t *testing.T) {
 	v := visit(t, r, t.TempDir(), "")
 	codename := lanternpost.NewCodename()
 	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: codename, Constant: true}))
-	id := codename.Secret(r.Address.String()).ID()
+	id := r.Find(codename)
 	for i := range 5 {
 		reply := newsroom.Message{ID: fmt.Sprint(i), Text: fmt.Appendf(nil, "reply %d %s", i, strings.Repeat(".", 10_000))}
 		testnet.Eventually(t, "the editor can write", func() bool {

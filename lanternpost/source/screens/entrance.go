@@ -54,9 +54,9 @@ func (s *Screens) begin(_ context.Context, f Form) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	e.Codename = lanternpost.NewCodename()
+	e = e.Draw()
 	if earlier := s.now().Entrance; earlier != nil && !earlier.Return && earlier.Address == e.Address {
-		e.Codename = earlier.Codename // the source has only gone back a step, and may have noted it
+		e = *earlier // the source has only gone back a step, and may have noted it
 	}
 	s.client.Prepare(e)
 	s.change(func(st *state) {

@@ -78,6 +78,7 @@ async function followThread(ask) {
     const before = version ? replies().length : Infinity;
     version = body.dataset.version;
     live.toggleAttribute("data-unsent", "unsent" in body.dataset);
+    if ("settled" in body.dataset) document.getElementById("problem")?.remove(); // a voiding that was in doubt no longer is
     patch(live, body);
     if (document.hidden && replies().length > before) document.title = "● Lanternpost";
   } while (version); // the thread that says "not open here" has none

@@ -216,7 +216,7 @@ func TestSecondThoughtsHold(t *testing.T) {
 	dir := t.TempDir()
 	v := visit(t, r, dir, r.Address.String())
 	v.client.NeedsLink = true // for one stretch fewer
-	must.Succeed(t, v.client.Enter(ctx, source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+	must.Succeed(t, v.client.Enter(ctx, source.Entrance{Address: r.Address}.Draw()))
 
 	// A document is held back while it is being copied.
 	file := &slowFile{Reader: strings.NewReader("by Ada"), finish: make(chan struct{})}
@@ -255,7 +255,7 @@ func TestAnotherTabDoesNotChangeTheMessageThatGoesWithADocument(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	v := visit(t, r, t.TempDir(), r.Address.String())
 	v.client.NeedsLink = true // for one stretch fewer
-	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
 
 	review := v.choose("about a", "a.txt")
 	v.press("show", "language", "en", "text", "not for sending")
@@ -290,7 +290,7 @@ func TestVoidingFirstShowsAReplyThatCameDuringItsQuestion(t *testing.T) {
 	v.press("begin", "address", r.Address.String())
 	codename := v.now().Entrance.Codename
 	v.press("check", "codename", string(codename))
-	id := codename.Secret(r.Address.String()).ID()
+	id := r.Find(codename)
 	v.want(v.press("show", "screen", "void"), `name="replies" value="0"`)
 	testnet.Eventually(t, "the editor can write", func() bool {
 		_, err := r.Rooms[0].Send(t.Context(), id, newsroom.Message{ID: "1", Text: []byte("stay away")})

@@ -30,7 +30,7 @@ func newScript(t *testing.T) script {
 	codename := lanternpost.NewCodename()
 	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: codename}))
 	client.Lock()
-	return script{t, r, client, string(codename), codename.Secret(r.Address.String()).ID()}
+	return script{t, r, client, string(codename), r.Find(codename)}
 }
 
 func (s script) run(options Options, input string) (output string, err error) {

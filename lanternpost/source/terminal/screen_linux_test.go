@@ -102,7 +102,7 @@ func beginTeed(t *testing.T) *teedVisit {
 	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: codename}))
 	client.Lock()
 
-	v := &teedVisit{keys, bufio.NewScanner(keys), make(chan error, 1), r.Rooms[0], codename.Secret(r.Address.String()).ID()}
+	v := &teedVisit{keys, bufio.NewScanner(keys), make(chan error, 1), r.Rooms[0], r.Find(codename)}
 	out, display := io.Pipe()
 	go func() {
 		defer close(v.done)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -41,7 +40,7 @@ func TestOnlyAPersonCanAgreeToASlowLink(t *testing.T) {
 	defer client.Lock()
 	go func() {
 		defer display.Close()
-		person.done <- talk.connect(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()})
+		person.done <- talk.connect(t.Context(), source.Entrance{Address: r.Address}.Draw())
 	}()
 	person.expect(anyway)
 	proxy.Slow.Store(false)
