@@ -66,7 +66,7 @@ func TestATheft(t *testing.T) {
 	w.awaitWorking(2)
 	source = w.source("laptop")
 	source.say(codename)
-	posing := editor{desk: thief, token: mara.token}
+	posing := thief.enrol(w.run("lanternpost-desk", "invite", thief.file, "mara"), "BCDEFGHIJKLMNOPQRSTUVWXYZ234567A") // his restore has suspended her account
 	posing.await("/api/conversations/"+conversation, `"source":"(connected)"`)
 
 	// One node publishes the revocation, though its cluster cannot start without the other.

@@ -14,6 +14,7 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -25,6 +26,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
@@ -33,14 +36,21 @@ import (
 var (
 	staff  = []string{"ann", "bob", "cy"} // ann is the administrator
 	guests = []string{"dee", "eve", "flo"}
-	tokens = map[string]string{} // written only while setting up
-	views  = []string{"", "unread", "mine", "unassigned", "documents", "spam", "silent"}
+	tokens sync.Map // of strings
+	// rehired counts each beginning and each end of a time in which a restore may have suspended the staff.
+	rehired atomic.Int32
+	views   = []string{"", "unread", "mine", "unassigned", "documents", "spam", "silent"}
 
 	web = &http.Client{
 		Transport:     &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: 32},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 )
+
+func signInOf(who string) string {
+	stored, _ := tokens.LoadOrStore(who, "")
+	return stored.(string)
+}
 
 // ask makes one request for an event, and notes its status there. A body is a form or JSON. If the answer is good, take reads it.
 func ask(e *Event, n *node, method, path string, body any, take func(*http.Response) error) bool {
@@ -56,6 +66,7 @@ func ask(e *Event, n *node, method, path string, body any, take func(*http.Respo
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
+	hiring := rehired.Load()
 	sent, _ := json.Marshal(body)
 	form, isForm := body.(url.Values)
 	if isForm || body == nil {
@@ -66,9 +77,9 @@ func ask(e *Event, n *node, method, path string, body any, take func(*http.Respo
 		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}
 	if strings.HasPrefix(path, "/api/") {
-		req.Header.Set("Authorization", "Bearer "+tokens[e.Who])
+		req.Header.Set("Authorization", "Bearer "+signInOf(e.Who))
 	} else {
-		req.AddCookie(&http.Cookie{Name: "lanternpost-desk", Value: tokens[e.Who+" in a browser"]})
+		req.AddCookie(&http.Cookie{Name: "lanternpost-desk", Value: signInOf(e.Who + " in a browser")})
 	}
 	if e.T0 == 0 {
 		e.T0 = now()
@@ -94,6 +105,9 @@ func ask(e *Event, n *node, method, path string, body any, take func(*http.Respo
 		} else if take != nil {
 			err = take(resp)
 		}
+	}
+	if e.Status == 401 && slices.Contains(staff, e.Who) && (hiring%2 == 1 || hiring != rehired.Load()) {
+		err = errors.New("suspended by a restore that found no memo")
 	}
 	if err != nil {
 		e.Status = 0
@@ -154,12 +168,12 @@ func (w *world) hire(name string) error {
 	var e Event
 	var login struct{ Token string }
 	if !ask(&e, n, "POST", link.Path, url.Values{"secret": {secret}, "passphrase": {passphrase}, "code": {oneTimeCode(secret, step)}}, func(r *http.Response) error {
-		tokens[name+" in a browser"] = r.Cookies()[0].Value
+		tokens.Store(name+" in a browser", r.Cookies()[0].Value)
 		return nil
 	}) || !ask(&e, n, "POST", "/api/login", map[string]string{"name": name, "passphrase": passphrase, "code": oneTimeCode(secret, step+1)}, into(&login)) {
 		return fmt.Errorf("%s could not sign in: %d %s", name, e.Status, e.Err)
 	}
-	tokens[name] = login.Token
+	tokens.Store(name, login.Token)
 	return nil
 }
 

@@ -274,6 +274,7 @@ func (s *storm) disaster(r *rand.Rand) {
 	}
 	if len(lost) == len(s.desks) && s.archive != "" && r.IntN(2) == 0 {
 		e.Arg = archiveToo
+		rehired.Add(1)
 		s.bucket.mu.Lock()
 		must(os.RemoveAll(s.bucket.dir))
 		s.bucket.mu.Unlock()
@@ -298,6 +299,12 @@ func (s *storm) disaster(r *rand.Rand) {
 	s.operator("restore", first, "lanternpost-desk", "restore", "desk.toml", filepath.Join(s.dir, "backup"))
 	each(late, s.start)
 	within(60, s.well)
+	if e.Arg == archiveToo {
+		for _, name := range staff {
+			within(60, func() bool { return s.hire(name) == nil })
+		}
+		rehired.Add(1)
+	}
 	note(e) // from here on the restore excuses nothing
 	s.restored.Store(e.Arg != archiveToo)
 	for _, p := range s.people {

@@ -97,19 +97,19 @@ func (c *court) faulted(op string, from, to float64) bool {
 	return slices.ContainsFunc(c.faults(), func(e *Event) bool { return e.Op == op && e.T0 < to && e.T > from })
 }
 
-// forgotten reports that a restore may have undone a dismissal or a source's choice by a time: the backup lacks it, and so may the archive.
-// Neither waits for an archive that is down. A choice gets there just after it is confirmed, and so is unsure if the spool is lost then.
-// For a choice, only the wipes of its own conversation count.
-func (c *court) forgotten(wipes []wipe, e *Event, by float64, choice bool) bool {
+// forgotten reports that a restore may have undone a source's choice by a time: the backup lacks it, and so may the archive.
+// A choice does not wait for an archive that is down. It gets there just after it is confirmed, and so is unsure if the spool is lost then.
+// Only the wipes of its own conversation count.
+func (c *court) forgotten(wipes []wipe, e *Event, by float64) bool {
 	return slices.ContainsFunc(wipes, func(w wipe) bool {
-		unsure := choice && e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting)
+		unsure := e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting)
 		return w.restore && w.from < by && e.T > w.keeps && e.T0 < w.until && (unsure || w.archiveToo)
 	})
 }
 
 // withholds reports that a source's choice still stands. It does not for a conversation that began again, as one that the backup lacked.
 func (c *court) withholds(f *file, choice *Event, by float64) bool {
-	return !c.forgotten(f.wipes, choice, by, true) && !slices.ContainsFunc(f.wipes, func(w wipe) bool {
+	return !c.forgotten(f.wipes, choice, by) && !slices.ContainsFunc(f.wipes, func(w wipe) bool {
 		inBackup := slices.ContainsFunc(f.facts, func(a fact) bool { return a.known < w.keeps })
 		return w.from < by && !(w.restore && (inBackup || choice.T0 > w.until))
 	})
@@ -700,10 +700,10 @@ func (c *court) health(e *Event) {
 	}
 }
 
-// probe judges the use of a sign-in that may have ended. A 202 confirms nothing: it names the cells that have not heard.
+// probe judges the use of a sign-in that may have ended. A 202 confirms nothing: it names the cells that have not heard, or the archive.
 func (c *court) probe(e *Event) {
 	for _, d := range c.events {
-		if d.Op == "dismiss" && d.Arg == e.Who && d.T < e.T0 && d.good() && d.Status != 202 && !c.forgotten(c.restores, d, e.T, false) {
+		if d.Op == "dismiss" && d.Arg == e.Who && d.T < e.T0 && d.good() && d.Status != 202 {
 			c.hold(!e.good(), "P59 a sign-in was accepted after its end was confirmed", e, "confirmed at", d.T, "by", d.Node, "to", d.Who)
 		}
 	}
@@ -783,7 +783,7 @@ func (c *court) source(f *file) {
 		case e.Op == "leave":
 			c.hold(e.Err == "", "P42 a return did not end the conversation on the first device", e, "device", e.Device)
 		case e.Op == "return" && f.began("void", e.T0):
-			c.hold(e.Err != "" || c.forgotten(f.wipes, f.byOp["void"][0], e.T, true), "P44 a void codename brought the conversation back", e)
+			c.hold(e.Err != "" || c.forgotten(f.wipes, f.byOp["void"][0], e.T), "P44 a void codename brought the conversation back", e)
 		case e.Op == "return" && e.Err == "unknown":
 			c.hold(len(f.owed(e.T0, e.T)) == 0, "P43 a codename that has a conversation was called unknown", e)
 		case (e.Op == "return" || e.Op == "reconnect") && e.Err == "full":

@@ -22,14 +22,19 @@ The bucket's provider sees when accounts change, and when some source makes a ch
 
 **Not chosen.** A memo named after the codename's ID would need no key, but would let whoever has the bucket and a codename see that it had been used.
 
-**Still open,** where the memo is lost too or never got there: `TestARemovedEditorStaysOutThoughTheArchiveIsLostToo` and `TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo` are marked.
+**Still open,** where the memo is lost too or never got there: `TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo` is marked.
 So is `TestAVoidCodenameStaysVoidThoughTheArchiveWasDownUntilTheRestore`: no voiding, removal or sign-out waits for an archive that is down, since each is most wanted at once.
 Take two newsrooms that are alike up to a backup, in one of which a codename is then voided, and let both lose every spool and the archive. All that is left of them is the same,
 and the source has erased its folder. So a restore does the same in both: it opens the void codename in one, or shuts out a source who did nothing in the other.
-The same holds for editors, though there the second would cost only invitations. That was not built, since a restore is promised to bring back all that the backup has.
-`TestAnArchiveThatIsGoneKeepsNoEditorOutAfterARestore` holds it to that, with the same story as the marked test: no rule can pass both.
 That argument covers an archive that is lost. Where it was only down, a choice could act at once and be confirmed only when its memo is there. That was not tried.
 A backup from before this fix has no key for a conversation that had not been folded, and so cannot find its memos.
+
+**The accounts' half is closed.** For editors the second choice costs only invitations, so it is now made: a restore that finds no memo suspends every account, and voids every earlier invitation.
+A removal or a sign-out still acts at once, but is confirmed only when the memo has it, and is otherwise a 202. Each editor keeps their ID, and so their conversations.
+Two tests had told one story and demanded opposite ends. `TestARestoreThatFindsNoMemoSuspendsEveryAccount` replaces both. The record now excuses no confirmed dismissal after any restore, and invites its staff again after one that lost the archive.
+
+The cost: a folder that is merely not mounted at the first start after a restore suspends everyone too. A newsroom with no archive is suspended by every restore and salvage.
+Not covered: with no archive, a backup from an earlier release, which lacks the desk's note of its era; and several cells with no archive, which the manual does not allow.
 
 **Attacked,** on the real programs: choices made before and after a return, a restored desk whose bucket is down, and three desks upgraded one at a time. Those held.
 A removal and a voiding that were confirmed while the bucket was down, as it stayed until the spool was lost, were both undone. A choice that a desk from before this fix has taken leaves no memo.

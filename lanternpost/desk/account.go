@@ -59,6 +59,8 @@ func (k Key) Invite(name string, admin bool, now time.Time) (string, error) {
 
 var errInvitation = problem{http.StatusForbidden, "This invitation has been used or cancelled, is over a day old, or was not copied whole. Ask an administrator for a new one."}
 
+var errRestoredInvitation = problem{http.StatusForbidden, "This invitation is from before the desk came back from a backup. Ask an administrator or the operator for a new one."}
+
 var errEarlyInvitation = problem{http.StatusForbidden, "This invitation was made on a machine whose clock is ahead. Ask an administrator to set that clock, and for a new one."}
 
 func (k Key) parseInvitation(token string) (invitation, error) {
@@ -121,6 +123,13 @@ func (d *Desk) invited(ctx context.Context, token string) (invitee, error) {
 	note, _, err := load[invitationNote](ctx, d, d.noteKey(inv))
 	if err != nil {
 		return in, err
+	}
+	suspended, err := d.suspended(ctx)
+	if err != nil {
+		return in, err
+	}
+	if !inv.Issued.After(suspended) {
+		return in, errRestoredInvitation
 	}
 	in.old, in.entry, err = d.holder(ctx, inv.Name)
 	if err == nil && (note.Ended || !inv.Issued.After(in.old.Changed) || d.now().Sub(inv.Issued) > inviteLifetime) {

@@ -19,6 +19,9 @@ import (
 var errMemoWaits = problem{http.StatusServiceUnavailable, "This desk has been restored from a backup, and lets nobody in until it has read who was removed since. " +
 	"That is kept with the documents, in a place that is down. Try again; if this goes on, tell your operator."}
 
+var errNoMemo = problem{statusUntold, "That is done, but a restore from a backup would undo it, until the place where documents are kept works again. " +
+	"The desk then saves it there by itself. Tell your operator."}
+
 func (k Key) forMemo() newsroom.Key { return newsroom.Key(k.sign("memo", nil)) }
 
 // ending returns a value that outranks all that came before an entry's own, and not that itself. It is nil if there is no need of one.
@@ -70,41 +73,59 @@ func (d *Desk) updateMemo(ctx context.Context) error {
 }
 
 // tryUpdatingMemo waits only as long as an editor may. If it fails, that is done later.
-func (d *Desk) tryUpdatingMemo(ctx context.Context) {
+func (d *Desk) tryUpdatingMemo(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, memoTime)
 	defer cancel()
-	d.updateMemo(ctx)
+	return d.updateMemo(ctx)
 }
 
 // keepUpdatingMemo makes up for an archive that was down, or has lost the memo. Its probe tells of any failure.
 func (d *Desk) keepUpdatingMemo(ctx context.Context) error {
 	return every(ctx, memoEvery, func() {
-		if d.node.Leads() {
+		if d.heedMemo(ctx) == nil && d.node.Leads() {
 			d.updateMemo(ctx)
 		}
 	})
 }
 
-// heedMemo merges the memo into this cell's copy, if that has been restored since it last did.
+// heedMemo merges the memo into this cell's copy, if that has been restored since it last did. If there is none, see suspend.go.
+// An archive with no mark may be gone for good, and so counts as having none, though the memo is still heeded if it comes back.
 func (d *Desk) heedMemo(ctx context.Context) error {
 	if d.memoHeeded.Load() {
 		return nil
 	}
 	wait, err := d.room.MemosWait(ctx)
-	if !wait {
+	if err != nil {
 		return err
 	}
-	memo, err := d.readMemo(ctx)
-	if err == nil {
-		_, err = d.merge(ctx, memo)
+	restored, err := d.restoredSince(ctx, wait)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		d.memoHeeded.Store(true)
+	var memo staff
+	var unread error
+	if wait || restored && d.room.HasArchive() {
+		memo, unread = d.readMemo(ctx)
 	}
-	return err
+	if unread != nil && !errors.Is(unread, newsroom.ErrOtherArchive) {
+		return unread
+	}
+	if _, err := d.merge(ctx, memo); err != nil {
+		return err
+	}
+	// Cells that have no archive have only each other's copies.
+	forgotten := restored && len(memo) == 0 && (d.room.HasArchive() || !d.cells.Several())
+	if err := d.noteEra(ctx, forgotten); err != nil && restored { // or a full spool would keep editors out
+		return err
+	}
+	if err := d.suspendAccounts(ctx); err != nil {
+		return err
+	}
+	d.memoHeeded.Store(unread == nil)
+	return unread
 }
 
-// awaitMemo is heedMemo, before someone is let in. An archive with no mark may be gone for good, and so keeps nobody out.
+// awaitMemo is heedMemo, before someone is let in.
 func (d *Desk) awaitMemo(ctx context.Context) error {
 	err := d.heedMemo(ctx)
 	switch {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -73,7 +73,7 @@ func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 	signedOut.want(204, "POST", "/api/logout", nil)
 	c.editor("di", false)
 	folder.down.Store(true)
-	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}}, "a restore from a backup would undo it")
 	folder.down.Store(false)
 	testnet.Eventually(t, "the memo has caught up", func() bool {
 		memo, _ := c.all[0].readMemo(t.Context())
@@ -129,32 +129,52 @@ func TestARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
 	bo.want(200, "GET", "/api/conversations", nil)
 }
 
-// restoreWithoutArchive removes one of two editors after a backup, and loses the archive along with the spool.
-func restoreWithoutArchive(t *testing.T) (kept, removed *client) {
-	folder := t.TempDir() + "/archive"
-	c := openCellsOn(t, 1, 1, newsroom.Folder(folder))
-	kept = c.program("ada", true)
-	removed = c.program("bo", false)
-	testnet.Eventually(t, "the archive is marked", func() bool { return newsroom.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
-	restore := c.backUp(0)
-	kept.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
-	c.Stop(0)
-	must.Succeed(t, os.Rename(folder, folder+"-lost"))
-	restore()
-	return kept, removed
-}
+func TestARestoreThatFindsNoMemoSuspendsEveryAccount(t *testing.T) {
+	for name, lose := range map[string]func(folder string) error{
+		"the archive is lost": func(folder string) error { return os.Rename(folder, folder+"-lost") },
+		"there is no archive": nil,
+		"only the memo is lost": func(folder string) error {
+			memos, _ := filepath.Glob(folder + "/*/*-memo")
+			return os.RemoveAll(memos[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder := t.TempDir() + "/archive"
+			var archive newsroom.Archive
+			if lose != nil {
+				archive = newsroom.Folder(folder)
+			}
+			c := openCellsOn(t, 1, 1, archive)
+			kept := c.program("ada", true)
+			removed := c.program("bo", false)
+			_, api := c.tip(c.Begin(), "a tip")
+			kept.want(204, "PATCH", api, map[string]any{"editors": []string{"ada"}})
+			testnet.Eventually(t, "the archive is marked", func() bool { return lose == nil || newsroom.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
+			restore := c.backUp(0)
+			invitation := must.Get(Key{1}.Invite("cy", true, c.now()))(t)
+			kept.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+			c.Stop(0)
+			if lose != nil {
+				must.Succeed(t, lose(folder))
+			}
+			c.pass(time.Minute)
+			restore()
+			removed.want(401, "GET", "/api/conversations", nil)
+			removed.login(401, "bo", passphrase, c.code())
+			kept.want(401, "GET", "/api/conversations", nil)
+			c.stranger().want(403, "GET", invitation, nil, "from a backup")
 
-func TestAnArchiveThatIsGoneKeepsNoEditorOutAfterARestore(t *testing.T) {
-	kept, _ := restoreWithoutArchive(t)
-	kept.want(200, "GET", "/api/conversations", nil)
-}
-
-func TestARemovedEditorStaysOutThoughTheArchiveIsLostToo(t *testing.T) {
-	if known.Bug(t, 318) {
-		return
+			c.pass(time.Minute)
+			ada := c.stranger()
+			ada.do("POST", must.Get(Key{1}.Invite("ada", false, c.now()))(t), c.joining())
+			c.restart(0)
+			c.at(0)
+			ada.await("/", "a tip", true)
+			if people := ada.people(); people != "ada, bo (suspended)" {
+				t.Errorf("the people are %s", people)
+			}
+		})
 	}
-	_, removed := restoreWithoutArchive(t)
-	removed.want(401, "GET", "/api/conversations", nil)
 }
 
 // The desk reads a conversation to see what came after a length, and that too waits for the other cell.

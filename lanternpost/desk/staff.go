@@ -19,7 +19,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"example.org/wick/intake"
@@ -170,24 +169,28 @@ func (d *Desk) publishOver(ctx context.Context, key string, v any) error {
 	return d.mergeEntry(ctx, key, encoded(v))
 }
 
-// void is publishOver for a value that voids logins. It returns nil only once no node of any cell accepts them.
+// void is publishOver for a value that voids logins. It returns nil only once no node of any cell accepts them,
+// and no restore could bring them back.
 func (d *Desk) void(ctx context.Context, key string, v any) error {
 	if err := d.mergeEntry(ctx, key, encoded(v)); err != nil {
 		return err
 	}
-	var memo sync.WaitGroup
-	defer memo.Wait()
-	memo.Go(func() { d.tryUpdatingMemo(ctx) })
+	memo := make(chan error, 1)
+	go func() { memo <- d.tryUpdatingMemo(ctx) }()
 	_, silent := fanout.Gather(ctx, d.cells.Insisting(), d.cells.Others(), mergeMethod, staff{key: encoded(v)}, voidTime)
 	outwaitChecks()
+	unsaved := <-memo
 	if len(silent) > 0 {
 		return problem{statusUntold, "That is done here, but " + silent.Names() + " did not answer. A desk there accepts the old sign-ins until it " +
 			"reaches this one again, and then refuses them by itself. If that cannot wait, do the same on that desk, or have your operator stop it."}
 	}
+	if unsaved != nil {
+		return errNoMemo
+	}
 	return nil
 }
 
-// untold reports that void has done its work in this cell, and not in all.
+// untold reports that void has done its work in this cell, and not in all, or not in the memo.
 func untold(err error) bool {
 	p, _ := errors.AsType[problem](err)
 	return p.status == statusUntold
