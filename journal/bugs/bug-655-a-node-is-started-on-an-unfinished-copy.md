@@ -1,4 +1,4 @@
-# 655: a node that is started on an unfinished copy of its disk spoils it (partly open)
+# 655: a node that is started on an unfinished copy of its disk spoils it
 
 It is what is left of [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md).
 
@@ -33,3 +33,18 @@ By reading, a node whose files change while it first reads them, on a network's 
 
 **Second reading.** The rewritten test is stricter. The old one took any failure to start, and this one wants a wait, an untouched log, and then the tip. It fails without the fix, and also passes with the log cut where the old one cut it.
 `fateSpoilt` is as strict: it closes its file sooner, after the same write, and judges the same fates.
+
+## A missing file now counts as damage
+
+A node writes nothing to a disk that it takes for damaged, and reads it again when it changes. So a paused copy does harm only if it reads as sound, and two shapes did:
+a young disk with no database, which etcd would build again from the log; and one of a cluster that lacks the last file of its log, which looked like an older disk.
+`checkNoneMissing` calls both damaged: a log with any write and no database, and a database that is ahead of a log whose last file is full. The marked test passes as it was, and
+`TestACopyThatLacksAFileOfTheLogOrTheDatabaseIsNotTakenForSound` leaves out each file in turn.
+
+**Not chosen: a list of the files and their sizes.** It may itself be copied last, and every earlier spool has none. After a kill it is stale, since the log gains and loses a file every few seconds under load.
+**Nor a full last file alone as a sign.** All three nodes fill theirs at the same entry, so one power cut between filling it and making the next would condemn every disk. The database's being ahead rules that out for the leader.
+
+**The cost.** A lone node that loses its database before its log has first been trimmed needs a salvage, as an older one always did.
+
+**What is left is a limit, in the manual.** A copy over earlier data, or of a node that was killed in the second after it began a new file of its log, can pause where it is just what an older disk would be.
+An older disk must start unattended. The manual now says to copy beside the folder and rename, which has no such moment. No command was built for those two steps.
