@@ -1,4 +1,4 @@
-// Package model holds Promela models of the supply protocol and of the store's guard. It has no
+// Package model holds Promela models of the supply protocol, the store's guard and the watermarks. It has no
 // Go code but the tests that check them with spin, and show that the checks can fail.
 package model
 
@@ -53,9 +53,11 @@ func TestSupplyKeepsItsPromisesWhenShelvesLoseBlocks(t *testing.T) {
 	checkSupply(t, "-DSHELVES", "-DFAULTS=2")
 }
 
-func checkSupply(t *testing.T, defines ...string) {
+func checkSupply(t *testing.T, defines ...string) { checkWhole(t, "supply.pml", defines...) }
+
+func checkWhole(t *testing.T, file string, defines ...string) {
 	// spin reports no errors, and exits with 0, when a search runs out of depth or memory.
-	out := check(t, "supply.pml", "-O2", defines...)
+	out := check(t, file, "-O2", defines...)
 	if !strings.Contains(out, "errors: 0") || regexp.MustCompile(`too small|not completed|MEMLIM`).MatchString(out) {
 		t.Fatal(out)
 	}

@@ -43,7 +43,7 @@ type Config struct {
 	// OnEdition is given, at a gateway, what to pass on to sources.
 	OnEdition func(*Edition)
 
-	// Unfit, if set, is asked at each heartbeat, from another goroutine. While it
+	// Unfit, if set, is asked at the start and at each heartbeat, from another goroutine. While it
 	// is true the node keeps silent, and so leaves the View, which it still follows.
 	Unfit func() bool
 	// Report, if set, is asked at each heartbeat too, and must not wait.
@@ -63,7 +63,8 @@ type Agent struct {
 
 	unreachable [limits.Authorities]atomic.Bool // by seat: the last attempt to dial it failed
 	failures    chan struct{}                   // tells Run of one
-	majorityAt  time.Time                       // when most authorities were last heard; only Run uses it
+	beatNow     chan struct{}
+	majorityAt  time.Time // when most authorities were last heard; only Run uses it
 
 	mu         sync.Mutex
 	conns      [limits.Authorities]*link.Conn // by seat; some may be nil or closed
@@ -76,6 +77,7 @@ type Agent struct {
 func New(cfg Config) *Agent {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a := &Agent{cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), gossip: newGossip(cfg), failures: make(chan struct{}, 1)}
+	a.beatNow = make(chan struct{}, 1)
 	a.keeper.clock.Log = cfg.Log
 	a.network.Store(cfg.Network)
 	return a
@@ -96,6 +98,7 @@ func (a *Agent) Run(ctx context.Context) {
 	next := a.act(k.advance(time.Now()))
 	a.majorityAt = time.Now() // no authority has been dialled yet, however long the keys took
 	defer func() { k.ring.Erase() }()
+	a.heartbeat()
 
 	var peers Diallers[directory.Peer]
 	defer peers.Wait()
@@ -241,22 +244,35 @@ func (a *Agent) report() []byte {
 	return a.cfg.Report().Append(nil)
 }
 
+// BeatNow has the next heartbeat go at once, for a node that has just become fit.
+func (a *Agent) BeatNow() {
+	select {
+	case a.beatNow <- struct{}{}:
+	default:
+	}
+}
+
 func (a *Agent) beat(ctx context.Context) {
 	for {
 		select {
 		case <-when.Beat(hoplimits.HeartbeatEvery):
-			unfit := a.cfg.Unfit != nil && a.cfg.Unfit()
-			a.mu.Lock()
-			recovered := a.silent && !unfit
-			a.silent = unfit
-			if recovered {
-				a.sendAll(KindDescriptor, a.descriptor)
-			}
-			a.sendAll(KindHeartbeat, a.report())
-			a.mu.Unlock()
+		case <-a.beatNow:
 		case <-ctx.Done():
 			return
 		}
+		a.heartbeat()
+	}
+}
+
+func (a *Agent) heartbeat() {
+	unfit := a.cfg.Unfit != nil && a.cfg.Unfit()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	recovered := a.silent && !unfit
+	a.silent = unfit
+	a.sendAll(KindHeartbeat, a.report()) // first, as on a new link
+	if recovered {
+		a.sendAll(KindDescriptor, a.descriptor)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	Lag = time.Second
 	// Handshakes bounds those under way.
 	Handshakes = 2048
+	// Watermarks bounds the tenures of one cell that a relay remembers. So many fit the frame of one packet.
+	Watermarks = 48
 	// OutageAfter is how long a node hears no majority before it turns to the gateways.
 	// It is longer than a broken link to a running authority takes to mend.
 	OutageAfter = time.Second

@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/hop/mix"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/hop/poller"
+	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
@@ -45,6 +46,7 @@ type outlink struct {
 	cancel  context.CancelFunc
 	closed  chan struct{}  // tells the dialler to dial again
 	conn    *link.Conn     // nil while down
+	marked  bool           // it carries watermarks
 	waiting []*node.Packet // for the link to come up
 }
 
@@ -78,8 +80,10 @@ func (s *Station) IsNext(id sphinx.NodeID) bool { return s.outlinks[id] != nil }
 
 // dial runs on its own goroutine, so that a dead neighbour delays no other.
 func (o *outlink) dial(ctx context.Context) {
+	endpoint := o.station.node.Endpoint
+	endpoint.Watermarks = o.station.role.Watermarks != nil
 	for ; ctx.Err() == nil; when.Sleep(ctx, redialPause) {
-		c, err := o.station.node.Endpoint.Dial(ctx, o.peer.Address, o.peer.Identity)
+		c, err := endpoint.Dial(ctx, o.peer.Address, o.peer.Identity)
 		if err == nil {
 			c.SetLimits(neighbourLimits)
 			err = o.station.poller.Add(c, o)
@@ -105,11 +109,10 @@ func (o *outlink) close() {
 func (o *outlink) Opened(c *link.Conn) {
 	o.conn = c
 	o.station.linked.Add(1)
+	o.awaitRecord()
 	o.send(o.waiting)
 	o.waiting = nil
 }
-
-func (o *outlink) Receive(link.Kind, []byte) error { return errUnexpected }
 
 func (o *outlink) Closed(why error) {
 	o.station.node.Log.Debug("lost a neighbour", "node", o.peer.ID, "error", why)
@@ -138,8 +141,9 @@ func (s *Station) Carry(to sphinx.NodeID, packets []*node.Packet) {
 }
 
 func (o *outlink) send(packets []*node.Packet) {
+	unmarked := o.queueMark() != nil
 	for _, p := range packets {
-		if mixnet.QueuePacket(o.conn, p.To, &p.Data) != nil {
+		if unmarked || mixnet.QueuePacket(o.conn, p.To, &p.Data) != nil {
 			o.station.node.Counters.Drop(node.DropNeighbour)
 		} else {
 			o.station.node.Counters.Sent.Add(1)
@@ -152,6 +156,8 @@ func (o *outlink) send(packets []*node.Packet) {
 type inlink struct {
 	station *Station
 	conn    *link.Conn
+	memory  *watermark.Memory // nil unless that is an intake node
+	marked  bool              // it carries watermarks
 }
 
 // admitAny reports whether key may open a link of any kind. A node with no view has no
@@ -207,11 +213,15 @@ func (in *inlink) Opened(c *link.Conn) {
 		old.Close()
 	}
 	in.conn = c
+	in.handBackMarks()
 	in.station.inlinks[c.Peer()] = c
 	in.station.reached.Store(int64(len(in.station.inlinks)))
 }
 
 func (in *inlink) Receive(kind link.Kind, body []byte) error {
+	if in.witness(kind, body) {
+		return nil
+	}
 	s := in.station
 	counters := s.node.Counters
 	switch behind := s.poller.Behind(); {

@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/hop/mix"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/hop/poller"
+	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/sphinx"
@@ -34,11 +35,13 @@ type Role struct {
 	Source func() poller.Receiver
 	// MaxSources is the most that a gateway keeps connected.
 	MaxSources int
+	// Watermarks is set at an intake node.
+	Watermarks Watermarks
 	// Agent has the role's own part of the directory's settings: OnView, OnEdition, Unfit, Report and Charter.
 	Agent agent.Config
 }
 
-// A Station is one hop. Only Run, Announce, View, Clock, Network, Linked and Reached may be called from outside its Role.
+// A Station is one hop. Only Run, Announce, BeatNow, BlockLifetime, View, Clock, Network, Linked and Reached may be called from outside its Role.
 type Station struct {
 	*mix.Mixer
 	node    *node.Node
@@ -55,6 +58,7 @@ type Station struct {
 	scratch  node.Packet
 	inlinks  map[link.Key]*link.Conn
 	outlinks map[sphinx.NodeID]*outlink
+	memories map[cellName]*watermark.Memory // a relay's of the first layer
 }
 
 // New returns a hop that has not started.
@@ -67,6 +71,7 @@ func New(n *node.Node, role Role) (*Station, error) {
 		return nil, fmt.Errorf("only a gateway speaks WebSocket: remove [web] from this %s's file", role.Name)
 	}
 	s := &Station{node: n, role: role, inlinks: make(map[link.Key]*link.Conn), outlinks: make(map[sphinx.NodeID]*outlink)}
+	s.memories = make(map[cellName]*watermark.Memory)
 	s.Mixer = mix.New(n, network.Hold, role.Role, s)
 	cfg := role.Agent
 	cfg.Network = network
@@ -83,6 +88,9 @@ func New(n *node.Node, role Role) (*Station, error) {
 
 // Announce is [agent.Agent.Announce].
 func (s *Station) Announce(ctx context.Context) { s.agent.Announce(ctx) }
+
+// BeatNow is [agent.Agent.BeatNow].
+func (s *Station) BeatNow() { s.agent.BeatNow() }
 
 // unfit takes a node with no room for replay tags out of the view. That ends its generation, and
 // it comes back with new keys. No probe would do this for an intake node.

@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/sim"
+	"example.org/wick/sphinx"
 )
 
 // finishStream closes a stream at both ends, and runs until both have forgotten it.
@@ -132,6 +133,69 @@ func TestTheStockThatARestartOfTheCellTakesIsMadeGood(t *testing.T) {
 		hurries := w.source.Pacer.Level() > quiet
 		w.require(w.intake.Stock() == 0 && hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
 		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
+
+// The snapshots have counted blocks that were on no disk yet, so the source is quiet and the intake is dry.
+// A stock that has long been there is no reason to send anything, or every source would at once.
+func TestAPowerCutCallsForFirstAidOnlyIfItCouldTakeTheStock(t *testing.T) {
+	for age, dry := range map[time.Duration]bool{10 * time.Second: true, time.Minute: false} {
+		w := newWorld(t, 1, lossy().losing(0))
+		w.Shelf = "first"
+		id := w.open().chat(false)
+		w.crashSource(0)
+		w.run(age)
+		w.cutPower(time.Minute)
+		w.run(w.unlistService(time.Minute))
+		hurries := w.source.Pacer.Level() > quiet
+		w.require(dry == (w.intake.Stock() == 0) && dry == hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
+		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
+
+func TestAReplyFollowsAPowerCutAtAnyMomentOfAConversation(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, lossy().losing(0))
+		w.Shelf = "first"
+		id := w.open().chat(false)
+		w.crashSource(0)
+		w.run(2 * time.Minute)
+		for range seed % 20 {
+			w.say(stream.Intake, id, 200)
+			w.run(time.Second)
+		}
+		w.run(time.Duration(seed) * time.Second)
+		w.cutPower(5 * time.Second)
+		w.run(w.unlistService(5 * time.Second))
+		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
+
+// Only the name that the source knew, from a view that the authorities stand by, says that the blocks are still there.
+func TestASourceRefillsUnlessARestartedCellShowsTheShelfThatItHad(t *testing.T) {
+	type sight struct {
+		run   sphinx.KeyID
+		shelf string
+		era   uint32
+	}
+	for name, c := range map[string]struct {
+		sights  []sight
+		refills bool
+	}{
+		"the same shelf":             {[]sight{{1, "a", 1}, {2, "a", 1}}, false},
+		"another":                    {[]sight{{1, "a", 1}, {2, "b", 1}}, true},
+		"an earlier release":         {[]sight{{1, "", 1}, {2, "", 1}}, true},
+		"a restore":                  {[]sight{{1, "a", 1}, {2, "a", 2}}, true},
+		"no majority":                {[]sight{{1, "a", 1}, {2, "a", 0}}, true},
+		"a name before its own keys": {[]sight{{1, "a", 1}, {1, "b", 1}, {2, "b", 1}}, true},
+	} {
+		w := newWorld(t, 1, lossy().losing(0)).open()
+		for _, s := range c.sights {
+			w.source.keepalive.refillAt = time.Time{}
+			w.View.Service = []sphinx.Ref{{Node: w.View.Service[0].Node, Key: s.run}}
+			w.source.SetService(w.Now, w.View.Service, []string{s.shelf}, s.era)
+		}
+		w.require(w.source.keepalive.refillAt.Equal(w.Now) == c.refills, "%s: the source refills: %v", name, !c.refills)
 	}
 }
 

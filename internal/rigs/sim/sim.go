@@ -69,6 +69,7 @@ type World struct {
 	View        *View
 	ServiceRuns uint8  // how often all of the service's nodes have restarted, for the next view
 	Restores    uint32 // and how often from a backup
+	Shelf       string // the name of their shelves, if they give one
 	NodeRuns    uint8  // how often one of them has, alone
 	ServiceAway int    // how many faults keep all its nodes out of the view
 	Revocations uint32 // of the service's keys, as far as sources have heard

@@ -23,7 +23,7 @@ func TestWhatTheAuthoritiesForgetIsKeptWhileItBelongs(t *testing.T) {
 		{2, directory.Open, []Node{{link.Key{5}, "revoked", true}}},
 	}
 	viewed := []directory.Cell{{Number: 1, Roster: []directory.Entry{
-		entry(2, key.Seal(1, "moved")), entry(3, key.Seal(0, "of another cell")), entry(6, "short"),
+		entry(2, key.Seal(Contact{Cell: 1, Address: "moved"})), entry(3, key.Seal(Contact{Address: "of another cell"})), entry(6, "short"),
 	}}}
 	next := before.Next(viewed, key, func(_ uint8, node link.Key) bool { return node != link.Key{5} })
 	want := List{
@@ -72,11 +72,28 @@ func TestARetiredCellStaysSoWhenItsReportsAreGone(t *testing.T) {
 	}
 }
 
+func TestAContactShowsWhetherItsShelfIsTheSame(t *testing.T) {
+	var key ContactKey
+	for _, address := range []string{"", "desk:1"} {
+		report := func(shelf []byte, unreached bool) directory.Report {
+			return directory.Report{Contact: key.Seal(Contact{Cell: 1, Address: address, Shelf: shelf, Unreached: unreached})}
+		}
+		first := report([]byte("first"), false)
+		cut := report([]byte("first"), true)
+		if first.Shelf() == "" || first.Shelf() != cut.Shelf() || !cut.Unreached() || key.open(1, cut.Contact) != address {
+			t.Errorf("one shelf is sealed as %q and %q", first.Contact, cut.Contact)
+		}
+		if report([]byte("other"), false).Shelf() == first.Shelf() || report(nil, false).Shelf() != "" {
+			t.Error("another shelf, or none, passes for the first")
+		}
+	}
+}
+
 func TestAContactOpensWithOrWithoutItsMark(t *testing.T) {
 	var key ContactKey
 	for _, address := range []string{"", "desk:1"} {
-		plain := directory.Report{Contact: key.Seal(1, address)}
-		marked := directory.Report{Contact: key.SealUnreached(1, address)}
+		plain := directory.Report{Contact: key.Seal(Contact{Cell: 1, Address: address})}
+		marked := directory.Report{Contact: key.Seal(Contact{Cell: 1, Address: address, Unreached: true})}
 		if plain.Unreached() || !marked.Unreached() || key.open(1, plain.Contact) != address || key.open(1, marked.Contact) != address {
 			t.Errorf("%q is sealed as %q and %q", address, plain.Contact, marked.Contact)
 		}

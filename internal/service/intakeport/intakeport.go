@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/hop/mix"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/hop/station"
+	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
@@ -28,7 +29,10 @@ const (
 	maxOutbox = 8192
 )
 
-var errOverload = errors.New("too many replies are waiting to be sent")
+var (
+	errOverload   = errors.New("too many replies are waiting to be sent")
+	errIncomplete = errors.New("a relay of the first layer has passed replies with no watermark, as during an upgrade")
+)
 
 // sparePackets are reused, since replies would otherwise be the largest part of an intake's own garbage.
 var sparePackets = sync.Pool{New: func() any { return new(sphinx.Packet) }}
@@ -45,6 +49,10 @@ type Server struct {
 	OnLoop func()
 	token  [16]byte // what its loops say, and nobody else can
 
+	// Watermark, which is to be set likewise, returns what [station.Watermarks.Mark] does. It may not block.
+	Watermark func() (watermark.Mark, bool)
+	records   records
+
 	outbox chan outgoing
 	packet node.Packet // only the mixer's goroutine has it
 }
@@ -59,18 +67,18 @@ type outgoing struct {
 func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Server, err error) {
 	s = &Server{identity: n.Endpoint.Identity.Key(), counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
 	rand.Read(s.token[:])
+	s.Watermark = func() (none watermark.Mark, ok bool) { return none, false }
+	s.records.byRelay = map[sphinx.NodeID]watermark.Record{}
 	deliver := func(p *node.Packet) { onMessage(p.Data[:sphinx.PayloadSize]) }
 	s.Station, err = station.New(n, station.Role{
-		Role:  mix.Role{MaxTick: serverTick, Unwrapped: s.unwrapped, Deliver: deliver, Tick: s.tick},
-		Name:  "intake",
-		Tiers: []int{directory.IntakeTier},
-		Agent: cfg,
+		Role:       mix.Role{MaxTick: serverTick, Unwrapped: s.unwrapped, Deliver: deliver, Tick: s.tick},
+		Name:       "intake",
+		Tiers:      []int{directory.IntakeTier},
+		Agent:      cfg,
+		Watermarks: s,
 	})
 	return s, err
 }
-
-// BlockLifetime is longer than any reply block works, since its relays' keys do not outlast the next epoch.
-func (s *Server) BlockLifetime() time.Duration { return 3 * s.Network().KeyLifetime }
 
 // Trouble says why replies from this node are at risk, or is empty. It is grave if most are being lost now.
 func (s *Server) Trouble() (why string, grave bool) {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -59,8 +60,8 @@ func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
 	t.pulse.Store(new(time.Time))
 	return t, s.replica.Persist(ctx, func(ctx context.Context) error {
 		// A new name for each try, or a late copy could raise a fence that had fallen.
-		t.name = s.cfg.Address + "/" + rand.Text()[:13]
-		return s.replica.Write(ctx, putOp(t.fence(), nil))
+		t.name = s.cfg.Address + "/" + rand.Text()[:watermark.TenureSize]
+		return s.replica.Write(ctx, append(s.forgetOldCounts(), putOp(t.fence(), nil))...)
 	})
 }
 
@@ -185,6 +186,10 @@ func (t *tenure) save(ctx context.Context, group []commit) error {
 	for _, c := range group {
 		ops = append(ops, c.ops...)
 	}
+	progress := t.next(group)
+	if progress != nil {
+		ops = append(ops, progress.op())
+	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	var fence replica.Count
@@ -200,6 +205,9 @@ func (t *tenure) save(ctx context.Context, group []commit) error {
 	t.version++
 	if fence.Writes != t.version {
 		return errFenced
+	}
+	if progress != nil {
+		t.store.progress.Store(progress)
 	}
 	for _, c := range group {
 		if c.shard != nil {

@@ -36,8 +36,9 @@ func newCell(t *testing.T, size int) (nodes []*node) {
 		n := new(node)
 		n.cfg = Config{
 			Dir: t.TempDir(), Places: 4, Size: 1, Keep: time.Hour, Methods: new(peer.Mux), Others: n.ways,
-			Now: func() time.Time { return time.Unix(1e9+clock.Add(1), 0) },
-			Log: slog.New(slog.NewTextHandler(&n.log, nil)),
+			Witness: func() error { return errors.New("no relay answers") },
+			Now:     func() time.Time { return time.Unix(1e9+clock.Add(1), 0) },
+			Log:     slog.New(slog.NewTextHandler(&n.log, nil)),
 		}
 		n.open(t)
 		for _, other := range nodes {
@@ -146,6 +147,25 @@ func TestRowsOutlastRestartsOnlyWhileSomeNodeRuns(t *testing.T) {
 	cell[0].want(t, 1, "A...")
 	cell[1].want(t, 1, "A...")
 	cell[2].want(t, 1, "")
+}
+
+func TestRowsAndTheNameOutlastTheWholeCellOnlyWithAWitness(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	name := n.Name()
+	doubt := n.cfg.Witness
+	n.cfg.Witness = func() error { return nil }
+	n.start(t)
+	n.want(t, 1, "abcd")
+	if n.Name() != name {
+		t.Error("the shelf has kept its rows, and not its name")
+	}
+	n.cfg.Witness = doubt
+	n.start(t)
+	n.want(t, 1, "")
+	if n.Name() == name {
+		t.Error("the shelf has kept its name, and not its rows")
+	}
 }
 
 func TestARowIsPutTogetherFromTheLatestOfEachPlace(t *testing.T) {

@@ -1,0 +1,63 @@
+package intakeport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/hop/watermark"
+	"example.org/wick/sphinx"
+)
+
+// records are what the relays of the first layer have handed back.
+type records struct {
+	mu      sync.Mutex
+	byRelay map[sphinx.NodeID]watermark.Record
+}
+
+// Mark is for the Station.
+func (s *Server) Mark() (watermark.Mark, bool) { return s.Watermark() }
+
+// Recorded is for the Station.
+func (s *Server) Recorded(relay sphinx.NodeID, r watermark.Record) {
+	s.records.mu.Lock()
+	defer s.records.mu.Unlock()
+	s.records.byRelay[relay] = r
+}
+
+// AwaitWatermarks returns all that the first layer remembers of this node's cell, as of some time since the Server began to run.
+// It needs a view. It fails if a relay's record is incomplete, or if one that the view lists has not answered when ctx ends.
+func (s *Server) AwaitWatermarks(ctx context.Context) (marks []watermark.Mark, err error) {
+	for {
+		all, silent := s.records.of(s.View().Nodes(0))
+		if slices.ContainsFunc(all, func(r watermark.Record) bool { return !r.Complete }) {
+			return nil, errIncomplete
+		}
+		if len(silent) == 0 {
+			for _, r := range all {
+				marks = append(marks, r.Marks...)
+			}
+			return marks, nil
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("the relays %v of the first layer have not answered", silent)
+		}
+		when.Sleep(ctx, serverTick/2)
+	}
+}
+
+// of returns the records of some relays, and which of those have given none.
+func (r *records) of(relays []sphinx.Ref) (all []watermark.Record, silent []sphinx.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, relay := range relays {
+		if record, answered := r.byRelay[relay.Node]; answered {
+			all = append(all, record)
+		} else {
+			silent = append(silent, relay.Node)
+		}
+	}
+	return all, silent
+}
