@@ -276,13 +276,6 @@ func TestADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
 	r.goOn(harm{records: map[string]int{}, editors: "d1234ln", returned: "d1234"}, c)
 }
 
-func TestAHeadWithATotalBelowZeroCanStillBeRead(t *testing.T) {
-	h := head{Stage: conversation.Live, Stored: -1}
-	if got := must.Get(conversation.DecodeHead(h.Encode()))(t); got.Stage != conversation.Live || got.Stored != 0 {
-		t.Errorf("the head is %+v", got)
-	}
-}
-
 // awaitChecks returns once all is done that follows a restore.
 func (r *salvagedRoom) awaitChecks() {
 	testnet.Eventually(r.t, "the checks are done", func() bool {

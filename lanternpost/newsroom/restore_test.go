@@ -120,40 +120,39 @@ func TestAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive(t *testing.T
 	}
 }
 
-// A shutFolder takes no memo.
-type shutFolder struct{ newsroom.Folder }
+// A shutFolder takes no memo until it is opened.
+type shutFolder struct {
+	newsroom.Folder
+	open atomic.Bool
+}
 
-func (f shutFolder) Put(ctx context.Context, name string, n int, part []byte) error {
-	if strings.HasSuffix(name, "-memo") {
+func (f *shutFolder) Put(ctx context.Context, name string, n int, part []byte) error {
+	if strings.HasSuffix(name, "-memo") && !f.open.Load() {
 		return errors.New("it is down")
 	}
 	return f.Folder.Put(ctx, name, n, part)
 }
 
-func voidWithoutMemo(t *testing.T) (r *rig.Rig, s *rig.Source, restore func()) {
-	r = rig.Start(t, 1, 0, newsroom.Config{Archive: shutFolder{newsroom.Folder(t.TempDir())}})
-	sources, restore := tipAndBackUp(t, r, 1)
-	must.Succeed(t, sources[0].Void(testservice.Context(t)))
-	return r, sources[0], restore
-}
-
-func TestVoidingDoesNotWaitForTheArchive(t *testing.T) {
+func TestAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
 	t.Parallel()
-	r, s, _ := voidWithoutMemo(t)
+	ctx := testservice.Context(t)
+	folder := &shutFolder{Folder: newsroom.Folder(t.TempDir())}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	sources, restore := tipAndBackUp(t, r, 1)
+	s := sources[0]
+	go s.Void(ctx)
+	testnet.Eventually(t, "it is void", func() bool { return must.Get(r.Rooms[0].Look(ctx, s.ID))(t).Void })
 	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a return by the void codename gives %v", err)
 	}
-}
-
-func TestAVoidCodenameStaysVoidThoughTheArchiveWasDownUntilTheRestore(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, 318) {
-		return
+	if s.Status(ctx).Voided {
+		t.Fatal("the source is told that it is certain, and a restore would undo it")
 	}
-	r, s, restore := voidWithoutMemo(t)
+	folder.open.Store(true)
+	testnet.Eventually(t, "the source is told", func() bool { return s.Status(ctx).Voided })
 	restore()
 	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
-		t.Errorf("a return by the void codename gives %v", err)
+		t.Errorf("after a restore, it gives %v", err)
 	}
 }
 

@@ -1,0 +1,187 @@
+package intake_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+// A diary is a service that appends to one record of a box whatever its sessions write, and whatever is posted to it.
+type diary struct {
+	*testservice.Service
+	t *testing.T
+}
+
+const (
+	newDiary   intake.SessionMethod[struct{}, wick.SessionID] = "diary.new/1"
+	postDiary  intake.SessionMethod[string, string]           = "diary.post/1"
+	leaveDiary intake.SessionMethod[struct{}, struct{}]       = "diary.leave/1"
+)
+
+func fileDiary(tx *wick.Tx) error {
+	if _, attached := intake.Box(tx); !attached {
+		return nil
+	}
+	for _, st := range tx.Status().Streams {
+		if got := tx.Peek(st.ID); len(got) > 0 {
+			tx.Put("log", slices.Concat(tx.Get("log"), got))
+			tx.Release(st.ID, len(got))
+		}
+	}
+	return nil
+}
+
+func startDiary(t *testing.T, nodes int) diary {
+	t.Parallel()
+	d := diary{testservice.Start(t, testnet.Options{Intakes: nodes}, intake.Config{Handle: fileDiary, PackTables: []string{"log"}}), t}
+	for _, n := range d.Nodes {
+		serveDiary(n)
+	}
+	return d
+}
+
+func serveDiary(n *intake.Node) {
+	newDiary.Serve(n, func(tx *wick.Tx, _ struct{}) (wick.SessionID, error) {
+		tx.Put("log", []byte(";"))
+		return intake.NewBox(tx), nil
+	})
+	postDiary.Serve(n, func(tx *wick.Tx, line string) (string, error) {
+		if log := string(tx.Get("log")); !strings.Contains(log, ";"+line) {
+			tx.Put("log", []byte(log+line))
+		}
+		return string(tx.Get("log")), nil
+	})
+	leaveDiary.Serve(n, func(tx *wick.Tx, _ struct{}) (struct{}, error) {
+		err := fileDiary(tx)
+		tx.Abort("replaced")
+		intake.Detach(tx)
+		return struct{}{}, err
+	})
+}
+
+// dial returns a session that the service has seen, in a shard.
+func (d diary) dial(shard wick.Shard) *wick.Session {
+	cfg := d.Source()
+	cfg.Shard = &shard
+	session := must.Get(d.Dial(cfg))(d.t)
+	testnet.Eventually(d.t, "the service sees it", func() bool {
+		_, err := d.Nodes[0].Status(d.t.Context(), session.ID())
+		return err == nil
+	})
+	return session
+}
+
+func (d diary) attach(session *wick.Session, box wick.SessionID) {
+	testnet.Eventually(d.t, "the attachment", func() bool {
+		must.Get(leaveDiary.Ask(d.t.Context(), d.Nodes[0], box, struct{}{}))(d.t)
+		return slices.ContainsFunc(d.Nodes, func(n *intake.Node) bool { return n.Attach(session.ID(), box, fileDiary) == nil })
+	})
+}
+
+func (d diary) write(session *wick.Session, text string) {
+	stream := must.Get(session.OpenStream(d.t.Context(), wick.Interactive))(d.t)
+	must.Get(stream.Write([]byte(text)))(d.t)
+	must.Succeed(d.t, stream.WaitSaved(d.t.Context()))
+}
+
+func TestABoxPassesFromSessionToSessionWhileNodesStop(t *testing.T) {
+	d := startDiary(t, 3)
+	ctx := t.Context()
+	box := must.Get(newDiary.Ask(ctx, d.Nodes[0], d.dial(7).ID(), struct{}{}))(t)
+	var stop atomic.Bool
+	posted := make(chan int)
+	desk := d.Nodes[0]
+	go func() {
+		count := 0
+		for !stop.Load() && ctx.Err() == nil {
+			if _, err := postDiary.Ask(ctx, desk, box, fmt.Sprintf("e%d;", count)); err == nil {
+				count++
+			}
+		}
+		posted <- count
+	}()
+	const sessions = 6
+	for i := range sessions {
+		session := d.dial(7)
+		d.attach(session, box)
+		d.write(session, fmt.Sprintf("s%d;", i))
+		if victim := 1 + i/2; i%2 == 1 && victim < 3 {
+			d.Stop(victim)
+			d.StartNodes([]int{victim})
+			serveDiary(d.Nodes[victim])
+		}
+	}
+	stop.Store(true)
+	want := map[byte]int{'e': <-posted, 's': sessions}
+	next := map[byte]int{}
+	for line := range strings.FieldsFuncSeq(must.Get(postDiary.Ask(ctx, desk, box, ""))(t), func(r rune) bool { return r == ';' }) {
+		if line[1:] != fmt.Sprint(next[line[0]]) {
+			t.Fatalf("%s is out of place", line)
+		}
+		next[line[0]]++
+	}
+	if next['e'] != want['e'] || next['s'] != want['s'] {
+		t.Errorf("got %v, want %v", next, want)
+	}
+}
+
+func TestABoxHasOneSessionOfItsOwnShard(t *testing.T) {
+	d := startDiary(t, 1)
+	ctx, node := t.Context(), d.Nodes[0]
+	box := must.Get(newDiary.Ask(ctx, node, d.dial(7).ID(), struct{}{}))(t)
+	second := d.dial(7)
+	if err := node.Attach(second.ID(), box, fileDiary); !errors.Is(err, intake.ErrAttached) {
+		t.Errorf("a second session gives %v", err)
+	}
+	must.Get(leaveDiary.Ask(ctx, node, box, struct{}{}))(t)
+	if node.Attach(d.dial(8).ID(), box, fileDiary) == nil {
+		t.Error("a session of another shard is attached")
+	}
+	undone := errors.New("undone")
+	err := node.Attach(second.ID(), box, func(tx *wick.Tx) error {
+		tx.Put("log", append(tx.Get("log"), "lost;"...))
+		return undone
+	})
+	if err != undone {
+		t.Errorf("a step that fails gives %v", err)
+	}
+	must.Get(postDiary.Ask(ctx, node, box, "between;"))(t)
+	must.Succeed(t, node.Attach(second.ID(), box, fileDiary))
+	d.write(second, "after;")
+	if log := must.Get(postDiary.Ask(ctx, node, box, ""))(t); log != ";between;after;" {
+		t.Errorf("the box has %q", log)
+	}
+}
+
+func TestABoxIsPackedWhenItsSessionRetiresAndCanBeAttachedAgain(t *testing.T) {
+	d := startDiary(t, 1)
+	ctx, node := t.Context(), d.Nodes[0]
+	var hasKey atomic.Bool
+	go node.Watch(ctx, "log", func(r intake.Record) { hasKey.Store(r.Value != nil) })
+	first := d.dial(7)
+	box := must.Get(newDiary.Ask(ctx, node, first.ID(), struct{}{}))(t)
+	testnet.Eventually(t, "its record", hasKey.Load)
+	must.Succeed(t, first.End(ctx))
+	testnet.Eventually(t, "it is packed", func() bool { return !hasKey.Load() })
+	if status := must.Get(node.Status(ctx, box))(t); status.State != wick.Ended {
+		t.Errorf("the box says that its session is %v", status.State)
+	}
+	if _, err := node.Status(ctx, first.ID()); !errors.Is(err, intake.ErrNoSession) {
+		t.Errorf("the session gives %v", err)
+	}
+	second := d.dial(7)
+	must.Succeed(t, node.Attach(second.ID(), box, fileDiary))
+	d.write(second, "again;")
+	if log := must.Get(postDiary.Ask(ctx, node, box, ""))(t); log != ";again;" {
+		t.Errorf("the box has %q", log)
+	}
+}
