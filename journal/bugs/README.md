@@ -24,7 +24,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [093](bug-093-an-upload-timed-as-a-hang.md): a browser test gave an upload hardly more time than it is meant to take.
 - [094](bug-094-two-tests-and-the-nodes-own-upkeep.md): two tests of the spool forgot the node's own upkeep.
 - [095](bug-095-the-trial-of-sectors-reused-a-block.md): the check's trial of unreadable sectors failed by its own fault.
-- [096](bug-096-an-old-folder-repeats-an-unknown.md): the check believes an "unknown" that an old copy of a folder repeats (open).
+- [096](bug-096-an-old-folder-repeats-an-unknown.md): the check believes an "unknown" that an old copy of a folder repeats.
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
@@ -291,8 +291,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [690](bug-690-an-old-message-passed-for-an-unsent-one.md): a message that never arrived vanished, because an old one had its words.
 - [691](bug-691-a-message-taken-for-a-no.md): a message was taken for a "no", and dropped.
 - [692](bug-692-a-document-taken-for-a-deleted-one.md): a document that was cut off was taken for a deleted one, and erased.
-- [693](bug-693-a-deleted-document-hides-a-lost-one.md): another device's deleted document can hide one that a restore lost (open).
-- [694](bug-694-a-reply-after-the-last-yes.md): a reply that comes after the last yes to voiding is erased unseen (open).
+- [693](bug-693-a-deleted-document-hides-a-lost-one.md): another device's deleted document can hide one that a restore lost.
+- [694](bug-694-a-reply-after-the-last-yes.md): a reply that comes after the last yes to voiding is erased unseen.
 - [695](bug-695-other-ways-to-purge-an-only-copy.md): a salvage's checks had five more ways to drop the only copy of what a return had copied.
 - [696](bug-696-an-only-copy-that-no-entry-names.md): a salvage dropped the only copy of a packed session that no shared entry named.
 - [697](bug-697-a-scrap-behind-a-fold.md): after a salvage, a scrap of messages stays unlisted though it has the only copy of some.
@@ -341,9 +341,9 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [786](bug-786-a-desk-borne-out-by-its-own-lines.md): a desk that is ahead of a sole authority is borne out by its own audit lines (open).
 - [790](bug-790-a-recalled-cell-was-not-waited-for.md): a restored cell did not wait for one that it had recalled.
 - [791](bug-791-a-reply-erased-unseen.md): a reply that came during the question about voiding was erased unseen.
-- [792](bug-792-a-deleted-document-that-was-never-acknowledged.md): a document that was deleted can go again by itself (open).
-- [793](bug-793-a-document-from-another-device.md): a document from another device can stay marked as missing (open).
-- [794](bug-794-a-deletion-is-told-only-on-a-return.md): a source hears of a deleted document only on a return (open).
+- [792](bug-792-a-deleted-document-that-was-never-acknowledged.md): a document that was deleted can go again by itself.
+- [793](bug-793-a-document-from-another-device.md): a document from another device can stay marked as missing.
+- [794](bug-794-a-deletion-is-told-only-on-a-return.md): a source hears of a deleted document only on a return.
 - [795](bug-795-a-reader-skipped-whole-tables.md): a reader skipped whole tables of a session that was being unpacked.
 - [805](bug-805-a-spare-could-keep-its-time-of-day.md): after going back, a spare would have kept its time of day.
 - [845](bug-845-a-revocation-that-revoked-nothing.md): a revocation from old copies revoked nothing, and succeeded.

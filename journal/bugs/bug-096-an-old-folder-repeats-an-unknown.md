@@ -1,4 +1,4 @@
-# 096: the check believes an "unknown" that an old copy of a folder repeats (open)
+# 096: the check believes an "unknown" that an old copy of a folder repeats
 
 **How it showed.** `go run ./check run 28732 --storm 150s --gap 7s --longest 50s --sources 40` failed at 18e5b102. It was run once.
 
@@ -14,3 +14,5 @@ By reading, the source's own program cannot, since it names a session's folder o
 **Not mended,** for want of time. The check's source should believe `ErrUnknown` only from a session that it has just opened, and the judge should know a denial that an old copy has brought back. No test shows it: the seed does so only if the copy falls in that second.
 
 **Found by** the last check of the promises, on the real programs.
+
+**Mended** with [permanent names](../device.md). A denial counts only in the run that asked for it. One that is found in a folder, or that answers an earlier run's hello, is asked again. `TestAnOldFolderRepeatsNoDenial`.

@@ -60,3 +60,5 @@ have to keep every session that a conversation has had, or name each reply on th
 **Found by,** for the cases across a restore, a tester of the fix for 216, by reading, and then on the real programs.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
+
+**Mended** with [permanent names](../device.md). Two replies have two IDs, so nothing is guessed from words or times. `TestRepliesAreToldApartByTheirIDsAlone`.

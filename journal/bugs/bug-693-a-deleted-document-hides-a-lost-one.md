@@ -1,4 +1,4 @@
-# 693: another device's deleted document can hide one that a restore lost (open)
+# 693: another device's deleted document can hide one that a restore lost
 
 **How it showed.** A restore lost a document that had had its receipt. A second device sent another, which took its number, and an editor deleted that.
 The first device reconnected, showed its own as no longer on the servers, and exited with 0. Without the deletion it asks for it again. 201882ef exits with 0 too.
@@ -10,3 +10,5 @@ The first device reconnected, showed its own as no longer on the servers, and ex
 **Test.** `TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost`, which is expected to fail.
 
 **Found by** a tester of the source's program, on the real programs.
+
+**Mended** with [permanent names](../device.md). The lost document's ID has no state, so it shows as lost. `TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost`.

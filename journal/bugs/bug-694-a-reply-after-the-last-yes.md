@@ -1,4 +1,4 @@
-# 694: a reply that comes after the last yes to voiding is erased unseen (open)
+# 694: a reply that comes after the last yes to voiding is erased unseen
 
 **How it showed.** An editor replied just before a source said yes. The desk showed the reply as saved by the source, who never saw it.
 
@@ -9,3 +9,5 @@
 **Test.** `TestVoidingShowsAReplyThatCameAfterTheLastYes`, which is expected to fail.
 
 **Found by** a tester of the source's program, on the real programs.
+
+**Mended** with [permanent names](../device.md). A voiding names the last reply that was shown, and editors see later ones as not seen. `TestAReplyThatCameAfterTheLastYesIsShownOrElseNotCalledSaved`.

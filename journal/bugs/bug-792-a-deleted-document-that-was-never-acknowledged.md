@@ -1,4 +1,4 @@
-# 792: a document that was deleted can go again by itself (open)
+# 792: a document that was deleted can go again by itself
 
 **How it showed.** As [735](bug-735-a-deleted-document-went-again.md), with a document of 200 bytes, whose source was closed before it had heard even of the offer. Since [692](bug-692-a-document-taken-for-a-deleted-one.md), one of 300 kB does the same if the last acknowledgement was not heard.
 
@@ -9,3 +9,5 @@
 **Test.** `TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain`, which is expected to fail.
 
 **Found by** a tester of the source's program, on the real programs.
+
+**Mended** with [permanent names](../device.md). Its ID answers "deleted". `TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain`.

@@ -1,4 +1,4 @@
-# 793: a document from another device can stay marked as missing (open)
+# 793: a document from another device can stay marked as missing
 
 **How it showed.** A sealed document was sent from one device, and came back to a second. The conversation was deleted. The second sent the same file again, and still said that the newsroom no longer had it.
 By reading, it also asks for a document that was cut off on the first, arrived later, and was deleted.
@@ -10,3 +10,5 @@ By reading, it also asks for a document that was cut off on the first, arrived l
 **Test.** `TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain`, which is expected to fail.
 
 **Found by** a tester of the source's program, on the real programs.
+
+**Mended** with [permanent names](../device.md). The offer has the original's hash, hidden under a key of the codename, so any device knows the file again. `TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain`.

@@ -1,4 +1,4 @@
-# 794: a source hears of a deleted document only on a return (open)
+# 794: a source hears of a deleted document only on a return
 
 **How it showed.** An editor deleted a document that had had its receipt. The source's program, connected, went on showing it as received in full.
 
@@ -9,3 +9,5 @@
 **Test.** `TestASourceIsToldOfADeletedDocumentWithinItsSession`, which is expected to fail.
 
 **Found by** a tester of the source's program, on the real programs.
+
+**Mended** with [permanent names](../device.md). The newsroom sends the document's state at once. `TestASourceIsToldOfADeletedDocumentWithinItsSession`.
