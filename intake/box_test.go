@@ -136,7 +136,8 @@ func TestABoxPassesFromSessionToSessionWhileNodesStop(t *testing.T) {
 
 func TestABoxHasOneSessionOfItsOwnShard(t *testing.T) {
 	d := startDiary(t, 1)
-	ctx, node := t.Context(), d.Nodes[0]
+	ctx := t.Context()
+	node := d.Nodes[0]
 	box := must.Get(newDiary.Ask(ctx, node, d.dial(7).ID(), struct{}{}))(t)
 	second := d.dial(7)
 	if err := node.Attach(second.ID(), box, fileDiary); !errors.Is(err, intake.ErrAttached) {
@@ -164,7 +165,8 @@ func TestABoxHasOneSessionOfItsOwnShard(t *testing.T) {
 
 func TestABoxIsPackedWhenItsSessionRetiresAndCanBeAttachedAgain(t *testing.T) {
 	d := startDiary(t, 1)
-	ctx, node := t.Context(), d.Nodes[0]
+	ctx := t.Context()
+	node := d.Nodes[0]
 	var hasKey atomic.Bool
 	go node.Watch(ctx, "log", func(r intake.Record) { hasKey.Store(r.Value != nil) })
 	first := d.dial(7)

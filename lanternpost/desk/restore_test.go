@@ -210,7 +210,8 @@ func TestEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
 	s.Say("a tip")
 	must.Succeed(t, s.WaitSent(t.Context()))
 	s.Close()
-	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	page := "/c/" + s.ID.String()
+	api := "/api/conversations/" + s.ID.String()
 	for _, path := range []string{"/", page, "/api/conversations", api} {
 		if strings.Contains(ada.want(200, "GET", path, nil), "restored") {
 			t.Errorf("%s tells of a restore before there is any", path)

@@ -52,7 +52,8 @@ func (n *Newsroom) pointer(ctx context.Context, name lanternpost.ID) (p pointer,
 	}
 	key := conversation.PointerKey(salt, name)
 	p.entry, err = n.node.Get(ctx, key)
-	p.entry.Key, p.Name = key, name
+	p.entry.Key = key
+	p.Name = name
 	for _, stored := range conversation.DecodePointers(p.entry.Value) {
 		if stored.Name == name {
 			p.Box = stored.Box

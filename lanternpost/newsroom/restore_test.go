@@ -213,7 +213,8 @@ func TestARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, restore := tipAndBackUp(t, r, 2)
-	away, moving := sources[0], sources[1]
+	away := sources[0]
+	moving := sources[1]
 	if !r.Rooms[0].Restored().IsZero() || !must.Get(r.Rooms[0].Look(ctx, away.ID))(t).Restored.IsZero() {
 		t.Error("a restore is told of before there is any")
 	}

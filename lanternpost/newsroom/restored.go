@@ -110,7 +110,8 @@ func (n *Newsroom) checkEraOnce(ctx context.Context) {
 			err = n.mendCell(ctx)
 			mended = err == nil
 		}
-		if err = errors.Join(err, n.heedMemos(ctx)); err == nil {
+		err = errors.Join(err, n.heedMemos(ctx))
+		if err == nil {
 			err = n.node.Swap(ctx, intake.Entry{Key: checkedKey, Version: checked.Version, Value: []byte(n.noteText())})
 		}
 		if err == nil || sleep(ctx, pause) != nil {
@@ -155,7 +156,8 @@ func (n *Newsroom) mendCell(ctx context.Context) error {
 	failures = errors.Join(failures, n.stepBoxes(ctx, c), n.stepVisits(ctx))
 	for _, e := range salvages {
 		_, err := announceMethod.Ask(ctx, n.node, boxFor(e.Key, n.node.Cell()), fmt.Sprintf(noteSalvaged, e.Value))
-		if failures = errors.Join(failures, err); failures == nil {
+		failures = errors.Join(failures, err)
+		if failures == nil {
 			failures = n.node.Swap(ctx, intake.Entry{Key: e.Key, Version: e.Version})
 		}
 	}
@@ -253,7 +255,8 @@ func (n *Newsroom) mendPointer(ctx context.Context, name lanternpost.ID, boxes [
 		}
 		leaving := h.Stage == conversation.Deleting || h.Apart && h.Lookup == name
 		if slices.Contains(h.Names(box), name) && !leaving && h.Opened.After(opened) {
-			winner, opened = box, h.Opened
+			winner = box
+			opened = h.Opened
 		}
 	}
 	if winner != p.Box {

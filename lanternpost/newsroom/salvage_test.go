@@ -94,7 +94,8 @@ const editorsKey = conversation.IDTable + "editors"
 func TestASalvageShowsNoRestrictedConversationToOthers(t *testing.T) {
 	r := startSalvagedRoom(t)
 	r.damage = r.loseLog
-	const head, open = conversation.HeadKey, conversation.OpenKey
+	const head = conversation.HeadKey
+	const open = conversation.OpenKey
 	cases := []struct {
 		lost, behind []string
 		ended, state bool // it has ended; its session's state is lost
@@ -146,7 +147,8 @@ func TestAHeadThatASalvageMayHaveLeftBehindIsNotReadUntilItIsChecked(t *testing.
 	r.end(c)
 	before := r.saved(c.box)
 	must.Succeed(t, r.Change(r.ctx, c.ID(), Change{Editors: &[]string{"ada"}}))
-	r.damage, r.unwatched = r.loseLog, true
+	r.damage = r.loseLog
+	r.unwatched = true
 	r.salvage(map[wick.SessionID]records{c.box: {conversation.HeadKey: before[conversation.HeadKey], itsState: c.session()}})
 	if s := must.Get(r.Summary(r.ctx, &Card{Place: Place{ID: c.ID()}, Box: c.box}))(t); s != nil && s.Admits("bob") {
 		t.Errorf("a list would show %q", s.Preview)
@@ -183,7 +185,8 @@ func TestAConversationThatLosesItsHeadAndItsPointerIsFound(t *testing.T) {
 			r.point(source.secret.ID(), wick.SessionID{})
 			c.lost[itsState] = source.session()
 			r.salvage(map[wick.SessionID]records{source.box: c.lost})
-			c.harm.ended, c.harm.records = true, map[string]int{}
+			c.harm.ended = true
+			c.harm.records = map[string]int{}
 			r.goOn(c.harm, source)
 		})
 	}

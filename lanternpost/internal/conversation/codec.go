@@ -272,7 +272,8 @@ func (d *Document) Encode() []byte { return marshal(d) }
 
 // DecodeDocument fails if nothing is stored.
 func DecodeDocument(stored []byte) (d Document, err error) {
-	if err = json.Unmarshal(stored, &d); err == nil && d.Document == nil {
+	err = json.Unmarshal(stored, &d)
+	if err == nil && d.Document == nil {
 		err = errors.New("a document's record describes none")
 	}
 	return d, err

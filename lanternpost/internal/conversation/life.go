@@ -31,7 +31,9 @@ func Begin(v *VisitStep, w World) *Step {
 	var mark [8]byte
 	rand.Read(mark[:])
 	s.Summary = Summary{ID: lanternpost.ID(w.Box), Opened: now, Active: now, Mark: int64(binary.BigEndian.Uint64(mark[:])>>2) + 1}
-	s.Stage, s.Lookup, s.Era = Claiming, v.Lookup, w.Era
+	s.Stage = Claiming
+	s.Lookup = v.Lookup
+	s.Era = w.Era
 	s.Attachment = Attachment{Session: w.Session, Chat: v.Chat}
 	if v.saved != nil {
 		s.tx.Delete(VisitKey)

@@ -54,7 +54,8 @@ func (s *Step) Loads() (loads []*Load, err error) {
 			continue
 		}
 		l := &Load{Upload: u, Bytes: bytes.Clone(s.tx.PeekFirst(u.Stream, int(size)))}
-		if l.Document, err = s.document(u.Position); err != nil {
+		l.Document, err = s.document(u.Position)
+		if err != nil {
 			return nil, err
 		}
 		loads = append(loads, l)

@@ -124,7 +124,8 @@ func (s *Step) noteRestore() {
 	if at.IsZero() {
 		at = s.world.Now()
 	}
-	s.Restored, s.RestoredAt = DayOf(at), s.Entries
+	s.Restored = DayOf(at)
+	s.RestoredAt = s.Entries
 	s.notify(s.restoredFrame())
 }
 

@@ -24,10 +24,12 @@ func (s *Step) receive() (err error) {
 	for err == nil {
 		var frame format.Frame
 		var size int
-		if frame, size, err = format.Decode(arrived[used:]); frame == nil {
+		frame, size, err = format.Decode(arrived[used:])
+		if frame == nil {
 			break
 		}
-		if err = s.take(frame, &run); err == nil {
+		err = s.take(frame, &run)
+		if err == nil {
 			used += size
 		}
 	}

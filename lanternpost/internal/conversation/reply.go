@@ -36,7 +36,8 @@ func (s *Step) Accept(m Message) (position int, err error) {
 			return 0, lanternpost.ErrFull
 		}
 		s.Weight[lanternpost.FromEditor] = weight
-		r.Kind, r.Entry = lanternpost.FromEditor, mark.entry
+		r.Kind = lanternpost.FromEditor
+		r.Entry = mark.entry
 	}
 	s.keepMark(mark)
 	return s.file(r)[0].Position, nil

@@ -176,10 +176,12 @@ func (s *Step) tellStates() (done bool) {
 
 // overlap returns the part of a span from the first of its IDs that is asked about to the last.
 func overlap(sent format.Span, ask format.Ask) format.Span {
-	first, last := sent.Last()+1, sent.First-1
+	first := sent.Last() + 1
+	last := sent.First - 1
 	for _, span := range ask {
 		if from, to := max(span.First, sent.First), min(span.Last(), sent.Last()); from <= to {
-			first, last = min(first, from), max(last, to)
+			first = min(first, from)
+			last = max(last, to)
 		}
 	}
 	if first > last {
@@ -259,7 +261,8 @@ func (s *Step) framesOf(position int, r Run) (frames []byte) {
 		e.Kind = format.Reply
 	}
 	for i, text := range r.Texts {
-		e.ID, e.Body = r.Entry+format.EntryID(i), text
+		e.ID = r.Entry + format.EntryID(i)
+		e.Body = text
 		if r.Entry == 0 {
 			e.ID = format.LegacyID(e.Kind, r.Seq+i, text)
 		}

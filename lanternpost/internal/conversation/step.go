@@ -109,7 +109,8 @@ type Step struct {
 func Open(tx Tx, w World) (*Step, error) {
 	s := &Step{tx: tx, world: w, status: tx.Status()}
 	var err error
-	if s.Head, err = DecodeHead(tx.Get(HeadKey)); err != nil {
+	s.Head, err = DecodeHead(tx.Get(HeadKey))
+	if err != nil {
 		return nil, err
 	}
 	headless := s.Stage == Absent && s.attached()

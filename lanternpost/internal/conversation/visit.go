@@ -147,7 +147,8 @@ func (v *VisitStep) Answered(behind wick.SessionID) bool {
 	if err != nil {
 		v.abort(reasonBusy) // the chat has room, unless its source has broken the rules
 	}
-	v.Behind, v.Probe = behind, end
+	v.Behind = behind
+	v.Probe = end
 	return false
 }
 
