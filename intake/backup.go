@@ -2,21 +2,29 @@ package intake
 
 import (
 	"archive/zip"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/internal/service/store"
-	"example.org/wick/internal/service/store/replica"
 )
 
 // ReadBackup tells of every record and shared entry in a file from `wick cluster backup`, in no order. It is for
 // a service that keeps more elsewhere, to see that it has all that they refer to. cfg is any node's.
 func ReadBackup(cfg Config, path string, record func(Record), entry func(Entry)) error {
+	return ReadBackupContext(context.Background(), cfg, path, record, entry)
+}
+
+// ReadBackupContext is ReadBackup, and stops when ctx ends.
+func ReadBackupContext(ctx context.Context, cfg Config, path string, record func(Record), entry func(Entry)) error {
 	keys, err := keyfile.Load(cfg.Key)
 	if err != nil {
 		return err
@@ -28,23 +36,20 @@ func ReadBackup(cfg Config, path string, record func(Record), entry func(Entry))
 		case strings.HasPrefix(e.Key, sharedSpace):
 			entry(shared(e))
 		}
-		return unpackAll(e, "", record)
+		return cmp.Or(ctx.Err(), unpackAll(e, "", record))
 	}
-	read := func(backup io.ReadCloser, err error) error {
-		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		return replica.ReadBackup(cfg.storeUnder(keys), backup, tell)
+	read := func(open func() (io.ReadCloser, error)) error {
+		cell := rewrite.Cell{Now: time.Now(), Revocations: int(keys.Charter.Revocations), PackTables: cfg.PackTables}
+		return rewrite.Of(ctx).ReadBackup(cfg.storeUnder(keys), cell, open, tell)
 	}
 	several, err := zip.OpenReader(path)
 	if err != nil {
-		return read(os.Open(path))
+		return read(func() (io.ReadCloser, error) { return os.Open(path) })
 	}
 	defer several.Close()
 	for number, file := range cells.PartsOf(&several.Reader) {
 		cfg.Cell = wick.Cell(number)
-		err = errors.Join(err, read(file.Open()))
+		err = errors.Join(err, read(file.Open))
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 		status.nodes = admin.Status(ctx)
 		return nil
 	})
-	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" }
+	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" && n.Paused == "" }
 	if len(s.cells) == 1 || !slices.ContainsFunc(status.nodes, serving) {
 		return status
 	}
@@ -109,6 +109,11 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 		status.state = &state
 	}
 	return status
+}
+
+// isPaused reports that every node waits for the operator.
+func (c cellStatus) isPaused() bool {
+	return len(c.nodes) > 0 && !slices.ContainsFunc(c.nodes, func(n replica.NodeStatus) bool { return n.Paused == "" && !n.Removed })
 }
 
 // printAlone is for a service with one cell, whose operator need not know the word.
@@ -134,6 +139,9 @@ func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 	case c.err != nil:
 		fmt.Fprintf(w, "Cell %d: %v\n", c.Number, c.err)
 		return false
+	case c.isPaused():
+		fmt.Fprintf(w, "Cell %d: paused\n", c.Number)
+		return printNodes(w, c.nodes)
 	case c.state == nil:
 		fmt.Fprintf(w, "Cell %d: not serving\n", c.Number)
 	default:
@@ -174,6 +182,9 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	case n.Waiting != "":
 		fmt.Fprintf(table, "%s\t-\t%d\t%s\t-\twaiting for %s\n", n.Address, n.Commit, n.Release, n.Waiting)
 		return false
+	case n.Paused != "":
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tpaused: %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Paused)
+		return true
 	case n.Withdrawn != "":
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Withdrawn)
 		return false

@@ -46,6 +46,9 @@ func (c *clusterFinishUpgrade) Run(ctx context.Context) error {
 		}
 	}
 	fmt.Printf("The upgrade is finished. The spool is at level %d, and earlier releases will refuse to start on it.\n", u.allKnow)
+	if u.paused {
+		fmt.Println("The nodes now convert it, and serve again once `wick cluster status` succeeds.")
+	}
 	return nil
 }
 
@@ -56,6 +59,7 @@ type upgrade struct {
 	allKnow  int
 	someKnow int
 	absent   []string // the nodes or cells that could not say
+	paused   bool     // some cell serves nobody until it is finished
 }
 
 func upgradeOf(states []cellStatus) (u upgrade) {
@@ -64,6 +68,7 @@ func upgradeOf(states []cellStatus) (u upgrade) {
 		if state.err != nil {
 			u.absent = append(u.absent, fmt.Sprint("cell ", state.Number))
 		}
+		u.paused = u.paused || state.isPaused()
 		for _, n := range state.nodes {
 			switch {
 			case n.Removed, n.Invited && !n.Up:
@@ -86,6 +91,9 @@ func upgradeOf(states []cellStatus) (u upgrade) {
 
 // print says what is left to do, if anything.
 func (u upgrade) print(w io.Writer) {
+	if u.paused {
+		fmt.Fprintln(w, "THE SERVICE IS PAUSED: this release cannot use the spool until `wick cluster finish-upgrade` has had it converted.")
+	}
 	switch {
 	case u.allKnow < u.highest:
 		fmt.Fprintln(w, "An upgrade is under way, and a cell already has the new formats, so that it cannot go back. Go on with the nodes that still run an earlier release.")

@@ -28,8 +28,10 @@ func TestGoldenBackup(t *testing.T) {
 		must.Succeed(t, Restore(patient(t), cfg, bytes.NewReader(sample)))
 		n := start(t, cfg)[0]
 		expectTip(t, n)
-		if level := must.Get(backupFormat.CheckLine(sample))(t); n.Level() != level {
-			t.Errorf("a backup of level %d was restored at %d", level, n.Level())
+		if level := must.Get(backupFormat.CheckLine(sample))(t); level < SpoolFormat.Oldest {
+			expectToConvert(t, n, SpoolFormat.Newest, level)
+		} else {
+			expectToConvert(t, n, level, 0)
 		}
 	}
 }
