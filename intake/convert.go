@@ -68,7 +68,7 @@ func (n *Node) tryToConvert() (why string, pause time.Duration, err error) {
 	began := time.Now()
 	n.log.Info("converting the spool")
 	err = conversion.Convert(rewrite.Cell{
-		Spool: liveSpool{n.ctx, n.store}, Now: n.Now(), Revocations: int(n.protocol.Revocations), PackTables: n.cfg.PackTables,
+		Spool: liveSpool{n.ctx, n.store}, Now: n.Now(), Era: n.Era(), Revocations: int(n.protocol.Revocations), PackTables: n.cfg.PackTables,
 	})
 	if errors.Is(err, store.ErrConflict) { // another node has led meanwhile
 		return why, convertEvery, nil

@@ -64,8 +64,17 @@ func (b *Bucket) Put(ctx context.Context, name string, n int, part []byte) error
 
 // Get implements Archive.
 func (b *Bucket) Get(ctx context.Context, name string, n int) ([]byte, error) {
-	key := name + "/" + strconv.Itoa(n)
-	object, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+	stored, err := b.object(ctx, name, n)
+	part, err := checkSum(stored, err)
+	if err == ErrLost {
+		err = b.confirmDamage(ctx, name, name+"/"+strconv.Itoa(n), len(stored))
+	}
+	return part, err
+}
+
+// object returns a part as it is stored.
+func (b *Bucket) object(ctx context.Context, name string, n int) ([]byte, error) {
+	object, err := b.client.GetObject(ctx, b.name, name+"/"+strconv.Itoa(n), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -74,11 +83,7 @@ func (b *Bucket) Get(ctx context.Context, name string, n int) ([]byte, error) {
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
-	part, err := checkSum(stored, err)
-	if err == ErrLost {
-		err = b.confirmDamage(ctx, name, key, len(stored))
-	}
-	return part, err
+	return stored, err
 }
 
 // confirmDamage returns [ErrLost] only if the store lists what was read, or an empty part. A proxy's page has no checksum either.

@@ -41,8 +41,9 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 	documents := map[wick.SessionID][]conversation.Document{}
 	spooled := map[string]bool{}
 	void := map[wick.SessionID]bool{} // their records are on the way out
+	cfg.PackTables = packTables
 	var unread error
-	err = intake.ReadBackup(cfg, backup, func(r intake.Record) {
+	err = intake.ReadBackupContext(converting(context.Background(), nil), cfg, backup, func(r intake.Record) {
 		var document conversation.Document
 		switch {
 		case r.Key == conversation.HeadKey:

@@ -64,6 +64,13 @@ func buildPrevious(t *testing.T) build {
 	if commit == "" {
 		commit = previousRelease(t)
 	}
+	return buildCommit(t, commit)
+}
+
+func buildCommit(t *testing.T, commit string) build {
+	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
+		t.Skip("this copy has no history that holds", commit)
+	}
 	source := t.TempDir()
 	archive := filepath.Join(t.TempDir(), "source.tar")
 	output(t, root, "git", "archive", "-o", archive, commit)
@@ -98,8 +105,8 @@ func buildNext(t *testing.T) build {
 	o.replace("internal/network/link/link.go", "NextProtos: append(protocols, ", "NextProtos: append(offerNext(protocols), ")
 	o.add("internal/network/link", "link.go")
 	o.raise("internal/protocol/session/handshake.go", "session protocol")
-	o.raise("lanternpost/internal/format/frame.go", "tip line")
-	o.raise("lanternpost/source/settings.go", "source's folder")
+	o.replace("lanternpost/internal/format/frame.go", "Newest: Version}", "Newest: Version + 1}")
+	o.raise("lanternpost/internal/device/model.go", "source's folder")
 	return compile(t, "next", root, o.files)
 }
 

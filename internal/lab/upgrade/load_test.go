@@ -6,6 +6,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -78,9 +79,15 @@ func (l *load) begin(cell wick.Cell) *talk {
 	cfg.Events.Received = func(lanternpost.Entry) { k.received.Add(1) }
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
-	k.id = cfg.Secret.ID()
 	k.Conversation = must.Get(lanternpost.Open(ctx, l.address, cfg))(l.t)
 	l.t.Cleanup(func() { k.Close() })
+	eventually(l.t, "a conversation to get its ID", func() error {
+		k.id = k.ID()
+		if k.id == (lanternpost.ID{}) {
+			return errors.New("it has not been welcomed")
+		}
+		return nil
+	})
 	return k
 }
 

@@ -5,8 +5,10 @@ package upgrade
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -48,7 +50,7 @@ func awaitLine(t *testing.T, screen *bufio.Scanner, text string) {
 
 // begin begins a conversation. The program ends with its input, once the newsroom has all that it was given.
 func (v *visitor) begin(b build, meanwhile func(screen *bufio.Scanner)) {
-	v.said = []string{"a first tip"}
+	v.said = []string{"a first tip about " + rand.Text()}
 	ctx, cancel := context.WithTimeout(v.t.Context(), patience)
 	defer cancel()
 	cmd := v.chat(ctx, b)
@@ -95,8 +97,20 @@ func (v *visitor) tryOld(old build) (refused bool) {
 	return true
 }
 
+// find returns the ID of the one conversation that has the first tip.
+func (v *visitor) find() lanternpost.ID {
+	var found struct{ Conversations []struct{ ID lanternpost.ID } }
+	eventually(v.t, "a search to find a first tip", func() error {
+		if err := v.api("/api/conversations?q="+url.QueryEscape(v.said[0]), nil, &found); err != nil || len(found.Conversations) == 1 {
+			return err
+		}
+		return fmt.Errorf("%d conversations have it", len(found.Conversations))
+	})
+	return found.Conversations[0].ID
+}
+
 func (v *visitor) check() {
-	got := v.history(v.codename.Secret(v.address.String()).ID())["source"]
+	got := v.history(v.find())["source"]
 	if !slices.Equal(got, v.said) {
 		v.t.Errorf("a source said %q, and the newsroom has %q", v.said, got)
 	}

@@ -57,6 +57,8 @@ type Cell struct {
 	// Now is the network's time, and Revocations how often the service has revoked its keys.
 	Now         time.Time
 	Revocations int
+	// Era is the cluster's, if there is one.
+	Era uint64
 	// PackTables are those that a session may have in a vault.
 	PackTables []string
 	// Batch is about how many bytes a commit has. Zero means a full group's.

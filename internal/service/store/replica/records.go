@@ -151,7 +151,7 @@ func viewRecord(e element, kv *mvccpb.KeyValue) bool {
 
 // opens reports whether a record decrypts, or else is one of those that have no value. It overwrites scratch.
 func opens(values cipher.AEAD, kv *mvccpb.KeyValue, scratch *[]byte) bool {
-	if kv.Version == 0 || string(kv.Key) == testWriteKey {
+	if kv.Version == 0 || string(kv.Key) == testWriteKey || string(kv.Key) == holdKey {
 		return len(kv.Value) == 0
 	}
 	*scratch = slices.Grow((*scratch)[:0], len(kv.Value))

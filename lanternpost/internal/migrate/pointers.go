@@ -1,0 +1,131 @@
+package migrate
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.org/wick"
+	"example.org/wick/internal/service/rewrite"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
+)
+
+const noteApart = "This source's codename already has the conversation %s. They began again without returning to it, so nothing written here can reach them: answer there."
+
+// A claim is what decides which of two conversations keeps a name. There are two if a source had begun
+// again, and the newsroom had yet to notice.
+type claim struct {
+	box     wick.SessionID
+	opened  int64
+	returns int32
+	blank   bool
+}
+
+func claimOf(box wick.SessionID, h *conversation.Head) claim {
+	blank := h.Entries == 0 && h.Returns == 0 && !h.NoHistory && !h.Restricted()
+	return claim{box, h.Opened.UnixNano(), int32(h.Returns), blank}
+}
+
+// beats prefers the conversation that has anything, then the one that its source has returned to more, and then the earlier.
+func (c claim) beats(other claim) bool {
+	if c.blank != other.blank {
+		return other.blank
+	}
+	return cmp.Or(cmp.Compare(c.returns, other.returns), cmp.Compare(other.opened, c.opened), bytes.Compare(c.box[:], other.box[:])) > 0
+}
+
+// writePointers replaces the lines of sessions with one pointer for each name. It goes by the heads alone, and so can begin again.
+func writePointers(w *rewrite.Rewrite) error {
+	claims, beaten, err := gatherClaims(w)
+	if err != nil {
+		return err
+	}
+	salvaged, err := wasSalvaged(w)
+	if err != nil {
+		return err
+	}
+	for _, box := range beaten {
+		if err := w.Session(box, func(s *rewrite.Stored) error { return yield(w, s, salvaged) }); err != nil {
+			return err
+		}
+	}
+	salt, err := saltOf(w)
+	if err != nil {
+		return err
+	}
+	pointers := map[string][]conversation.Pointer{}
+	for name, c := range claims {
+		key := conversation.PointerKey(salt, name)
+		pointers[key] = append(pointers[key], conversation.Pointer{Name: name, Box: c.box})
+	}
+	for line, err := range w.Entries(conversation.PointerPrefix) {
+		if err != nil {
+			return err
+		}
+		pointers[line.Key] = pointers[line.Key]
+	}
+	for _, key := range slices.Sorted(maps.Keys(pointers)) {
+		if err := w.PutEntry(key, conversation.EncodePointers(pointers[key])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gatherClaims returns the best to each name, and the boxes of the others.
+func gatherClaims(w *rewrite.Rewrite) (best map[lanternpost.ID]claim, beaten []wick.SessionID, err error) {
+	best = map[lanternpost.ID]claim{}
+	for r, err := range w.Table("head") {
+		var h conversation.Head
+		if err == nil {
+			h, err = conversation.DecodeHead(r.Value)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, name := range h.Names(r.Session) { // a converted one has at most one
+			c := claimOf(r.Session, &h)
+			other, taken := best[name]
+			if taken && other.beats(c) {
+				c, other = other, c
+			}
+			if taken {
+				beaten = append(beaten, other.box)
+			}
+			best[name] = c
+		}
+	}
+	return best, beaten, nil
+}
+
+// yield keeps a conversation whose name another has, as one of its own. One that is blank is deleted.
+func yield(w *rewrite.Rewrite, stored *rewrite.Stored, salvaged bool) (err error) {
+	s := session{Stored: stored, now: w.Now}
+	s.head.Head, err = conversation.DecodeHead(s.Get(conversation.HeadKey))
+	if err != nil {
+		return err
+	}
+	if claimOf(s.ID, &s.head.Head).blank {
+		dropRecords(stored)
+		return nil
+	}
+	if salvaged { // it may be an earlier copy, from before a restriction
+		s.keepToSalvaged()
+	}
+	s.setApart(fmt.Sprintf(noteApart, s.head.ID))
+	s.save()
+	return nil
+}
+
+// saltOf returns the cell's salt. Level 1 had none.
+func saltOf(w *rewrite.Rewrite) ([]byte, error) {
+	for e, err := range w.Entries(conversation.SaltKey) {
+		return e.Value, err
+	}
+	salt := []byte(rand.Text())
+	return salt, w.PutEntry(conversation.SaltKey, salt)
+}

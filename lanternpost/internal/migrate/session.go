@@ -1,0 +1,139 @@
+package migrate
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"example.org/wick/internal/service/rewrite"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// The records of the table of marks that are none.
+const (
+	editorsKey = conversation.IDTable + "editors"
+	hailKey    = conversation.IDTable + "hail"
+)
+
+const noteVoid = "The source has voided their codename. Nothing written here can reach them any more."
+
+// A session is one that is being rewritten.
+type session struct {
+	*rewrite.Stored
+	level       int
+	now         time.Time
+	revocations int
+	hasArchive  bool
+
+	head head
+	open *conversation.Page // once an entry has been added
+}
+
+func (s *session) convert() (err error) {
+	s.head, err = decodeHead(s.level, s.Get(conversation.HeadKey))
+	if err != nil {
+		return fmt.Errorf("the head of %x: %w", s.ID, err)
+	}
+	h := &s.head
+	hasEntries := s.Get(conversation.OpenKey) != nil || len(s.Keys(conversation.LogTable)) > 0 || len(s.Keys(conversation.DocumentTable)) > 0
+	switch {
+	case h.Stage <= mute && hasEntries: // a salvage has lost its head, which the newsroom makes again
+		s.Delete(conversation.HeadKey)
+		return s.convertRecords()
+	case h.Stage <= mute:
+		s.greet()
+	}
+	if !h.holding() && h.Stage != deleting {
+		dropRecords(s.Stored)
+		return nil
+	}
+	if err := s.convertRecords(); err != nil {
+		return err
+	}
+	if h.holding() {
+		if err := s.fileStreams(); err != nil {
+			return err
+		}
+		if h.Voiding {
+			h.Void = true
+			s.setApart(noteVoid)
+		}
+	}
+	h.Head = s.current(*h)
+	if h.Key == (conversation.Key{}) {
+		h.Key = conversation.Key(format.NewDocumentKey())
+	}
+	s.save()
+	return nil
+}
+
+// current returns a head, or a spare, as level 5 has it.
+func (s *session) current(old head) conversation.Head {
+	h := old.Head
+	h.Stage = conversation.Live
+	h.Over = true
+	h.Mark = cmp.Or(h.Mark, h.Opened.UnixNano()) // which was its version already
+	h.Out = ledger.Outbox{Saved: h.Out.Saved}
+	h.Attachment = conversation.Attachment{Session: s.ID}
+	if old.Stage == deleting {
+		h.Stage = conversation.Deleting
+		h.ID = s.ID
+	} else if !h.Apart {
+		h.Lookup = h.ID
+	}
+	return h
+}
+
+// convertRecords rewrites the marks, and the spare in the open page.
+func (s *session) convertRecords() error {
+	if s.level == 1 {
+		return s.convertLevel1()
+	}
+	s.head.Recent = conversation.WidenMarks(s.head.Recent)
+	for _, key := range s.Keys(conversation.IDTable) {
+		switch key {
+		case editorsKey:
+		case hailKey:
+			s.Delete(key)
+		default:
+			s.Put(key, conversation.WidenMarks(s.Get(key)))
+		}
+	}
+	open, err := conversation.DecodePage(s.Get(conversation.OpenKey))
+	if err != nil || open.Spare == nil { // one that cannot be read shows as lost, as it did
+		return nil
+	}
+	spare, err := decodeHead(s.level, open.Spare)
+	open.Spare = nil
+	if err == nil && spare.holding() {
+		open.Spare = new(s.current(spare)).Encode()
+	}
+	s.Put(conversation.OpenKey, open.Encode())
+	return nil
+}
+
+// setApart has no codename lead to the conversation. An ID that follows from the codename goes too.
+func (s *session) setApart(note string) {
+	s.head.Apart = true
+	s.head.ID = s.ID
+	s.head.Lookup = lanternpost.ID{}
+	s.file(conversation.Run{Kind: lanternpost.Note, Author: "Lanternpost", Texts: [][]byte{[]byte(note)}})
+}
+
+// save writes the head, which must be current, and what goes with it.
+func (s *session) save() {
+	h := &s.head.Head
+	if s.open != nil {
+		s.open.Spare = h.Spare()
+		s.Put(conversation.OpenKey, s.open.Encode())
+	}
+	if h.Restricted() && s.Get(editorsKey) == nil { // levels 1 and 2 kept no copy
+		editors, _ := json.Marshal(h.Editors) // strings always encode
+		s.Put(editorsKey, editors)
+	}
+	s.Put(conversation.HeadKey, h.Encode())
+}
