@@ -28,7 +28,8 @@ type person struct {
 	*sourceCmd
 	client   *source.Client
 	codename lanternpost.Codename
-	id       string
+	name     string
+	id       lanternpost.ID       // as last shown
 	written  map[string]time.Time // by each message's sum, while it is on this computer
 	saved    map[string]bool      // has been shown as saved
 	wrongAt  time.Time            // when this machine's clock was found to be wrong
@@ -57,12 +58,13 @@ func (c *sourceCmd) bePerson(ctx context.Context, i int, drained func()) error {
 	if i == 0 && !c.clerk.await(ctx, lateFile) {
 		return ctx.Err()
 	}
-	p := &person{sourceCmd: c, codename: lanternpost.NewCodename(), written: map[string]time.Time{}, saved: map[string]bool{}}
+	entrance := source.Entrance{Address: c.plan.Address}.Draw()
+	p := &person{sourceCmd: c, codename: entrance.Codename, written: map[string]time.Time{}, saved: map[string]bool{}}
 	p.client = source.New(c.config(i).Dir, c.network)
 	defer p.client.Lock()
-	p.id = p.codename.Secret(c.plan.Address.String()).ID().String()
+	p.name = p.codename.Secret(c.plan.Address.String()).ID().String()
 	err := p.connect(func() error {
-		return p.client.Enter(ctx, source.Entrance{Address: c.plan.Address, Codename: p.codename})
+		return p.client.Enter(ctx, entrance)
 	})
 	for err == nil && sleep(ctx, rand.N(2*c.Pace)) {
 		var view *source.View
@@ -81,6 +83,8 @@ func (c *sourceCmd) bePerson(ctx context.Context, i int, drained func()) error {
 				p.say(ctx)
 			}
 			err = errors.Join(p.upload(ctx), p.mindTheClock(ctx, view))
+		case view.Connection.Gone:
+			p.say(ctx) // which begins again
 		case view.UnderWay() == 0:
 			drained()
 		}
@@ -89,7 +93,7 @@ func (c *sourceCmd) bePerson(ctx context.Context, i int, drained func()) error {
 }
 
 func (p *person) note(l line) {
-	l.Conversation = p.id
+	l.Conversation = p.name
 	p.clerk.write(l)
 }
 
@@ -160,6 +164,10 @@ func (p *person) look(ctx context.Context) (*source.View, error) {
 	view, err := p.client.View(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if view.ID != p.id && view.ID != (lanternpost.ID{}) {
+		p.id = view.ID
+		p.introduce(p.name, p.id)
 	}
 	onScreen := map[string]bool{}
 	for _, item := range view.Items {

@@ -58,7 +58,7 @@ func (c *editorCmd) clearFlood(ctx context.Context) {
 }
 
 func (c *editorCmd) flooders(ctx context.Context) []string {
-	return slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return roleOf(id) != flooder })
+	return slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return c.roleOf(id) != flooder })
 }
 
 // An account is what an editor needs to sign in again.
@@ -82,7 +82,7 @@ func (c *editorCmd) shred(ctx context.Context) {
 		if !c.record.told(shredFile) {
 			continue
 		}
-		passers := slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return roleOf(id) != passer })
+		passers := slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return c.roleOf(id) != passer })
 		if len(passers) > 0 {
 			id := passers[rand.IntN(len(passers))]
 			c.erase(ctx, id)

@@ -187,6 +187,7 @@ func judge(lines []line) *verdict {
 		}
 	}
 	needed = append(needed, searched, calm)
+	lines = v.bySource(lines, work == clientWork)
 	switch work {
 	case clientWork: // package source has no trace either
 		needed = append(needed, "messages", listed, shown, failed)

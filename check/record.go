@@ -67,6 +67,7 @@ const (
 	failed   = "failed"   // a conversation's session has failed, and Text says why
 	opening  = "opening"  // a source is opening a session, or taking up the one in its folder
 	ready    = "ready"    // and the newsroom has its conversation
+	named    = "named"    // it has been told that editors know the conversation by the ID Text
 	ending   = "ending"   // it has asked for the session to end in good order
 	left     = "left"     // it has given up the session, and what that had not delivered
 	denied   = "denied"   // it was told that its codename is unknown

@@ -102,7 +102,7 @@ func (c *editorCmd) countPassers(ctx context.Context) {
 		ids := c.conversations(ctx, anyDesk)
 		slices.Sort(ids)
 		for _, id := range slices.Compact(ids) {
-			if roleOf(id) != passer {
+			if c.roleOf(id) != passer {
 				continue
 			}
 			var page struct {

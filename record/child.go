@@ -39,6 +39,7 @@ type child struct {
 	address wick.Address
 	network *wick.Network
 	client  *source.Client
+	drawn   source.Entrance
 	light   atomic.Pointer[lanternpost.Conversation]
 
 	mu   sync.Mutex
@@ -90,8 +91,9 @@ func (c *child) obey(o order) (string, error) {
 	codename := lanternpost.Codename(o.Codename)
 	light := c.light.Load()
 	switch o.Op {
-	case "identify":
-		return codename.Secret(c.address.String()).ID().String(), nil
+	case "draw":
+		c.drawn = source.Entrance{Address: c.address}.Draw()
+		return string(c.drawn.Codename), nil
 	case "join": // a light source's beginning
 		secret := lightSecret(o.Tok)
 		conversation, err := lanternpost.Open(ctx, c.address, lanternpost.Config{Secret: secret, Wick: wick.Config{Network: c.network, Dir: c.dir}})
@@ -101,6 +103,9 @@ func (c *child) obey(o order) (string, error) {
 		}
 		return "", err
 	case "begin", "return":
+		if drawn := c.drawn; o.Op == "begin" && drawn.Codename == codename {
+			return "", c.client.Enter(ctx, drawn)
+		}
 		return "", c.client.Enter(ctx, source.Entrance{Address: c.address, Codename: codename, Return: o.Op == "return"})
 	case "unlock":
 		if !c.client.Stored() {
@@ -160,6 +165,9 @@ func (c *child) screen() *View {
 		return nil
 	}
 	v := &View{Title: shown.Connection.Title, Tone: string(shown.Tone()), Over: shown.Connection.Over, NoHistory: shown.NoHistory}
+	v.ID = idOf(shown.ID)
+	v.Gone = shown.Connection.Gone
+	v.Restored = strings.Contains(shown.Connection.Advice, "when the newsroom was restored")
 	for _, s := range shown.Items {
 		item := Item{Tok: tokenOf(s.Text), Sum: sum(s.Text), Mine: s.Mine, Doc: s.Name != "", State: stateOf(s)}
 		if item.Doc {
@@ -169,7 +177,7 @@ func (c *child) screen() *View {
 		if s.Cancellable {
 			item.Key = s.Key
 		}
-		if s.Unsent && !item.Doc {
+		if s.Unsent && (s.Resendable || !item.Doc) {
 			item.Resend = s.Key
 		}
 		switch {
@@ -177,11 +185,20 @@ func (c *child) screen() *View {
 			v.Gap = "lost"
 		case s.Key == "gap":
 			v.Gap = "unavailable"
+		case s.Notice:
+			v.Restored = v.Restored || strings.Contains(s.Text, "restored from a backup")
 		case !s.Deleted || s.Cancelled && item.Tok != "A": // one that is deleted comes back as "A document"
 			v.Items = append(v.Items, item)
 		}
 	}
 	return v
+}
+
+func idOf(id lanternpost.ID) string {
+	if id == (lanternpost.ID{}) {
+		return ""
+	}
+	return id.String()
 }
 
 func stateOf(s source.Item) string {
@@ -211,7 +228,8 @@ func lightScreen(c *lanternpost.Conversation) *View {
 	if err != nil {
 		return nil
 	}
-	v := &View{Tone: "ok", Over: c.Session().Err() != nil}
+	status := c.Status(context.Background())
+	v := &View{Tone: "ok", ID: idOf(status.ID), Over: status.Err != nil, Restored: !status.Restored.IsZero()}
 	for _, e := range history {
 		item := Item{Tok: tokenOf(string(e.Text)), Sum: sum(string(e.Text)), Mine: e.Kind == lanternpost.FromSource}
 		switch {

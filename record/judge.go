@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -36,7 +35,8 @@ type wipe struct {
 
 // A file is all that the record has of one source.
 type file struct {
-	name, id string
+	name, id string   // the ID is the last that its source was told
+	named    []*Event // the screens that showed another ID than before
 	events   []*Event // in the order in which they ended
 	byOp     map[string][]*Event
 	facts    []fact
@@ -205,9 +205,12 @@ func judge(events []*Event) (status int) {
 		if name != "faults" {
 			c.source(f)
 			c.ending(f)
+			c.names(f)
+			c.notices(f)
 		}
 	}
 	c.chores()
+	c.strays()
 	return c.verdict()
 }
 
@@ -253,9 +256,7 @@ func (c *court) gather() {
 			if e.Op == "delete" && (e.good() || e.open()) {
 				f.wipes = append(f.wipes, wipe{e.T0, until(e), -1, false, false})
 			}
-			if e.Op == "identify" && e.Conv != "" {
-				f.id = e.Conv
-			}
+			f.noteID(e)
 			for _, tok := range e.Toks {
 				if f.offers[tok] == nil && slices.Contains([]string{"send", "upload", "write"}, e.Op) {
 					f.offers[tok] = e
@@ -404,7 +405,7 @@ func (c *court) access(f *file, e *Event) {
 	c.hold(in || !e.good(), "P54 a restricted conversation was open to another editor", e)
 	aboutDocument := e.Op == "download" || e.Op == "shred"
 	removed := aboutDocument && (f.began("shred", e.T, e.Toks[0]) || f.began("cancel", e.T, e.Toks[0]) || f.wiped(e.T) && !e.Final)
-	if !out && !removed && !f.began("void", e.T) && len(f.owed(e.T0, e.T)) > 0 {
+	if !out && !removed && e.Conv == f.idAt(e.T) && len(f.owed(e.T0, e.T)) > 0 {
 		c.hold(e.Status != 404, "P43 a conversation or a document that is there was called unknown", e, e.Toks)
 	}
 	if e.Op == "download" && !removed && !c.faulted("damage", e.T0, e.T) && !f.began("delete", e.T) {
@@ -452,9 +453,6 @@ func (c *court) thread(f *file, e *Event) {
 	for tok, entries := range places {
 		c.hold(len(entries) == 1 || changing || c.mayRepeat(f, tok, e.T), "P24 something arrived twice", e, entries)
 	}
-	if f.began("void", e.T) {
-		return
-	}
 	for _, a := range f.owed(e.T0, e.T) {
 		kind, _ := kindOf(a.tok)
 		removed := kind == 'd' && (f.began("shred", e.T, a.tok) || f.began("cancel", e.T, a.tok))
@@ -493,20 +491,15 @@ func (f *file) sentAgain(tok string, after float64) bool {
 
 // mayRepeat reports whether a source was warned that something may have arrived before it went again, or could not know.
 func (c *court) mayRepeat(f *file, tok string, by float64) bool {
-	kind, _ := kindOf(tok)
 	broughtBack := f.began("delete", by) && f.restored(0, by)
 	return slices.ContainsFunc(f.events, func(e *Event) bool {
-		blind := e.Kind == "view" && kind == 'd' && (e.View.NoHistory || e.View.Gap != "" || broughtBack)
-		return blind || e.Op == "resend" && e.Toks[0] == tok && (e.Arg == perhaps || broughtBack || c.faulted("damage", 0, e.T))
+		return e.Op == "resend" && e.Toks[0] == tok && (e.Arg == perhaps || broughtBack || c.faulted("damage", 0, e.T))
 	})
 }
 
 // filing judges a conversation's labels, marks and count of what is unread.
 func (c *court) filing(f *file, e *Event) {
 	t := e.Thread
-	if f.began("void", e.T) {
-		return
-	}
 	c.hold(slices.Contains(f.values(e, "spam", "false"), fmt.Sprint(t.Spam)), "P51 the mark as spam is wrong", e, t.Spam)
 	c.hold(slices.Contains(f.values(e, "editors", ""), strings.Join(t.Editors, ",")), "P54 the list of editors is wrong", e, t.Editors)
 	c.hold(slices.Contains(f.values(e, "assignee", ""), t.Assignee) || t.Assignee == "" && f.began("editors", e.T), "P51 the assignee is wrong", e, t.Assignee)
@@ -611,7 +604,7 @@ func (c *court) listing(e *Event) {
 		if f.id == "" {
 			continue
 		}
-		_, has := listed[f.id]
+		has := slices.ContainsFunc(f.named, func(told *Event) bool { return listed[told.View.ID].ID != "" })
 		in, _ := f.admits(e)
 		c.hold(in || !has, "P54 a restricted conversation was listed for another editor", e, f.name)
 		c.hold(kind == 0 || !has || f.name == about, "P52 a search found another conversation", e, query, f.name)
@@ -620,7 +613,7 @@ func (c *court) listing(e *Event) {
 			since.T0 = e.T0
 		}
 		_, out := f.admits(since)
-		if out || e.List.Warned || f.began("void", e.T) || slices.Contains(f.values(since, "spam", "false"), fmt.Sprint(e.Arg != "spam")) {
+		if out || e.List.Warned || slices.Contains(f.values(since, "spam", "false"), fmt.Sprint(e.Arg != "spam")) {
 			continue
 		}
 		owed := slices.DeleteFunc(f.owed(since.T0, e.T), func(a fact) bool { return a.tok == "" })
@@ -755,7 +748,7 @@ func (c *court) audit(e *Event) {
 		}
 		want[[3]string{r.Who, action}]++
 		f := c.files[r.Src]
-		if t := c.threads[r.Conv]; f != nil && r.Op != "search" && t != nil && len(t.Editors) == 0 && !f.wiped(e.T) && !f.began("void", e.T) {
+		if t := c.threads[r.Conv]; f != nil && r.Op != "search" && t != nil && len(t.Editors) == 0 && !f.wiped(e.T) {
 			want[[3]string{r.Who, action, r.Conv}]++
 		}
 	}
@@ -879,7 +872,7 @@ func (c *court) ending(f *file) {
 	kept := map[string]Entry{}
 	for id, t := range c.threads {
 		for _, entry := range t.Entries {
-			if (id == f.id || f.began("void", math.Inf(1))) && (entry.Kind != "document" || entry.State == "verified") {
+			if id == f.id && (entry.Kind != "document" || entry.State == "verified") {
 				kept[entry.Tok] = entry
 			}
 		}
@@ -888,7 +881,7 @@ func (c *court) ending(f *file) {
 	first := map[string]*Thread{}
 	var last, end *Event
 	for _, e := range f.events {
-		if e.Op == "read" && e.Final {
+		if e.Op == "read" && e.Final && e.Conv == f.id {
 			end = e
 			if first[e.Who] == nil {
 				first[e.Who] = e.Thread

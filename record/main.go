@@ -282,7 +282,7 @@ func (w *world) drained(p *person) bool {
 	if pr == nil || pr.view.Load() == nil || p.light && pr.view.Load().Over {
 		return true
 	}
-	if v := pr.view.Load(); v.Over || slices.ContainsFunc(v.Items, func(i Item) bool { return i.State == waiting }) {
+	if v := pr.view.Load(); v.Over || v.Gone || !p.began.Load() || slices.ContainsFunc(v.Items, func(i Item) bool { return i.State == waiting }) {
 		return false
 	}
 	if p.light && !w.twins && !w.restore {
@@ -311,8 +311,8 @@ func (w *world) inspect() {
 	sleep(2)
 	ids := map[string]string{}
 	for _, p := range everyone {
-		if id, known := p.id.Load().(string); known {
-			ids[id] = p.name
+		for id := range p.ids.Range {
+			ids[id.(string)] = p.name
 		}
 	}
 	var mu sync.Mutex

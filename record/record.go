@@ -46,7 +46,10 @@ type Event struct {
 // A View is a source's screen.
 type View struct {
 	Title, Tone     string
+	ID              string `json:",omitempty"` // by which editors know the conversation
 	Over, NoHistory bool   `json:",omitempty"`
+	Gone            bool   `json:",omitempty"` // the newsroom has no conversation under the codename
+	Restored        bool   `json:",omitempty"` // it tells of a restore
 	Gap             string `json:",omitempty"`
 	Items           []Item
 }

@@ -1,0 +1,46 @@
+package main
+
+import "slices"
+
+// bySource returns the lines with each conversation under its source's name, whichever end wrote them. An ID must
+// belong to one source. A source must keep its ID, unless the newsroom may have lost the conversation.
+func (v *verdict) bySource(lines []line, mayBeginAgain bool) []line {
+	owners := map[string]string{}
+	ids := map[string]string{} // each source's latest
+	strangers := false         // some sources may leave before their welcome
+	for _, l := range lines {
+		if l.Kind != named {
+			continue
+		}
+		name := l.Conversation
+		if owner, taken := owners[l.Text]; taken && owner != name {
+			v.breaks(truthful, "the ID %s was given to both %s and %s", l.Text, owner, name)
+		}
+		if id, has := ids[name]; has && id != l.Text && !mayBeginAgain {
+			v.breaks(tipsKept, "%s: the codename has led to both %s and %s", name, id, l.Text)
+		}
+		owners[l.Text] = name
+		ids[name] = l.Text
+		strangers = strangers || transient(roleOf(name))
+	}
+	lines = slices.Clone(lines)
+	for i := range lines {
+		l := &lines[i]
+		name, known := owners[l.Conversation]
+		switch {
+		case l.Kind == named:
+			l.Conversation = ""
+		case l.Who.End != serviceEnd:
+		case known && l.Kind == listed && ids[name] != l.Conversation:
+			v.breaks(truthful, "%s: the desk has %s, and the source is in %s", name, l.Conversation, ids[name])
+		case known:
+			l.Conversation = name
+		case strangers && l.Kind == listed && len(l.Entries) == 0:
+			l.Conversation = ""
+		}
+	}
+	return lines
+}
+
+// transient reports whether sources of a role are deleted or lose their seats, and are owed nothing.
+func transient(r role) bool { return r == flooder || r == passer }

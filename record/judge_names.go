@@ -1,0 +1,108 @@
+package main
+
+// The judge of conversations' IDs, and of what sources are told after a restore.
+
+import "slices"
+
+// noteID follows the ID that a source's latest device shows.
+func (f *file) noteID(e *Event) {
+	if e.View == nil || e.View.ID == "" || e.View.ID == f.id {
+		return
+	}
+	if slices.ContainsFunc(f.events, func(o *Event) bool { return o.View != nil && o.View.ID != "" && o.Device > e.Device && o.T <= e.T }) {
+		return
+	}
+	f.id = e.View.ID
+	f.named = append(f.named, e)
+}
+
+// idAt returns the ID that the source had last been told by a time.
+func (f *file) idAt(t float64) (id string) {
+	for _, told := range f.named {
+		if told.T <= t {
+			id = told.View.ID
+		}
+	}
+	return id
+}
+
+// names holds a codename to one conversation, and a deleted conversation's ID to its end.
+func (c *court) names(f *file) {
+	for i, told := range f.named {
+		if i > 0 {
+			before := f.named[i-1]
+			c.hold(f.mayHaveLost(before, told.T), "P91 a codename led to another conversation, and nothing had taken the first", told, before.View.ID, told.View.ID)
+		}
+		for _, other := range c.files {
+			shared := other != f && slices.ContainsFunc(other.named, func(o *Event) bool { return o.View.ID == told.View.ID })
+			c.hold(!shared, "P91 two sources were given one ID", told, other.name)
+		}
+		if told.View.ID != f.id && c.inspected {
+			c.hold(c.threads[told.View.ID] == nil, "P91 a codename has two conversations at the end", told, told.View.ID, f.id)
+		}
+	}
+	for _, d := range f.byOp["delete"] {
+		for _, e := range f.events {
+			if d.good() && e.Kind == "editor" && e.Op != "search" && e.Conv == d.Conv && e.T0 > d.T && !f.restored(d.T0, e.T) {
+				c.hold(!e.good(), "P55 the ID of a deleted conversation was served", e, "deleted at", d.T)
+			}
+		}
+	}
+}
+
+// mayHaveLost reports whether the conversation that a screen showed may have gone by a time.
+func (f *file) mayHaveLost(told *Event, by float64) bool {
+	opened := 0.0 // the conversation may have begun then, and so have gone before the screen showed it
+	for _, e := range f.events {
+		if e.Kind == "source" && e.T < told.T-late {
+			opened = max(opened, e.T0)
+		}
+	}
+	return f.excused(fact{from: opened, known: told.T}, by) || f.began("delete", by) && f.restored(told.T, by)
+}
+
+// strays checks that no source's words are in a conversation that is not its own.
+func (c *court) strays() {
+	for id, t := range c.threads {
+		for _, entry := range t.Entries {
+			if _, src := kindOf(entry.Tok); c.files[src] != nil {
+				c.hold(c.files[src].id == id, "P91 an entry is in another conversation than its source's", &Event{Src: src}, id, entry)
+			}
+		}
+	}
+}
+
+// notices judges what a source was told of its conversation as a whole.
+func (c *court) notices(f *file) {
+	var last, asked *Event
+	for _, e := range f.events {
+		switch {
+		case e.Kind == "source" && slices.Contains([]string{"reconnect", "return", "unlock"}, e.Op):
+			asked = e
+		case e.Op == "last":
+			last = e
+		case e.View != nil:
+			restored := slices.ContainsFunc(c.restores, func(w wipe) bool { return w.from < e.T })
+			c.hold(!e.View.Restored || restored, "P92 a source was told of a restore, and there was none", e)
+			if e.View.Gone && asked != nil && !f.began("void", e.T) {
+				c.hold(f.wiped(e.T), "P43 a codename that has a conversation was called unknown", e)
+			}
+		}
+	}
+	if last == nil || last.View.Over || !c.inspected || f.began("delete", last.T) || f.began("void", last.T) {
+		return
+	}
+	for _, w := range f.wipes {
+		kept := c.threads[f.id]
+		if !w.restore || kept == nil || f.idAt(w.from) != f.id {
+			continue
+		}
+		lost := slices.IndexFunc(f.facts, func(a fact) bool {
+			kind, _ := kindOf(a.tok)
+			return kind != 0 && kind != 'n' && a.known < w.from && !slices.ContainsFunc(kept.Entries, func(e Entry) bool { return e.Tok == a.tok || e.Deleted })
+		})
+		if lost >= 0 {
+			c.hold(last.View.Restored, "P92 a restore lost something that was confirmed, and the source's screen does not tell of it", last, f.facts[lost])
+		}
+	}
+}
