@@ -1,11 +1,13 @@
 package wick_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -15,8 +17,8 @@ func TestAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Handle: testservice.Echo})
 	ctx := testservice.Context(t)
-	put := func(session *wick.Session, key string) {
-		must.Succeed(t, session.Update(ctx, func(tx *wick.Tx) error {
+	put := func(s *wick.Session, key string) {
+		must.Succeed(t, s.Update(ctx, func(tx *wick.Tx) error {
 			tx.Put(key, []byte("kept"))
 			return nil
 		}))
@@ -49,5 +51,21 @@ func TestAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
 	cfg.Shard = new(wick.Shard(wick.Shards))
 	if _, err := s.Dial(cfg); err == nil || errors.Is(err, ctx.Err()) {
 		t.Errorf("a shard that no ID names gave %v", err)
+	}
+}
+
+func TestAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, OldestEdition: session.Edition + 1})
+	ctx, giveUp := context.WithCancel(testservice.Context(t))
+	defer giveUp()
+	cfg := s.Source()
+	cfg.OnTrouble = func(trouble error) {
+		if trouble == wick.ErrOutdated {
+			giveUp()
+		}
+	}
+	if _, err := wick.Dial(ctx, s.Address, cfg); !errors.Is(err, wick.ErrOutdated) {
+		t.Errorf("it is told %v", err)
 	}
 }
