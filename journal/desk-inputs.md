@@ -22,6 +22,9 @@ To drop hyphens and apostrophes would find `obrien`, and lose `brien` and the `p
 A typed compound matches as a whole or by its parts, so all that was found before still is. A comma, stop or space joins digits only before a group of three, so 1.5 is not 15.
 Case folding and decomposition are `x/text`'s. It has no table of the letters that Arabic, Persian and Urdu keyboards type differently, so that is a list of eleven.
 
+By `BenchmarkSketch`, one run each on three shared cores: prose is indexed at 37 MB/s (35 before). The dearest text is now 5.7 MB/s (8.0 before), for rare characters, which case folding slows; `a-a-a…` is 6.6.
+A first form joined each run of parts anew, and took that last at 2.3 MB/s.
+
 The stored index is only a cache. Its key's purpose changed, so a node finds no sound slot in the old file, reads every conversation meanwhile, and gives no wrong answer.
 
 One word of a nickname had been left out on purpose: a flood of "silver" would take real tips with it. It now matches, with labels, except in quotes and in *All that match* for spam or deletion.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"example.org/wick/lanternpost"
@@ -16,7 +15,7 @@ import (
 )
 
 func labelKey(label string) string {
-	return norm.NFKC.String(cases.Fold().String(norm.NFKC.String(invisible.Remove(label))))
+	return norm.NFKC.String(caseless.String(norm.NFKC.String(invisible.Remove(label))))
 }
 
 // spelling returns a label as it is among some, and whether it is.
