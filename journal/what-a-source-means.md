@@ -42,9 +42,13 @@ Given only a codename, `chat` printed the old history and exited 0 before it had
 | --- | --- |
 | Exit at the first answer | Wrong for a backlog that is longer than one round. |
 | A new frame, which the newsroom echoes behind its replies | Exact, but it needs a version of the tip line, and an older desk would leave the pipe with no answer. |
-| Exit once the intake has answered, no piece is half here, and no bytes have come for two of its waits for an acknowledgement | Built, at the source alone. It is about 8 s at the default hold, by the formula. |
+| Exit once the intake has answered, no piece is half here, and no bytes have come for two of its waits for an acknowledgement | Built, at the source alone. That is about 8 s at the default hold. |
 
-The third is wrong only if two rounds in a row are lost whole while other replies get through, or if the network fails just after its first answer. The replies then come at the next run. The frame is worth adding when the tip line next changes.
+With the real programs, the default hold and 10% loss at each hop, on three busy cores, twelve runs showed every reply. From start to exit they took 12 to 13 s with none waiting, 13 to 17 s with one or thirty, and 21 and 25 s with eight of 39 kB.
+
+A pipe's `/reconnect` had the same fault. It came before the newsroom had said that the session was over, was refused, and so could never succeed. It now waits in the same way, as does `/void`.
+
+The third way is wrong only if two rounds in a row are lost whole while other replies get through, or if the network fails just after its first answer. The replies then come at the next run. The frame is worth adding when the tip line next changes.
 
 ## The same thing, written another way
 

@@ -62,6 +62,29 @@ func TestAPipeShowsTheRepliesThatWereWaiting(t *testing.T) {
 	}
 }
 
+func TestAPipeHearsTheNewsroomBeforeItReconnectsOrVoids(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	must.Get(s.run(Options{}, s.codename+"\n/reconnect\n"))(t) // with no need to
+
+	elsewhere := source.New(t.TempDir(), s.r.Network)
+	must.Succeed(t, elsewhere.Enter(t.Context(), source.Entrance{Address: s.r.Address, Codename: lanternpost.Codename(s.codename), Return: true}))
+	elsewhere.Lock()
+	output, err := s.run(Options{}, s.codename+"\n/reconnect\nback again\n")
+	if err != nil || !strings.Contains(output, "Saved by the newsroom: “back again”") {
+		t.Fatalf("it ended with %v, after:\n%s", err, output)
+	}
+
+	testnet.Eventually(t, "the editor can write", func() bool {
+		_, err := s.r.Rooms[0].Send(t.Context(), s.id, newsroom.Message{ID: "1", Text: []byte("stay away")})
+		return err == nil
+	})
+	output, err = s.run(Options{}, s.codename+"\n/void\nyes\n")
+	if before, _, _ := strings.Cut(output, "Void your codename?"); err != nil || !strings.Contains(before, "stay away") {
+		t.Errorf("it ended with %v, after:\n%s", err, output)
+	}
+}
+
 func TestAPipeSendsNothingThatWasNotMeant(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
