@@ -204,7 +204,7 @@ func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testin
 }
 
 func TestEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
-	c := openCellsWith(t, 1, 1, newsroom.Config{Watched: true})
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.withToken("ada")
 	s := c.Begin()
 	s.Say("a tip")

@@ -22,7 +22,7 @@ import (
 
 // ReadMemo returns what WriteMemo was last given with a key. That is nothing if it never was, or the memo is damaged.
 func (n *Newsroom) ReadMemo(ctx context.Context, key Key) ([]byte, error) {
-	sealed, _, err := n.findMemo(ctx, key.MemoName())
+	sealed, _, err := n.findMemo(ctx, conversation.Key(key).MemoName())
 	plain, _ := (*format.DocumentKey)(&key).Open(0, sealed)
 	return plain, err
 }
@@ -30,7 +30,7 @@ func (n *Newsroom) ReadMemo(ctx context.Context, key Key) ([]byte, error) {
 // WriteMemo replaces a memo of the caller's own. It is not read back, since another node may be writing it too.
 func (n *Newsroom) WriteMemo(ctx context.Context, key Key, plain []byte) error {
 	return n.archive(ctx, func(ctx context.Context, a Archive) error {
-		return a.Put(ctx, key.MemoName(), 0, (*format.DocumentKey)(&key).Seal(0, plain))
+		return a.Put(ctx, conversation.Key(key).MemoName(), 0, (*format.DocumentKey)(&key).Seal(0, plain))
 	})
 }
 
@@ -134,7 +134,7 @@ func (n *Newsroom) heedBeforeReturn(ctx context.Context, box wick.SessionID) err
 // heedChoices makes again the choices of a conversation's source that have left a memo.
 func (n *Newsroom) heedChoices(ctx context.Context, box wick.SessionID, exists func(name string) (bool, error)) error {
 	h, err := n.savedHead(ctx, box)
-	if err != nil || h.Stage != conversation.Live || h.Key == (Key{}) {
+	if err != nil || h.Stage != conversation.Live || h.Key == (conversation.Key{}) {
 		return err
 	}
 	for _, choice := range conversation.Options {

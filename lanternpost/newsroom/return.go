@@ -113,14 +113,29 @@ func (n *Newsroom) turnAway(ctx context.Context, session wick.SessionID, v *conv
 	if restored := latest(found.Restored, n.restored); !restored.IsZero() {
 		unknown.Restored = DayOf(restored)
 	}
-	if v.Known != (wick.SessionID{}) {
-		known, err := n.savedHead(ctx, v.Known)
-		if err != nil {
-			return err
-		}
-		unknown.Voided = known.Void
+	var err error
+	unknown.Voided, err = n.isVoidForGood(ctx, v.Known)
+	if err != nil {
+		return err
 	}
 	return callTurnAway.tell(ctx, n, session, format.Encode(unknown))
+}
+
+// isVoidForGood reports that a box of this cell has a conversation whose codename is void. Its source would take
+// that as certain, so while the memo is still to be written, it gives errUnsure.
+func (n *Newsroom) isVoidForGood(ctx context.Context, box wick.SessionID) (bool, error) {
+	if box == (wick.SessionID{}) || box.Cell() != n.node.Cell() {
+		return false, nil
+	}
+	h, err := n.savedHead(ctx, box)
+	if err != nil || !h.Void {
+		return false, err
+	}
+	unwritten, err := n.node.Record(ctx, box, choreKey(h.Key.MemoKey(format.Void).MemoName()))
+	if unwritten != nil {
+		return false, errUnsure
+	}
+	return true, err
 }
 
 func latest(a, b time.Time) time.Time {

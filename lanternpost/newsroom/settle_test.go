@@ -169,7 +169,7 @@ func TestTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
 	folder := Folder(t.TempDir())
 	for theirs, sound := range map[string]bool{"a segment": true, "another": false} {
 		n.cfg.Archive = overtaken{folder, key.Seal(1, []byte(theirs))}
-		err := n.keep(t.Context(), "overtaken", Key(key), 1, []byte("a segment"))
+		err := n.keep(t.Context(), "overtaken", conversation.Key(key), 1, []byte("a segment"))
 		if (err == nil) != sound || n.health.putFailed.Load() == sound {
 			t.Errorf("reading back %q gave %v", theirs, err)
 		}

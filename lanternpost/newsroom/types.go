@@ -1,33 +1,34 @@
 package newsroom
 
-import "example.org/wick/lanternpost/internal/conversation"
+import (
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/conversation"
+)
 
 type (
 	// A Summary is what an inbox shows of a conversation.
-	Summary = conversation.Summary
+	Summary = filing.Summary
 	// A Filing is all that decides which lists a conversation is in.
-	Filing = conversation.Filing
+	Filing = filing.Filing
 	// Names is a list of editors or of labels, in a form that can be compared.
-	Names = conversation.Names
+	Names = filing.Names
 	// A Place is a position in the catalogue, where the latest comes first.
-	Place = conversation.Place
+	Place = filing.Place
 	// A Version names how a conversation was filed at one time.
-	Version = conversation.Version
+	Version = filing.Version
 	// A Change is an edit to how a conversation is filed.
-	Change = conversation.Change
+	Change = filing.Change
 	// Grounds are why an editor chose to delete a conversation: what must still be so of it.
-	Grounds = conversation.Grounds
+	Grounds = filing.Grounds
 	// A Message is what an editor writes.
-	Message = conversation.Message
-	// A Key seals some segments, and gives them their name in the archive.
-	Key = conversation.Key
+	Message = filing.Message
 
 	head = conversation.Head
 )
 
 const (
 	// OnlyOpened, as a [Change]'s Read, says that the editor has looked, and could be shown nothing that is new.
-	OnlyOpened = conversation.OnlyOpened
+	OnlyOpened = filing.OnlyOpened
 	// MaxEditors is the most that a conversation can be restricted to.
 	MaxEditors = conversation.MaxEditors
 )

@@ -5,11 +5,11 @@ import (
 	"errors"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/filing"
 )
 
 // ParseVersion reads what a [Version]'s String gave.
-func ParseVersion(text string) (Version, error) { return conversation.ParseVersion(text) }
+func ParseVersion(text string) (Version, error) { return filing.ParseVersion(text) }
 
 type versionKey struct{}
 

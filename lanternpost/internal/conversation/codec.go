@@ -158,7 +158,7 @@ func (c *codec) spans(f *[]format.Span) {
 	})
 }
 
-func (s *Summary) fields(c *codec) {
+func (c *codec) summary(s *Summary) {
 	c.array(s.ID[:])
 	c.times(&s.Opened, &s.Active, &s.Changed, &s.Restored)
 	numbers(c, &s.Entries, &s.Arrived, &s.Returns, &s.RestoredAt)
@@ -183,7 +183,7 @@ var ErrOldHead = errors.New("the conversation's head is from an earlier release"
 
 func (h *Head) fields(c *codec) {
 	numbers(c, new(headLevel))
-	h.Summary.fields(c)
+	c.summary(&h.Summary)
 	numbers(c, &h.Stage)
 	numbers(c, &h.Era)
 	c.array(h.Lookup[:])

@@ -9,11 +9,11 @@
 //	codec.go    their stored form
 //	visit.go    a session that has no conversation yet
 //	step.go     the frame of every change
-//	life.go     beginning, returning, choosing and deleting
-//	receive.go  filing a source's messages; upload.go, its documents; reply.go, the editors'
+//	life.go     beginning, returning and choosing; delete.go, deleting
+//	receive.go  filing a source's messages; upload.go and document.go, its documents; reply.go, the editors'
 //	send.go     writing replies, and a returning source's history
 //	log.go      the entries, in pages; fold.go moves old ones out, and blur.go takes their time of day
-//	editors.go  who may see it and who has read it; filing.go and version.go, how it is filed
+//	editors.go  who may see it and who has read it; change.go, how they file it
 //	chore.go    what the archive still has to do
 //	mend.go     making the records agree after a restore or a salvage
 package conversation

@@ -109,6 +109,18 @@ func (s *Step) cancel(id format.EntryID) (err error) {
 	return err
 }
 
+// cancelRemains deletes what there is of the documents that were cut off, by any of the source's devices.
+func (s *Step) cancelRemains() {
+	for _, key := range s.tx.Keys(DocumentTable) {
+		d, err := DecodeDocument(s.tx.Get(key))
+		if err == nil && d.Parts != nil && d.Document.Verdict == lanternpost.Damaged {
+			d.Document.Cancelled = true
+			s.shred(&d, d.Document.Saved)
+			s.saveDocument(&d)
+		}
+	}
+}
+
 // DeleteDocument removes the document at a position, with its name, size and hash, and tells its source.
 // One that is still arriving is declined.
 func (s *Step) DeleteDocument(a Asker, position int) error {

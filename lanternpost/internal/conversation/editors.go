@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 )
 
 const (
@@ -30,8 +31,8 @@ var (
 // An Asker is who makes a request about a conversation, and what they were shown of it.
 type Asker struct {
 	ID     lanternpost.ID
-	Editor string  `json:",omitempty"` // empty for the newsroom itself
-	Shown  Version `json:",omitzero"`
+	Editor string         `json:",omitempty"` // empty for the newsroom itself
+	Shown  filing.Version `json:",omitzero"`
 }
 
 // Check fails unless the box has the conversation, and the editor may see it.
@@ -47,17 +48,6 @@ func (s *Step) Check(a Asker) error {
 	return nil
 }
 
-// Restricted reports that only some editors may see the conversation.
-func (s *Summary) Restricted() bool { return len(s.Editors) > 0 }
-
-// Admits reports whether an editor may see the conversation.
-func (s *Summary) Admits(editor string) bool {
-	return !s.Restricted() || slices.Contains(s.Editors, editor)
-}
-
-// Unread counts what the source has sent since an editor last looked.
-func (s *Summary) Unread(editor string) int { return s.Arrived - s.Read[editor] }
-
 // Shown returns the summary as editors are shown it, which counts only the documents that have not been deleted.
 func (h *Head) Shown() Summary {
 	s := h.Summary
@@ -68,7 +58,7 @@ func (h *Head) Shown() Summary {
 func listOf(editors []string) []string { return slices.Compact(slices.Sorted(slices.Values(editors))) }
 
 // restrict takes the conversation away from an assignee who could no longer answer it.
-func (s *Summary) restrict(editors []string) {
+func (s *Step) restrict(editors []string) {
 	s.Editors = listOf(editors)
 	if !s.Admits(s.Assignee) {
 		s.Assignee = ""
@@ -76,7 +66,7 @@ func (s *Summary) restrict(editors []string) {
 }
 
 // markRead notes that an editor has seen so many entries. Zero marks the conversation unread.
-func (s *Summary) markRead(editor string, entries int) {
+func (s *Step) markRead(editor string, entries int) {
 	unread := s.Unread(editor)
 	if entries == 0 {
 		unread = max(unread, 1)

@@ -1,12 +1,11 @@
 package conversation
 
-// This file is how a conversation begins, passes from one session to the next, loses its codename, and is deleted.
+// This file is how a conversation begins, passes from one session to the next, and loses its codename.
 
 import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"strings"
 	"time"
 
 	"example.org/wick"
@@ -18,10 +17,6 @@ import (
 const (
 	noteVoid      = "The source has voided their codename. Nothing written here can reach them any more."
 	noteDisplaced = "The newsroom's disk was damaged, and has left this beside a later conversation of the same source. The codename leads to that one, so nothing written here can reach them."
-
-	// One step removes so many records, or so many parts. Listing them reads them too.
-	recordsPerRemoval = 512
-	partsPerRemoval   = 64
 )
 
 // Begin opens a conversation in an empty box, to which the visit's session is being attached.
@@ -146,6 +141,7 @@ func (s *Step) choose(c format.Choice) {
 	case fresh:
 		s.Unseen = s.unseenAfter(c.Shown)
 		s.Void = true
+		s.cancelRemains()
 		s.setApart(noteVoid)
 	}
 	s.openPage() // for its spare
@@ -239,86 +235,4 @@ func (s *Step) catchUp() error {
 		return nil
 	}
 	return err
-}
-
-// A Deletion has the conditions on which a conversation is to be deleted, if any.
-type Deletion struct {
-	// IdleSince spares one that either side has added to since.
-	IdleSince time.Time `json:",omitzero"`
-	// Regard is as whoever discards the conversation saw it. With it, one that is not idle gives [ErrChanged] too.
-	Regard  *Regard `json:",omitempty"`
-	Grounds Grounds `json:",omitzero"`
-}
-
-// Delete begins the conversation's deletion, if the request's conditions hold.
-func (s *Step) Delete(a Asker, d Deletion) error {
-	err := s.Check(a)
-	if err == ErrNotFound && s.Stage == Deleting {
-		return nil
-	}
-	if err == nil {
-		err = s.catchUp()
-	}
-	if err != nil {
-		return err
-	}
-	idle := d.IdleSince.IsZero() || s.Active.Before(d.IdleSince)
-	disregarded := d.Regard != nil && (!idle || *d.Regard != s.Regard())
-	if a.Shown.isStale(&s.Summary) || disregarded || !d.Grounds.holdFor(&s.Summary) {
-		return ErrChanged
-	}
-	if idle {
-		s.Stage = Deleting
-		s.dirty = true
-		s.abort(reasonDeleted)
-	}
-	return nil
-}
-
-// Purge removes a batch of a deleted conversation's records after a key, or at last its head. It returns the batch's
-// last key, or nothing when it is done. It leaves chores for the archive, whose keys go at once.
-func (s *Step) Purge(after string) (last string, err error) {
-	if s.Stage != Deleting {
-		return "", nil
-	}
-	if s.attached() || !s.Over || len(s.Uploads) > 0 {
-		return "", ErrNotNow // this step sees to that
-	}
-	for _, table := range []string{DocumentTable, IDTable, LogTable} { // in the order of their keys
-		if after < table || strings.HasPrefix(after, table) {
-			last = s.remove(table, after, recordsPerRemoval)
-		}
-		if last != "" {
-			return last, nil
-		}
-	}
-	if s.Key != (Key{}) && s.hasGathered() {
-		s.Owe(Errand{s.Key.Name(), Sweep(wick.SessionID{})})
-	}
-	s.tx.Delete(HeadKey)
-	s.Head = Head{}
-	return "", nil
-}
-
-// DropParts removes the next of the parts under a prefix, as Purge does records.
-func (s *Step) DropParts(prefix, after string) (last string) {
-	return s.remove(prefix, after, partsPerRemoval)
-}
-
-// remove deletes the next records under a prefix after a key, at most n, and returns the last of them.
-// Going on from there keeps the work in proportion: the store is slow to pass over deleted keys.
-func (s *Step) remove(prefix, after string, n int) (last string) {
-	if !strings.HasPrefix(after, prefix) {
-		after = ""
-	}
-	for _, key := range s.tx.KeysAfter(prefix, after, n) {
-		if prefix == DocumentTable {
-			if d, _ := DecodeDocument(s.tx.Get(key)); d.Parts != nil { // one that cannot be read names no parts
-				s.Owe(Errand{d.Parts.Name, Sweep(d.Parts.Spool)})
-			}
-		}
-		s.tx.Delete(key)
-		last = key
-	}
-	return last
 }

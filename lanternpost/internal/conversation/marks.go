@@ -74,7 +74,8 @@ func (h *Head) marksMoved() int {
 
 func (s *Step) marks() iter.Seq[mark] {
 	return func(yield func(mark) bool) {
-		for record, b := 0, s.Recent; ; record++ {
+		b := s.Recent
+		for record := 0; ; record++ {
 			for ; len(b) >= markSize; b = b[markSize:] {
 				if !yield(mark{[8]byte(b), format.EntryID(binary.BigEndian.Uint64(b[8:])), int(binary.BigEndian.Uint32(b[16:]))}) {
 					return

@@ -21,6 +21,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
 )
@@ -56,51 +57,8 @@ func PartKey(name string, from int64) string { return fmt.Sprintf("%s%08x", Part
 
 func marksKey(record int) string { return fmt.Sprintf("%s%x", IDTable, record) }
 
-// A Summary is what an inbox shows of a conversation.
-type Summary struct {
-	// ID is random, and no other conversation ever has it. But one from before the spool's level 5 goes by
-	// its codename's lookup key, for as long as that leads to it.
-	ID     lanternpost.ID
-	Opened time.Time
-	// Active is when either side last added to it.
-	Active time.Time
-	// Entries is the length of its history, and Count the number of each kind.
-	Entries int
-	Count   [lanternpost.Note + 1]int
-	// Filed is about how many bytes of the spool the source's messages take.
-	Filed int64 `json:",omitempty"`
-	// Arrived counts the source's messages and documents, and Read how many of them each editor has seen.
-	Arrived int            `json:",omitempty"`
-	Read    map[string]int `json:",omitempty"`
-	// Editors are the only ones who may see it. If there are none, all may.
-	Editors []string `json:",omitempty"`
-	// Seen says that an editor has looked at least once, even if it was then marked unread.
-	Seen bool `json:",omitempty"`
-	// Preview is the start of the last message, or the last document's name, and Last is its kind.
-	Preview  []byte           `json:",omitempty"`
-	Last     lanternpost.Kind `json:",omitempty"`
-	Labels   []string         `json:",omitempty"`
-	Assignee string           `json:",omitempty"`
-	// Spam also declines the source's further documents.
-	Spam bool `json:",omitempty"`
-	// Returns counts the times that the source has come back by codename.
-	Returns int `json:",omitempty"`
-	// Apart says that no codename leads to it. It has a note from Lanternpost that says why.
-	Apart bool `json:",omitempty"`
-	// Void says that the source has voided its codename, so nothing can reach it. It is then also Apart.
-	Void bool `json:",omitempty"`
-	// NoHistory says that a return brings the source only the replies that it has not saved.
-	NoHistory bool `json:",omitempty"`
-	// Over says that it has no open session. Messages then wait for a return.
-	Over bool `json:",omitempty"`
-	// Mark is random, and Changed is when an editor last filed it. Together they are its [Version].
-	Mark    int64     `json:",omitempty"`
-	Changed time.Time `json:",omitzero"`
-	// Restored is the last day on which it came back from a backup or a damaged disk, with RestoredAt entries.
-	// Whatever either side had added after those is lost.
-	Restored   time.Time `json:",omitzero"`
-	RestoredAt int       `json:",omitempty"`
-}
+// A Summary is the part of a head that editors are shown.
+type Summary = filing.Summary
 
 // A Stage is where a conversation is in its life.
 //

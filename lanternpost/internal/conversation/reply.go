@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -11,15 +12,7 @@ import (
 var ErrIDTaken = errors.New("another message in this conversation has that id: send this one under a new id")
 
 // A Message is what an editor writes.
-type Message struct {
-	// ID makes a retry safe: within a conversation, only the first message with
-	// an ID is taken. If it is empty, one is drawn for this call's own retries.
-	ID     string
-	Author string
-	Text   []byte
-	// Note keeps it in the newsroom.
-	Note bool
-}
+type Message = filing.Message
 
 // Accept files an editor's message, unless it is a retry, and returns its position. [Step.Check] comes first.
 func (s *Step) Accept(m Message) (position int, err error) {

@@ -179,7 +179,9 @@ func overlap(sent format.Span, ask format.Ask) format.Span {
 	first := sent.Last() + 1
 	last := sent.First - 1
 	for _, span := range ask {
-		if from, to := max(span.First, sent.First), min(span.Last(), sent.Last()); from <= to {
+		from := max(span.First, sent.First)
+		to := min(span.Last(), sent.Last())
+		if from <= to {
 			first = min(first, from)
 			last = max(last, to)
 		}

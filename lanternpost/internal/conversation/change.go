@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.org/wick/lanternpost/filing"
 )
 
 // maxLabels keeps the head small.
@@ -21,33 +23,7 @@ var (
 	ErrManyLabels = fmt.Errorf("a conversation takes up to %d labels: remove one first", maxLabels)
 )
 
-// A Version names how a conversation was filed at one time. What either side writes does not change it, nor does reading.
-type Version struct {
-	Mark    int64
-	Changed int64 // in nanoseconds, or zero
-}
-
-// Version returns the conversation's. One that has no Mark goes by when it began.
-func (s *Summary) Version() Version {
-	v := Version{Mark: cmp.Or(s.Mark, s.Opened.UnixNano())}
-	if !s.Changed.IsZero() {
-		v.Changed = s.Changed.UnixNano()
-	}
-	return v
-}
-
-func (v Version) String() string { return fmt.Sprintf("%x-%x", v.Mark, v.Changed) }
-
-// ParseVersion reads what String gave.
-func ParseVersion(text string) (v Version, err error) {
-	fmt.Sscanf(text, "%x-%x", &v.Mark, &v.Changed) // what it cannot read then differs
-	if v.Mark == 0 || v.String() != text {
-		return Version{}, errors.New("that is no version of a conversation")
-	}
-	return v, nil
-}
-
-func (v Version) isStale(s *Summary) bool { return v.Mark != 0 && v != s.Version() }
+func (h *Head) hasOutgrown(v filing.Version) bool { return v.Mark != 0 && v != h.Version() }
 
 // outdate gives the conversation a version that it has never had.
 func (s *Step) outdate() {
@@ -58,26 +34,13 @@ func (s *Step) outdate() {
 	s.Changed = now
 }
 
-// OnlyOpened, as a [Change]'s Read, says that the editor has looked, and could be shown nothing that is new.
-const OnlyOpened = -1
-
-// A Change is an edit to how a conversation is filed. Making one twice is harmless.
-type Change struct {
-	// Read, if set, says that the context's editor has seen that many entries. Zero marks it unread.
-	Read *int `json:",omitempty"`
-	// Editors, if set, restricts it to them. An empty list, which must not be nil, opens it to all.
-	Editors  *[]string `json:",omitempty"`
-	Assignee *string   `json:",omitempty"`
-	Spam     *bool     `json:",omitempty"`
-	Label    string    `json:",omitempty"`
-	Unlabel  string    `json:",omitempty"`
+// onlyReads reports that the change is no more than an editor's having looked.
+func onlyReads(c filing.Change) bool {
+	return c == filing.Change{Read: c.Read} && (c.Read == nil || *c.Read != 0)
 }
 
-// onlyReads reports that the change is no more than an editor's having looked.
-func (c Change) onlyReads() bool { return c == Change{Read: c.Read} && (c.Read == nil || *c.Read != 0) }
-
-// isMadeIn reports that the conversation is as the change would leave it, so that a repeat needs no fresh version.
-func (c Change) isMadeIn(s *Summary, editor string) bool {
+// isMade reports that the conversation is as the change would leave it, so that a repeat needs no fresh version.
+func (s *Step) isMade(c filing.Change, editor string) bool {
 	switch {
 	case c.Editors != nil && !slices.Equal(listOf(*c.Editors), s.Editors),
 		c.Assignee != nil && *c.Assignee != s.Assignee,
@@ -91,19 +54,19 @@ func (c Change) isMadeIn(s *Summary, editor string) bool {
 
 // undoes reports that a change could undo one that was made since its editor was shown the conversation. A mark
 // as read can undo only that editor's own "Mark unread".
-func (s *Step) undoes(a Asker, c Change) bool {
-	if c.onlyReads() {
+func (s *Step) undoes(a Asker, c filing.Change) bool {
+	if onlyReads(c) {
 		return a.Shown.Mark != 0 && a.Shown.Changed < int64(s.Unmarked[a.Editor])
 	}
-	return a.Shown.isStale(&s.Summary)
+	return s.hasOutgrown(a.Shown)
 }
 
 // Change edits how the conversation is filed.
-func (s *Step) Change(a Asker, c Change) error {
+func (s *Step) Change(a Asker, c filing.Change) error {
 	if err := s.Check(a); err != nil {
 		return err
 	}
-	if s.undoes(a, c) && !c.isMadeIn(&s.Summary, a.Editor) {
+	if s.undoes(a, c) && !s.isMade(c, a.Editor) {
 		return ErrChanged
 	}
 	audience := Summary{Editors: *cmp.Or(c.Editors, &s.Editors)}
@@ -132,7 +95,7 @@ func (s *Step) Change(a Asker, c Change) error {
 	if c.Read != nil {
 		s.markRead(a.Editor, *c.Read)
 	}
-	if !c.onlyReads() { // even if all was so already, since a change to the contrary may be on its way
+	if !onlyReads(c) { // even if all was so already, since a change to the contrary may be on its way
 		s.outdate()
 	}
 	if c.Read != nil && *c.Read == 0 {

@@ -1,6 +1,4 @@
-package conversation
-
-// This file is how editors have filed a conversation, as lists and deletions go by it.
+package filing
 
 import (
 	"bytes"
@@ -86,44 +84,4 @@ func (p Place) Compare(q Place) int {
 		return cmp.Compare(q.Active, p.Active)
 	}
 	return bytes.Compare(p.ID[:], q.ID[:])
-}
-
-// Answered reports that an editor has written to the source, and has not since marked it as spam.
-// Until then the source is a stranger, who could be anyone's program.
-func (s *Summary) Answered() bool { return s.Count[lanternpost.FromEditor] > 0 && !s.Spam }
-
-// TakenUp reports that an editor has read, labelled, assigned, restricted or written in the conversation.
-func (s *Summary) TakenUp() bool {
-	return s.Seen || s.written() || len(s.Labels) > 0 || s.Assignee != "" || s.Restricted()
-}
-
-// written passes over the note on a conversation that is set apart, which any source can bring about.
-func (s *Summary) written() bool {
-	written := s.Count[lanternpost.FromEditor] + s.Count[lanternpost.Note]
-	if s.Apart {
-		written--
-	}
-	return written > 0
-}
-
-// A Regard is what editors have made of a conversation.
-type Regard struct{ Spam, TakenUp, Restricted bool }
-
-// Regard returns what they have made of this one.
-func (s *Summary) Regard() Regard { return Regard{s.Spam, s.TakenUp(), s.Restricted()} }
-
-// Grounds are why an editor chose to delete a conversation: what must still be so of it.
-type Grounds struct {
-	// Spam says that it is marked so.
-	Spam bool `json:",omitempty"`
-	// Arrived, if set, is all that its source has sent, as the [Summary] counts it.
-	Arrived *int `json:",omitempty"`
-	// Spare says that it is not [Filing.WorkedOn].
-	Spare bool `json:",omitempty"`
-}
-
-func (g Grounds) holdFor(s *Summary) bool {
-	unmarked := g.Spam && !s.Spam
-	added := g.Arrived != nil && *g.Arrived != s.Arrived
-	return !unmarked && !added && !(g.Spare && s.Filing().WorkedOn())
 }

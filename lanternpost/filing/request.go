@@ -1,0 +1,37 @@
+package filing
+
+// A Message is what an editor writes.
+type Message struct {
+	// ID makes a retry safe: within a conversation, only the first message with
+	// an ID is taken. If it is empty, one is drawn for this call's own retries.
+	ID     string
+	Author string
+	Text   []byte
+	// Note keeps it in the newsroom.
+	Note bool
+}
+
+// OnlyOpened, as a [Change]'s Read, says that the editor has looked, and could be shown nothing that is new.
+const OnlyOpened = -1
+
+// A Change is an edit to how a conversation is filed. Making one twice is harmless.
+type Change struct {
+	// Read, if set, says that the context's editor has seen that many entries. Zero marks it unread.
+	Read *int `json:",omitempty"`
+	// Editors, if set, restricts it to them. An empty list, which must not be nil, opens it to all.
+	Editors  *[]string `json:",omitempty"`
+	Assignee *string   `json:",omitempty"`
+	Spam     *bool     `json:",omitempty"`
+	Label    string    `json:",omitempty"`
+	Unlabel  string    `json:",omitempty"`
+}
+
+// Grounds are why an editor chose to delete a conversation: what must still be so of it.
+type Grounds struct {
+	// Spam says that it is marked so.
+	Spam bool `json:",omitempty"`
+	// Arrived, if set, is all that its source has sent, as the [Summary] counts it.
+	Arrived *int `json:",omitempty"`
+	// Spare says that it is not [Filing.WorkedOn].
+	Spare bool `json:",omitempty"`
+}
