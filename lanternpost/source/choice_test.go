@@ -291,7 +291,7 @@ func TestReconnectingBeginsNothingUnderACodenameThatWasVoidedElsewhere(t *testin
 		if v := must.Get(c.View(ctx))(t); v.Connection.Title != "Your codename is void" || v.Items[0].Unsent || v.Items[0].Resendable {
 			t.Errorf("the source is shown %+v", v)
 		}
-		if err := c.Send(ctx, "", "more"); err != errVoidElsewhere {
+		if err := c.Send(ctx, "", "more"); err != ErrVoidElsewhere {
 			t.Errorf("sending gives %v", err)
 		}
 	}

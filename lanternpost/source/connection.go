@@ -12,8 +12,10 @@ func (o *opened) connection(l *words.Language, status lanternpost.Status) Connec
 	c := connection(l, status.Session, status.Err)
 	switch {
 	case errors.Is(status.Err, wick.ErrNotSaved):
+	case status.Voided: // and it is about to be erased
+		return Connection{Tone: Waiting, Title: l.Say("Your codename is void")}
 	case status.Unknown != nil && status.Unknown.Voided:
-		return Connection{Tone: Bad, Gone: true, Title: l.Say("Your codename is void"), Advice: errVoidElsewhere.In(l)}
+		return Connection{Tone: Bad, Void: true, Title: l.Say("Your codename is void"), Advice: ErrVoidElsewhere.In(l)}
 	case status.Unknown != nil && o.asked.Load():
 		return forgotten(l, status.Unknown)
 	case o.conversation.Outdated() && !c.Over:

@@ -65,6 +65,7 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 		item.Text = l.Say("This copy of Lanternpost is too old") + ". " + getNewer.In(l)
 	case lanternpost.Upload:
 		c.describeDocument(&item, e, slices.Contains(status.Cancelling, e.Position), now)
+		item.Cancellable = e.Kept && !voided
 	}
 	return item
 }
@@ -104,7 +105,6 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 		item.content = d.Original
 	}
 	item.Sealed = d.Sealed
-	item.Cancellable = e.Kept
 	item.Cancelled = d.Cancelled
 	item.MayHaveArrived = d.MayHaveArrived
 	item.Deleted = d.Deleted
@@ -119,7 +119,7 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 		item.State = l.Say("Cancelled, but all of it may already have left: the newsroom may have it")
 	case d.Cancelled && unheard:
 		item.Tone = Waiting
-		item.State = l.Say("Stopped here. The newsroom has not heard yet, and keeps what it has until it does")
+		item.State = l.Say("Stopped here, but the newsroom has not heard yet")
 	case d.Cancelled:
 		item.State = l.Say("Cancelled")
 	case d.Verdict == lanternpost.Declined:

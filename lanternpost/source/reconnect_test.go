@@ -522,22 +522,20 @@ func TestACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
 	testnet.Eventually(t, "its offer to arrive", func() bool { return len(s.filed()) > 0 })
 	must.Succeed(t, s.Cancel(t.Context(), entryPrefix+"0"))
 	s.settle()
-	s.spam(true)
-	s.upload(10)
+	s.upload(8 << 20)
+	testnet.Eventually(t, "the next offer to arrive", func() bool { return len(s.filed()) > 1 })
+	must.Succeed(t, s.rig.Rooms[0].DeleteDocument(t.Context(), *s.id, 1)) // which declines it
 	s.settle()
-	s.spam(false)
 	want := []string{"Cancelled", "Not taken"}
-	if got := states(s.enter(t.TempDir(), Entrance{Return: true})); !slices.Equal(got, want[:len(s.filed())]) {
+	if got := states(s.enter(t.TempDir(), Entrance{Return: true})); !slices.Equal(got, want) {
 		t.Errorf("another device shows %q", got)
 	}
 	s.reconnect()
 	if got := states(s.Client); !slices.Equal(got, want) {
 		t.Errorf("the first device shows %q", got)
 	}
-	s.upload(10)
-	s.settle()
 	if v := must.Get(s.View(t.Context()))(t); v.Tone() != Good {
-		t.Errorf("with the declined one sent again, it shows %+v", v.Items)
+		t.Errorf("it is not green: %+v", v)
 	}
 }
 
