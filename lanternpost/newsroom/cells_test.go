@@ -201,18 +201,68 @@ func backUpAConversation(t *testing.T) (r *rig.Rig, old *rig.Source, restore fun
 	return r, old, r.BackUp(1)
 }
 
-func TestARestoredCellServesWithoutTheOthers(t *testing.T) {
+// Nor does a restart bring the wait back.
+func TestARestoredCellThatHasHeardFromTheOthersServesWithoutThem(t *testing.T) {
 	t.Parallel()
 	r, kept, restore := backUpAConversation(t)
 	ctx := testservice.Context(t)
 	kept.Close()
-	r.Stop(0)
 	restore()
 	watch(t, r.Rooms[1])
-	must.Get(r.Rooms[1].Look(ctx, kept.ID))(t)
+	testnet.Eventually(t, "the cells have compared", r.Rooms[1].HasCompared)
+	r.Stop(0)
+	r.Restart(1)
+	watch(t, r.Rooms[1])
 	back := openIn(r, 1, kept.Config.Secret, true)
 	must.Succeed(t, back.WaitReady(ctx))
 	agree(t, r.Rooms[1], back, []string{"old"}, nil)
+}
+
+// beginAgainAfterABackup has a conversation of cell 1 deleted after that cell's backup, and its source begin again in cell 0.
+func beginAgainAfterABackup(t *testing.T) (r *rig.Rig, old, inUse *rig.Source, restore func()) {
+	r, old, restore = backUpAConversation(t)
+	old.Close()
+	must.Succeed(t, r.Rooms[1].Delete(testservice.Context(t), old.ID))
+	inUse = openIn(r, 0, old.Config.Secret, false)
+	inUse.Say("new")
+	must.Succeed(t, inUse.WaitSent(testservice.Context(t)))
+	return r, old, inUse, restore
+}
+
+func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
+	t.Parallel()
+	r, old, inUse, restore := beginAgainAfterABackup(t)
+	ctx := testservice.Context(t)
+	restore()
+	watch(t, r.Rooms[1])
+	testnet.Eventually(t, "the deleted one is set apart", func() bool { return must.Get(r.Rooms[1].Look(ctx, old.ID))(t).Apart })
+	agree(t, r.Rooms[1], inUse, []string{"new"}, nil)
+	must.Succeed(t, inUse.Void(ctx))
+	if err := openIn(r, 1, old.Config.Secret, true).WaitReady(ctx); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return by the void codename gives %v", err)
+	}
+}
+
+// The other cell is down, so that the two cannot yet compare.
+func TestAReturnToARestoredCellIsNotGivenADeletedConversationForTheOneInUse(t *testing.T) {
+	t.Parallel()
+	r, old, inUse, restore := beginAgainAfterABackup(t)
+	ctx := testservice.Context(t)
+	r.Stop(0)
+	restore()
+	watch(t, r.Rooms[1])
+	back := openIn(r, 1, old.Config.Secret, true)
+	briefly, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	if err := back.WaitReady(briefly); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the return gives %v", err)
+	}
+	r.Restart(0)
+	watch(t, r.Rooms[0])
+	must.Succeed(t, back.WaitReady(ctx))
+	if back.ID != inUse.ID {
+		t.Error("the source has returned to the deleted one")
+	}
 }
 
 // The source's folder has its cell. So it waits, and no other cell comes to have its codename too.

@@ -96,8 +96,10 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 		if got := initials(must.Get(r.History(r.ctx, source.ID()))(t)); got != c.editors {
 			t.Errorf("without %s, editors see %q", c.key, got)
 		}
-		if got := initials(must.Get(r.open(secret, true).History(r.ctx))(t)); got != c.source {
-			t.Errorf("without %s, a return brings %q", c.key, got)
+		back := r.open(secret, true)
+		got := initials(must.Get(back.History(r.ctx))(t))
+		if told := back.Status(r.ctx).Lost; got != c.source || told != (got != "123d") {
+			t.Errorf("without %s, a return brings %q, and tells of a loss: %v", c.key, got, told)
 		}
 	}
 }

@@ -6,15 +6,18 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -256,4 +259,32 @@ func TestAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
 	reply(t, r.Rooms[0], s.ID, "thanks")
 	must.Succeed(t, s.Reconnect(ctx))
 	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"thanks"})
+}
+
+func TestARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *testing.T) {
+	t.Parallel()
+	r := rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
+	_, restore := tipAndBackUp(t, r, 0)
+	leave := r.AddCell()
+	watch(t, r.Rooms[1])
+	away := r.BeginIn(1)
+	away.Close()
+	leave()
+	restore()
+
+	back := r.Open(lanternpost.Config{Secret: away.Config.Secret, Return: true})
+	_, err := r.Rooms[0].Look(testservice.Context(t), away.ID)
+	if silent, _ := errors.AsType[fanout.Silence](err); !slices.Equal(silent, fanout.Silence{1}) {
+		t.Errorf("an editor is told %v", err)
+	}
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := back.WaitReady(brief); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the return gives %v", err)
+	}
+	r.Forget(1)
+	watch(t, r.Rooms[0])
+	if err := back.WaitReady(testservice.Context(t)); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("once that cell is retired, it gives %v", err)
+	}
 }

@@ -43,6 +43,8 @@ var announceMethod = intake.SessionMethod[string, none]("newsroom.announce/1")
 type restoration struct {
 	Era  uint64
 	Time time.Time
+	// Uncompared says that the other cells have yet to be shown what came back: see twins.go.
+	Uncompared bool `json:",omitempty"`
 }
 
 // Restored returns when this node's cell last came back from a backup or a damaged disk, or zero.
@@ -65,19 +67,24 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e, err := n.node.Get(ctx, restoredKey)
-	var last restoration
-	json.Unmarshal(e.Value, &last) // one that cannot be read is as good as none
+	last, e, err := n.lastRestore(ctx)
 	unchecked := string(checked.Value) != n.noteText()
 	if err == nil && unchecked && (checked.Value != nil || len(salvages) > 0) && last.Era != n.node.Era() {
-		last = restoration{n.node.Era(), n.clock()}
+		last = restoration{n.node.Era(), n.clock(), true}
 		value, _ := json.Marshal(last) // it always encodes
 		err = n.node.Swap(ctx, intake.Entry{Key: restoredKey, Value: value, Version: e.Version})
 	}
 	n.restored = last.Time
+	n.uncompared.Store(last.Uncompared)
 	n.inDoubt.Store(unchecked && n.cfg.Watched)
 	n.salvaging.Store(len(salvages) > 0 && n.cfg.Watched)
 	return err
+}
+
+func (n *Newsroom) lastRestore(ctx context.Context) (last restoration, e intake.Entry, err error) {
+	e, err = n.node.Get(ctx, restoredKey)
+	json.Unmarshal(e.Value, &last) // one that cannot be read is as good as none
+	return last, e, err
 }
 
 func (n *Newsroom) salvages(ctx context.Context) (salvages []intake.Entry, err error) {

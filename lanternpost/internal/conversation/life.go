@@ -16,7 +16,7 @@ import (
 
 const (
 	noteVoid      = "The source has voided their codename. Nothing written here can reach them any more."
-	noteDisplaced = "The newsroom's disk was damaged, and has left this beside a later conversation of the same source. The codename leads to that one, so nothing written here can reach them."
+	noteDisplaced = "This conversation has come back from a backup or a damaged disk, and its source has since begun another under the same codename. Nothing written here can reach them: answer there."
 )
 
 // Begin opens a conversation in an empty box, to which the visit's session is being attached.
@@ -191,10 +191,10 @@ func (s *Step) setApart(note string) {
 	s.note(note)
 }
 
-// Displace sets a conversation apart that a salvage has brought back, and whose codename has begun another since.
+// Displace sets a conversation apart that a restore or a salvage has brought back, and whose codename has begun another since.
 func (s *Step) Displace(lookup lanternpost.ID) {
 	if s.Leads(lookup) {
-		s.abort(reasonLost)
+		s.abort(reasonReplaced)
 		s.setApart(noteDisplaced)
 	}
 }
