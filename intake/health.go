@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/pressure"
-	"example.org/wick/internal/service/store"
 )
 
 const (
@@ -21,23 +21,30 @@ const (
 	stillAfter = time.Minute
 	// unreachedAfter is how long the relays may take to dial a node: several tries, on a busy machine.
 	unreachedAfter = 20 * time.Second
+	// From probeAfter the return of one probe, another is sent at each survey. By unloopedAfter over twenty
+	// in a row are lost, which loss alone all but never does.
+	probeAfter    = 5 * time.Second
+	unloopedAfter = 30 * time.Second
 	// A limit that is reached again and again is logged only so often.
 	warnEvery = 10 * time.Minute
 	// diskWarning is half an hour of a full line's documents, if they are kept on the same disk.
 	diskWarning = 2e9
 )
 
-const unreachedTrouble = "what sources send does not arrive, since most relays of the last layer cannot reach this node: check its firewall, and their links to it"
+const unreachedTrouble = "what sources send does not arrive, since most relays of the last layer cannot reach it: check its firewall, and their links to it"
 
-// health is what a node has seen of its own progress.
-type health struct {
-	taken atomic.Int64 // bulk bytes, ever
+// progress is what a node has seen of its own work.
+type progress struct {
+	taken   atomic.Int64                  // bulk bytes, ever
+	service atomic.Pointer[func() string] // see WatchTrouble
 
 	// For how long the node has saved nothing, and for how long sessions have been held back while
 	// no bulk byte came. Both are counted in surveys, so that a wrong clock or a pause cannot add to them.
 	unsaved, still atomic.Int64
 	// For how long most of the last layer has had no link to the node, counted likewise.
 	unreached atomic.Int64
+	// And for how long none of its probes has come back.
+	unlooped atomic.Int64
 
 	// As of the last survey, to which they belong.
 	lastPulse time.Time
@@ -50,10 +57,7 @@ type health struct {
 func (n *Node) survey() {
 	h := &n.health
 	state := n.state()
-	pulse := h.lastPulse
-	for sh := range n.owned() {
-		pulse = sh.Pulse()
-	}
+	pulse := n.store.Pulse()
 	lengthen(&h.unsaved, pulse.Equal(h.lastPulse))
 	h.lastPulse = pulse
 
@@ -62,8 +66,7 @@ func (n *Node) survey() {
 	h.lastTaken = taken
 
 	lengthen(&h.unreached, n.port.Unreached())
-	n.store.SetUnreached(n.unreached())
-	n.store.SetNoPath(n.noPath())
+	n.probeLayers()
 
 	full := n.store.Full()
 	if full && !h.wasFull {
@@ -77,6 +80,18 @@ func (n *Node) survey() {
 			n.log.Warn(warning)
 		}
 	}
+}
+
+// probeLayers sends a packet through the layers and back, if the last came back long enough ago.
+func (n *Node) probeLayers() {
+	due := time.Duration(n.health.unlooped.Load()) >= probeAfter
+	lengthen(&n.health.unlooped, !due || n.port.Probe())
+}
+
+func (n *Node) probeBack() { n.health.unlooped.Store(0) }
+
+func (n *Node) unlooped() bool {
+	return time.Duration(n.health.unlooped.Load()) >= n.stretch(unloopedAfter)
 }
 
 // rouseHolders lets the handler of every session that holds bytes see that the spool is full. Their
@@ -141,8 +156,8 @@ func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()
 
 func (n *Node) unreached() bool { return time.Duration(n.health.unreached.Load()) >= unreachedAfter }
 
-// stranded returns a check of whether the node has long been unable to save. It is then cut off
-// from its cluster, and would swallow its share of every source's packets.
+// stranded returns a check of whether the node is cut off from its cluster,
+// and would swallow its share of every source's packets.
 func (n *Node) stranded() func() bool {
 	var w saveWatch
 	return func() bool {
@@ -150,15 +165,11 @@ func (n *Node) stranded() func() bool {
 		if n.port.View() == nil {
 			return false
 		}
-		pulse := w.pulse
-		for sh := range n.owned() {
-			pulse = sh.Pulse()
-		}
-		return w.stranded(time.Now(), pulse)
+		return w.stranded(time.Now(), n.store.Pulse()) || n.store.Verdict().SwallowsPackets()
 	}
 }
 
-// A saveWatch follows a node's [store.Shard.Pulse].
+// A saveWatch follows a node's [store.Store.Pulse].
 type saveWatch struct {
 	pulse   time.Time
 	savedAt time.Time // when it was last seen to move
@@ -174,19 +185,43 @@ func (w *saveWatch) stranded(now, pulse time.Time) bool {
 	return now.Sub(w.savedAt) > strandedAfter
 }
 
-// networkTrouble grades the node's links to the mix network.
-func (n *Node) networkTrouble() store.Trouble {
-	why, grave := n.port.Trouble()
-	refusal := n.refusal()
-	switch {
-	case refusal != "":
-		return store.Trouble{Grade: store.Disabled, Why: refusal}
-	case grave:
-		return store.Trouble{Grade: store.Disabled, Why: why}
-	case why != "":
-		return store.Trouble{Grade: store.Impaired, Why: why}
+// examine returns the troubles that the store cannot see.
+func (n *Node) examine() (troubles []health.Trouble) {
+	add := func(kind health.Kind, why string) {
+		if why != "" {
+			troubles = append(troubles, health.Trouble{Kind: kind, Why: why})
+		}
 	}
-	return store.Trouble{}
+	add(health.Keys, n.refusal())
+	if why, grave := n.port.Trouble(); grave {
+		add(health.NoRelays, why)
+	} else {
+		add(health.StaleView, why)
+	}
+	switch why := n.noPath(); {
+	case why != "":
+		add(health.NoPath, why)
+	case n.unreached():
+		add(health.Unreached, unreachedTrouble)
+	case n.unlooped():
+		add(health.NoPath, "none of the packets that it sends through the layers comes back: check the links between the layers, and see `wick network status`")
+	}
+	if n.cannotWrite() {
+		add(health.Unsaved, "it cannot write: see its log, and `wick cluster status`")
+	}
+	if trouble := n.health.service.Load(); trouble != nil {
+		add(health.Service, (*trouble)())
+	}
+	for _, why := range n.shortages(n.state()) {
+		add(health.Shared, why)
+	}
+	if n.cfg.Cluster == "" && len(n.Cells()) > 1 {
+		add(health.Shared, "the other cells cannot reach this node: set cluster in its file, and restart it")
+	}
+	if time.Duration(n.health.still.Load()) >= stillAfter {
+		add(health.Shared, "uploads stand still: sources have waited for over a minute, and none has moved")
+	}
+	return troubles
 }
 
 // noPath names a kind of node that every path needs, and of which the view has none. No other intake node would do better.
@@ -207,34 +242,30 @@ func (n *Node) noPath() string {
 	return ""
 }
 
-// Troubles returns what keeps this node from serving its sources, in words for its operator, or nil.
-// It says nothing of any one session, and never waits.
+// awaitingView is examine, for a node that has yet to serve.
+func awaitingView() []health.Trouble {
+	return []health.Trouble{{Kind: health.Starting, Why: "it has yet to get a view of the mix network: see its log, and check its links to the authorities"}}
+}
+
+// Troubles returns what keeps this node from serving its sources, in words for its operator, or nil. It is
+// what `wick cluster status` says of the node. It says nothing of any one session, and never waits.
 func (n *Node) Troubles() (troubles []string) {
-	if n.cannotWrite() {
-		troubles = append(troubles, "this node cannot write: see its log, and `wick cluster status`")
-	}
-	if err := n.store.Trouble(); err != nil {
-		troubles = append(troubles, err.Error())
-	}
-	if why := n.store.Withdrawn(); why != "" {
-		troubles = append(troubles, "this node has given up its shards, since "+why)
-	} else if trouble := n.networkTrouble(); trouble.Grade != store.Well {
-		troubles = append(troubles, "this node's replies are at risk, since "+trouble.Why)
-	}
-	if why := n.noPath(); why != "" {
-		troubles = append(troubles, "nothing can pass the mix network, since "+why)
-	}
-	if n.unreached() {
-		troubles = append(troubles, unreachedTrouble)
-	}
-	troubles = append(troubles, n.shortages(n.state())...)
-	if n.cfg.Cluster == "" && len(n.Cells()) > 1 {
-		troubles = append(troubles, "the other cells cannot reach this node: set cluster in its file, and restart it")
-	}
-	if time.Duration(n.health.still.Load()) >= stillAfter {
-		troubles = append(troubles, "uploads stand still: sources have waited for over a minute, and none has moved")
+	for _, t := range n.store.Verdict() {
+		troubles = append(troubles, t.String())
 	}
 	return troubles
+}
+
+// WatchTrouble adds to [Node.Troubles] what trouble returns: why something that the service needs fails on this node,
+// or an empty string. It is called often, from any goroutine, and must not wait. If another node is spared a trouble
+// for 20 s, this one gives its sessions up. So have every node try that thing every 10 s, even one that has none.
+func (n *Node) WatchTrouble(trouble func() string) { n.health.service.Store(&trouble) }
+
+// Withdrawn says why this node has given its sessions up to nodes that are better off, for as long as that
+// cause lasts. A load balancer should then pass it over too. It is empty otherwise, and never waits.
+func (n *Node) Withdrawn() string {
+	cause, _ := n.store.Verdict().Withdrawn()
+	return cause.Why
 }
 
 // Register adds the service's own metrics to those that the node serves.

@@ -31,7 +31,7 @@ func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
 	s.Start()
 	troubles := func() string { return strings.Join(s.Nodes[0].Troubles(), "\n") }
 	testnet.Eventually(t, "the others to have every shard", func() bool {
-		return strings.Contains(troubles(), "given up its shards") && s.Nodes[1].Shards()+s.Nodes[2].Shards() == store.Shards
+		return strings.Contains(troubles(), "gave up its shards") && s.Nodes[1].Shards()+s.Nodes[2].Shards() == store.Shards
 	})
 	if why := troubles(); !strings.Contains(why, "relays") {
 		t.Errorf("the reason given is %q", why)

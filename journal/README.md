@@ -41,6 +41,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [setting-up](setting-up.md): one list of hosts takes the guide from 156 commands to 19, and a test runs the guide itself.
 - [clocks](clocks.md): nodes take the time from a majority of the authorities, so one wrong clock neither deletes nor stalls anything.
 - [no-majority](no-majority.md): most gateways vouch for a restarted node's fresh keys, and `no-quorum` resumes in 7 to 10 s where it took 91.
+- [lapsed-views](lapsed-views.md): gateways keep the descriptors on disk during an outage, and hand out no view that has run out, so no clock is blamed.
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
 - [network-review](network-review.md): reading the network as an enemy found twelve faults, none in the packets and most in what a peer or a clock can do.
 - [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
@@ -58,6 +59,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [shelf](shelf.md): blocks leave etcd for a fixed row on every node, which is trusted with nothing; the disk still takes twice its target.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [quick-takeover](quick-takeover.md): signs of life that touch no disk tell gone from slow; a takeover takes 0.5 s, and loading must give way to commits.
+- [sick-desks](sick-desks.md): a node withdraws for a trouble that another is spared, and is judged by its own syncs and not by its commits; one verdict feeds every check.
 - [overload](overload.md): a limit from cores and memory keeps p99 at 2.1 s with twice as many offered; slow commits close the line only after 30 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
 - [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; under overload a burst queued behind its own commits.

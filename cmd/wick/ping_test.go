@@ -20,11 +20,11 @@ func TestPingWaitsForAViewWithAPath(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	client, err := connect(ctx, network.NetworkFile, nil)
+	client, err := connect(ctx, network.NetworkFile)
 	if err == nil {
 		client.Close()
 		t.Fatal("it was ready to ping with no path")
 	}
 	relay.Start()
-	must.Get(connect(t.Context(), network.NetworkFile, nil))(t).Close()
+	must.Get(connect(t.Context(), network.NetworkFile))(t).Close()
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 
@@ -17,7 +18,7 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
-var errUnwell = errors.New("not every node is serving: see docs/deploy.md")
+var errUnwell = errors.New("not every node is serving well: see docs/deploy.md")
 
 type clusterStatus struct{ intakeFile }
 
@@ -173,20 +174,29 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	case n.Waiting != "":
 		fmt.Fprintf(table, "%s\t-\t%d\t%s\t-\twaiting for %s\n", n.Address, n.Commit, n.Release, n.Waiting)
 		return false
-	case n.Withdrawn != "":
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Withdrawn)
-		return false
-	case n.Unfit != "":
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tserves no source, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Unfit)
-		return false
-	case n.Unreached:
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tcut off from the last layer: let its relays reach this node\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20)
-		return false
+	}
+	fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, stateOf(n))
+	return len(n.Verdict) == 0
+}
+
+// stateOf describes a node that is up, and waits for nothing.
+func stateOf(n replica.NodeStatus) string {
+	var troubles []string
+	serves := true
+	for _, t := range n.Verdict {
+		troubles = append(troubles, t.String())
+		serves = serves && t.Serves()
+	}
+	said := strings.Join(troubles, "; and ")
+	if !serves {
+		return said
 	}
 	state := "serving"
 	if n.Leader {
 		state += ", leader"
 	}
-	fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, state)
-	return true
+	if said != "" {
+		state += ", but " + said
+	}
+	return state
 }

@@ -127,12 +127,29 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has saved nothing for {{ $value }} s. See its log, and run wick cluster status."
+      - alert: WickNoDeskIsWell
+        expr: min by (cell) (wick_store_troubles) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Every desk of a cell has some trouble. Run wick cluster status, which says what to do."
+      - alert: WickDeskWithdrawn
+        expr: avg_over_time(wick_store_withdrawn[15m]) > 0.3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps giving its sources to desks that are better off, so the cell has none to spare. Its log says why."
+      - alert: WickDeskInTrouble
+        expr: wick_store_troubles > 0 unless wick_store_withdrawn == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has some trouble, and still has sources. Its /healthz says what to do."
       - alert: LanternpostArchiveFailing
         expr: lanternpost_archive_failing == 1
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot use the bucket, so documents get no receipts, and history stays in the spool. Its log says why."
+          summary: "{{ $labels.instance }} cannot use the bucket. Unless another desk can, documents get no receipts, and earlier history cannot be read. Its log says why."
       - alert: LanternpostArchiveDamaged
         expr: increase(lanternpost_archive_lost_total[1h]) > 0
         labels: {severity: ticket}
@@ -162,11 +179,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 2 GB left on the spool's disk, or will fill it within six hours. Make room."
       - alert: WickCommitsSlow
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(wick_store_commit_seconds_bucket[5m]))) > 0.1
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(wick_store_commit_seconds_bucket[5m]))) > 0.3
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Saving on {{ $labels.instance }} adds over 100 ms to replies. Look for a slow disk, or a slow link between the nodes."
+          summary: "Saving on {{ $labels.instance }} adds over 0.3 s to replies, which 80 ms between the desks does not explain. See wick_store_sync_seconds, and the links."
       - alert: WickRepliesStarved
         expr: sum(wick_intake_sessions_starved) > 10 + 0.05 * sum(wick_intake_sessions)
         for: 10m

@@ -151,6 +151,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'wick_store_troubles{instance="a"}', values: 1+0x239}
+      - {series: 'wick_store_troubles{instance="b"}', values: 0+0x119 2+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNoDeskIsWell", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNoDeskIsWell", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_withdrawn', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickDeskWithdrawn", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickDeskWithdrawn", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_troubles', values: 1+0x239}
+      - {series: 'wick_store_withdrawn', values: 1+0x119 0+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickDeskInTrouble", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickDeskInTrouble", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
       - {series: 'lanternpost_archive_failing', values: 0+0x119 1+0x119}
     promql_expr_test:
       - {eval_time: 115m, expr: 'count(ALERTS{alertname="LanternpostArchiveFailing", alertstate="firing"})'}

@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/internal/rigs/slowdisk"
 )
 
 // An injector does to one node's packets and sockets what the scenario says.
@@ -25,7 +26,7 @@ type injector struct {
 	hits      func(*scenario.Strike) bool // tells of those that are undecided
 	fail      func(error)                 // ends the process, if it cannot do its part
 	partition partition
-	disk      slowDisk
+	disk      slowdisk.Disk
 }
 
 // weather is what one node suffers at one instant.
@@ -144,7 +145,7 @@ func (j *injector) suffer(s *scenario.Strike, on bool) {
 		if on {
 			delay = s.SyncDelay
 		}
-		if err := j.disk.set(delay); err != nil {
+		if err := j.disk.Set(delay); err != nil {
 			j.fail(err)
 		}
 	}

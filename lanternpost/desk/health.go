@@ -20,9 +20,12 @@ func (d *Desk) health(v *visit) error {
 	return d.ready(v)
 }
 
-// ready is for a load balancer. It asks only whether this node can let editors in, since a full
-// spool or a failing archive is every node's trouble, and editors must get in to end it.
+// ready is for a load balancer. It asks whether this node can let editors in, and serve them as well as another
+// would. A trouble that every node has does not count, since editors must get in to end it.
 func (d *Desk) ready(v *visit) error {
+	if why := d.node.Withdrawn(); why != "" {
+		return problem{http.StatusServiceUnavailable, "another desk is better off, since " + why}
+	}
 	if err := d.cells.CheckMajority(v.ctx); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,12 @@ import (
 	"example.org/wick/lanternpost/fanout"
 )
 
-// A working archive is probed this often, and a failing one every maxRetry.
-const probeEvery = time.Minute
+const (
+	// A working archive is written to this often, and a failing one every maxRetry.
+	probeEvery = time.Minute
+	// readEvery is how often it is read, with no more patience than an editor's reading has.
+	readEvery = 5 * time.Second
+)
 
 var (
 	errForgetful = errors.New("it gave back other bytes than it was given")
@@ -28,6 +33,7 @@ var (
 // archiveHealth is what a node has seen of the archive.
 type archiveHealth struct {
 	putFailed   atomic.Bool // the latest Put
+	readFailed  atomic.Bool // the latest reading
 	probeFailed atomic.Bool // the latest probe
 	apart       atomic.Bool // it failed only in that another cell has another archive
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
@@ -36,16 +42,26 @@ type archiveHealth struct {
 	lost        atomic.Int64
 }
 
-func (h *archiveHealth) failing() bool { return h.putFailed.Load() || h.probeFailed.Load() }
+func (h *archiveHealth) failing() bool {
+	return h.putFailed.Load() || h.readFailed.Load() || h.probeFailed.Load()
+}
 
-// Troubles is [intake.Node.Troubles], and the archive's.
+// trouble is what the node is told. It gives its sessions up if the other nodes' archives work.
+func (h *archiveHealth) trouble() string {
+	switch {
+	case h.apart.Load():
+		return "another cell " + errNotShared.Error()
+	case h.putFailed.Load() || h.probeFailed.Load():
+		return "the archive fails, so documents and history wait in the spool: this node's log says why"
+	case h.readFailed.Load():
+		return fmt.Sprintf("the archive fails, or takes over %v to answer, so editors cannot read earlier history: check it, and the way to it", fetchTimeout)
+	}
+	return ""
+}
+
+// Troubles is [intake.Node.Troubles], and what waits for the operator's word on the archive.
 func (n *Newsroom) Troubles() []string {
 	troubles := n.node.Troubles()
-	if n.health.apart.Load() {
-		troubles = append(troubles, "another cell "+errNotShared.Error())
-	} else if n.health.failing() {
-		troubles = append(troubles, "the archive fails, so documents and history wait in the spool: this node's log says why")
-	}
 	if n.health.heldBack.Load() {
 		troubles = append(troubles, errNotTenant.Error())
 	}
@@ -55,21 +71,47 @@ func (n *Newsroom) Troubles() []string {
 // ProbeArchive keeps trying the archive until ctx ends. A wrong key or a forgetful bucket then
 // shows before any source has sent a document.
 func (n *Newsroom) ProbeArchive(ctx context.Context) {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	if n.HasArchive() {
+		reading.Go(func() { n.keepReading(ctx) })
+	}
 	for {
 		err := n.probe(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		n.health.probeFailed.Store(err != nil)
 		n.health.apart.Store(errors.Is(err, errNotShared))
-		pause := probeEvery
+		n.health.probeFailed.Store(err != nil)
 		if err != nil {
 			n.cfg.Log.Error("the archive fails: check that it is up, and its address and keys", "err", err)
-			pause = maxRetry
 		}
-		if sleep(ctx, pause) != nil {
+		// A node that has given up its sessions makes no other Put, by which to see that the archive is back.
+		for range probeEvery / maxRetry {
+			if sleep(ctx, maxRetry) != nil {
+				return
+			}
+			if err != nil || n.health.putFailed.Load() {
+				break
+			}
+		}
+	}
+}
+
+// keepReading does not wait for a probe, which a slow archive can hold up for minutes.
+func (n *Newsroom) keepReading(ctx context.Context) {
+	for sleep(ctx, readEvery) == nil {
+		brief, cancel := context.WithTimeout(ctx, fetchTimeout)
+		_, err := n.cfg.Archive.Get(brief, markName, 0)
+		cancel()
+		if ctx.Err() != nil {
 			return
 		}
+		answered := err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) // the probe judges what it said
+		if !answered && !n.health.readFailed.Load() {
+			n.cfg.Log.Error("the archive cannot be read in time", "err", err)
+		}
+		n.health.readFailed.Store(!answered)
 	}
 }
 
@@ -139,9 +181,11 @@ func (n *Newsroom) checkShared(ctx context.Context) error {
 	})
 }
 
+// registerMetrics also has the node report the archive's trouble.
 func (n *Newsroom) registerMetrics() error {
+	n.node.WatchTrouble(n.health.trouble)
 	failing := prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "lanternpost_archive_failing", Help: "1 if the archive failed the latest write or probe."},
+		prometheus.GaugeOpts{Name: "lanternpost_archive_failing", Help: "1 if the archive failed the latest write, reading or probe."},
 		func() float64 {
 			if n.health.failing() {
 				return 1

@@ -52,6 +52,9 @@ func (s *survey) judgeNode(now time.Time, n directory.Node) (state, reason strin
 	case e.Status == directory.Probation || e.Strikes > 0 && n.Tier != directory.IntakeTier:
 		return "probation", fmt.Sprintf("it dropped probes or kept restarting (strikes: %d), and returns once it passes them: check that it can reach the next layer", e.Strikes)
 	}
+	if n.Tier == directory.IntakeTier {
+		return "absent", "it answers, but most authorities do not hear from it: check that it can reach them, and see `wick cluster status`, since it keeps silent while it is cut off from its cell"
+	}
 	return "absent", "it answers, but most authorities do not hear from it: check that it can reach them, and read its log"
 }
 

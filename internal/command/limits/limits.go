@@ -10,6 +10,9 @@ const (
 	KeyLifetime = time.Hour
 	// AnswerPatience is how long a node has to answer.
 	AnswerPatience = 5 * time.Second
+	// Pings are sent at once, in up to PingRounds. If each hop loses a tenth, all of them are lost less than once in ten million.
+	Pings      = 20
+	PingRounds = 2
 	// SilentAfter is twice the longest that a gateway goes without passing on the authorities' latest word.
 	SilentAfter = 10 * time.Minute
 )

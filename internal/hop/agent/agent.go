@@ -31,7 +31,8 @@ type Config struct {
 	Network  *directory.Network
 	Endpoint link.Endpoint // with the node's identity
 	Log      *slog.Logger
-	Intake   bool // the node is an intake node
+	Intake   bool   // the node is an intake node
+	BookFile string // if set, is where it keeps the directory while the authorities are away
 
 	// OnKeys is given all the keys that the node is to accept, before anyone can know of them.
 	// A key that it was given before and is not given again has been erased, and never comes back.
@@ -58,6 +59,7 @@ type Agent struct {
 	keeper  *keeper // only Run uses it, but for its clock and its follower
 	outage  atomic.Bool
 	gossip  *gossip
+	file    bookFile // only Run uses it, but for its channel
 	view    atomic.Pointer[directory.View]
 	network atomic.Pointer[directory.Network]
 
@@ -105,18 +107,23 @@ func (a *Agent) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { a.beat(ctx) })
-	books := make(chan *Book)
+	if a.cfg.BookFile != "" {
+		a.readBooks()
+		a.file.wanted = make(chan books, 1)
+		wg.Go(func() { a.keepBooks(ctx) })
+	}
+	heard := make(chan *Book)
 	wg.Go(func() {
 		a.subscribe(ctx, a.greet, func(b *Book) {
 			select {
-			case books <- b:
+			case heard <- b:
 			case <-ctx.Done():
 			}
 		})
 	})
 	for {
 		select {
-		case b := <-books:
+		case b := <-heard:
 			k.hear(time.Now(), b)
 		case <-a.failures:
 		case b := <-a.gossip.heard:
@@ -129,6 +136,7 @@ func (a *Agent) Run(ctx context.Context) {
 		}
 		now := time.Now()
 		a.noteOutage(now)
+		a.followOutage(now)
 		next = a.act(k.advance(now))
 		a.gossip.post(k.bulletin())
 		peers.Keep(ctx, a.gossipPeers(), a.gossip.dial)

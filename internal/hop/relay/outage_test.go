@@ -1,9 +1,14 @@
 package relay_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/hop/line"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
@@ -38,4 +43,53 @@ func TestRestartsWithNoAuthority(t *testing.T) {
 	r.drops("a replay from before the restart", node.DropKey, func() { r.send(old) })
 	old.to = r.path(v)[0].Ref
 	r.drops("that replay under the new key's name", node.DropTampered, func() { r.send(old) })
+}
+
+// startOutage returns a network with short epochs whose authorities have stopped, and the file in which its gateway keeps their word.
+func startOutage(t *testing.T) (net *testnet.Net, gateway *testnet.Node, kept string) {
+	t.Parallel()
+	net = testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1, Authorities: 3, KeyLifetime: 4 * time.Second})
+	for _, a := range net.Authorities {
+		a.Stop()
+	}
+	gateway = net.Tiers[directory.GatewayTier][0]
+	kept = filepath.Join(filepath.Dir(gateway.Config.Network), "directory-"+gateway.Identity.String()[:8])
+	testnet.Eventually(t, "the gateway to keep the directory", func() bool { return exists(kept) })
+	return net, gateway, kept
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func TestTheViewOutlastsARestartOfEveryGatewayWithNoAuthority(t *testing.T) {
+	net, gateway, kept := startOutage(t)
+	gateway.Stop()
+	later := time.Now().Add(2 * net.Network.KeyLifetime)
+	gateway.Start()
+	net.Await(t, func(v *directory.View) bool {
+		return v.Began().After(later) && len(v.Nodes(directory.GatewayTier)) == 1
+	})
+
+	for _, a := range net.Authorities {
+		a.Start()
+	}
+	testnet.Eventually(t, "the file to go", func() bool { return !exists(kept) })
+}
+
+func TestNoClockIsBlamedForAViewThatHasLapsed(t *testing.T) {
+	net, gateway, kept := startOutage(t)
+	gateway.Stop()
+	must.Succeed(t, os.Remove(kept))
+	gateway.Start()
+	lapsed := gateway.Await(t, func(*directory.View) bool { return true }).Expiry()
+	time.Sleep(time.Until(lapsed))
+
+	source := port.NewClient(port.ClientConfig{Network: net.Network})
+	defer source.Close()
+	testnet.Eventually(t, "the source to give up", func() bool { return source.Trouble() != nil })
+	if err := source.Trouble(); !errors.Is(err, port.ErrNoDirectory) {
+		t.Error(err)
+	}
 }

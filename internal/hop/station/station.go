@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,7 @@ func New(n *node.Node, role Role) (*Station, error) {
 	cfg.Endpoint = n.Endpoint
 	cfg.Log = n.Log
 	cfg.Intake = s.is(directory.IntakeTier)
+	cfg.BookFile = filepath.Join(filepath.Dir(n.Config.Network), "directory-"+n.Endpoint.Identity.Key().String()[:8])
 	cfg.OnKeys = func(keys []keyring.Key) { s.newKeys.Store(&keys) }
 	cfg.OnNetwork = n.KeepNetwork
 	cfg.Unfit = s.unfit

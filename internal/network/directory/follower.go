@@ -144,6 +144,12 @@ func (f *Follower) take(now time.Time, told Bulletin, confirmed bool) (changed b
 	return b.view != before.view, err
 }
 
+// Lapsed reports whether a source whose clock reads now would take all of these for the keys of a time that is past.
+func (n *Network) Lapsed(now time.Time, opinions Opinions) bool {
+	first, _ := n.timely(now)
+	return !slices.ContainsFunc(opinions[:], func(o *Opinion) bool { return o != nil && o.Epoch >= first })
+}
+
 // merge takes those of opinions that are timely and newer than the ones held, and reports whether any was timely.
 func (b *belief) merge(now time.Time, opinions Opinions) (timely bool) {
 	for seat, o := range b.opinions {

@@ -45,9 +45,9 @@ type Server struct {
 	counters *node.Counters
 	read     func([]byte) // a hook
 
-	// OnLoop, which is to be set before the Server runs, is told of each loop that comes back. It may not block.
-	OnLoop func()
-	token  [16]byte // what its loops say, and nobody else can
+	// OnLoop and OnProbe, which are to be set before the Server runs, are told of each that comes back. They may not block.
+	OnLoop, OnProbe func()
+	loop, probe     [16]byte // what those say, and nobody else can
 
 	// Watermark, which is to be set likewise, returns what [station.Watermarks.Mark] does. It may not block.
 	Watermark func() (watermark.Mark, bool)
@@ -66,9 +66,10 @@ type outgoing struct {
 // message once, padded with zeros to sphinx.PayloadSize, and may neither keep it nor block.
 func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Server, err error) {
 	s = &Server{identity: n.Endpoint.Identity.Key(), counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
-	rand.Read(s.token[:])
 	s.Watermark = func() (none watermark.Mark, ok bool) { return none, false }
 	s.records.byRelay = map[sphinx.NodeID]watermark.Record{}
+	rand.Read(s.loop[:])
+	rand.Read(s.probe[:])
 	deliver := func(p *node.Packet) { onMessage(p.Data[:sphinx.PayloadSize]) }
 	s.Station, err = station.New(n, station.Role{
 		Role:       mix.Role{MaxTick: serverTick, Unwrapped: s.unwrapped, Deliver: deliver, Tick: s.tick},
@@ -115,24 +116,30 @@ func (s *Server) Reply(block *sphinx.Block, message []byte) error {
 }
 
 // Loop sends a packet through the layers and back to this node, if the view has such a path. It never blocks.
-func (s *Server) Loop() {
+func (s *Server) Loop() { s.sendToSelf(s.loop[:]) }
+
+// Probe is Loop, for the node's own health. It reports whether the view has a path.
+func (s *Server) Probe() bool { return s.sendToSelf(s.probe[:]) }
+
+func (s *Server) sendToSelf(token []byte) (hasPath bool) {
 	v := s.View()
 	if v == nil {
-		return
+		return false
 	}
 	self, onRoster := v.Lookup(s.identity)
 	ref, listed := v.Ref(self.ID)
 	if !onRoster || !listed {
-		return
+		return false
 	}
 	path, err := mixnet.DrawPath(v, 0, ref)
 	if err != nil {
-		return
+		return false
 	}
-	data, err := sphinx.NewPacket(path, s.token[:])
+	data, err := sphinx.NewPacket(path, token)
 	if err == nil {
 		s.post(outgoing{path[0].Ref, data})
 	}
+	return true
 }
 
 func (s *Server) post(o outgoing) error {
@@ -159,8 +166,12 @@ func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
 		s.counters.Drop(node.DropRoute)
 		return
 	}
-	if subtle.ConstantTimeCompare(r.Payload[:len(s.token)], s.token[:]) == 1 {
+	if subtle.ConstantTimeCompare(r.Payload[:len(s.loop)], s.loop[:]) == 1 {
 		s.OnLoop()
+		return
+	}
+	if subtle.ConstantTimeCompare(r.Payload[:len(s.probe)], s.probe[:]) == 1 {
+		s.OnProbe()
 		return
 	}
 	if s.read != nil {

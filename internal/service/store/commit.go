@@ -33,13 +33,11 @@ var errFenced = errors.New("the others took this node for dead")
 // safe to send again when its outcome is unknown: a second copy finds the
 // fence's version already advanced, and does nothing.
 type tenure struct {
-	store     *Store
-	name      string                    // the node's address, a slash, and a random word
-	version   int64                     // of the fence
-	saved     atomic.Int64              // counts groups
-	pulse     atomic.Pointer[time.Time] // when the last of them was begun
-	condition atomic.Uint32             // what the fence is to say of this node
-	wake      chan struct{}
+	store   *Store
+	name    string       // the node's address, a slash, and a random word
+	version int64        // of the fence
+	saved   atomic.Int64 // counts groups
+	wake    chan struct{}
 
 	mu    sync.Mutex
 	queue []commit
@@ -57,11 +55,10 @@ type commit struct {
 
 func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
 	t := &tenure{store: s, version: 1, wake: make(chan struct{}, 1)}
-	t.pulse.Store(new(time.Time))
 	return t, s.replica.Persist(ctx, func(ctx context.Context) error {
 		// A new name for each try, or a late copy could raise a fence that had fallen.
 		t.name = s.cfg.Address + "/" + rand.Text()[:watermark.TenureSize]
-		return s.replica.Write(ctx, append(s.forgetOldCounts(), putOp(t.fence(), nil))...)
+		return s.replica.Write(ctx, append(s.forgetOldCounts(), putOp(t.fence(), s.condition()))...)
 	})
 }
 
@@ -145,7 +142,7 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 			break
 		}
 		t.saved.Add(1)
-		t.pulse.Store(&began)
+		t.store.pulse.Store(&began)
 		saved <- group
 		if !backlog {
 			time.Sleep(time.Until(next))
@@ -182,7 +179,7 @@ func (t *tenure) nextGroup() (group []commit, backlog bool) {
 
 // save writes a group, provided that the fence still stands and is at the version that this tenure last wrote.
 func (t *tenure) save(ctx context.Context, group []commit) error {
-	ops := []replica.Op{putOp(t.fence(), []byte{byte(t.condition.Load())})}
+	ops := []replica.Op{putOp(t.fence(), t.store.condition())}
 	for _, c := range group {
 		ops = append(ops, c.ops...)
 	}

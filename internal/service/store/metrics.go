@@ -19,6 +19,20 @@ func (s *Store) Register(r prometheus.Registerer) {
 			Name: "wick_store_takeovers_total", Help: "Times that this node has found another silent, and seen its shards taken over.",
 		}, func() float64 { return float64(s.takeovers.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "wick_store_troubles", Help: "Things that are wrong with this node, as its status lists them.",
+		}, func() float64 { return float64(len(s.Verdict())) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "wick_store_withdrawn", Help: "1 while this node takes no shards, because another is better off.",
+		}, func() float64 {
+			if s.checkup.withdrawn.Load() {
+				return 1
+			}
+			return 0
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "wick_store_sync_seconds", Help: "The quickest of the last few syncs of this node's log.",
+		}, func() float64 { return s.replica.SyncTime().Seconds() }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "wick_store_shards", Help: "Shards that this node owns.",
 		}, func() float64 { return float64(s.routes.Load().count()) }),
 	)

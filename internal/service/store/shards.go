@@ -49,8 +49,6 @@ type Handler struct {
 	Own func(*Shard)
 	// Packet receives what was given to Send, and must not keep it.
 	Packet func(sh *Shard, packet []byte)
-	// Trouble, if set, says how badly this node would serve shards, and why: see withdraw.go.
-	Trouble func() Trouble
 }
 
 // A Shard is this node's ownership of one shard, from when it was gained until
@@ -73,10 +71,6 @@ func (sh *Shard) ownedAt(revision int64) {
 
 // Done is closed once this node knows that it has lost the shard.
 func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
-
-// Pulse returns when the last group that this node has saved was begun. It moves several times
-// a second, even when the node is idle, for as long as the node reaches a majority.
-func (sh *Shard) Pulse() time.Time { return *sh.tenure.pulse.Load() }
 
 // GiveWay is for a long run of reads that nobody waits for. It pauses for a moment if commits are
 // being applied, since every key that they write has to wait for the readers of etcd's index.
@@ -142,9 +136,6 @@ type keeper struct {
 	saved        int64 // the tenure's count at the last round
 	gatherUntil  time.Time
 	nextHandOver time.Time
-	worseSince   time.Time // since when this node has had trouble that another has not; or zero
-	unfitSince   time.Time // since when it has been Disabled; or zero
-	disk         Grade     // of the room on its disk
 }
 
 // A fence is what a keeper has seen of one tenure's fence, to tell whether that node still saves anything.
@@ -154,17 +145,18 @@ type fence struct {
 	rounds   int       // since then, in which our own fence moved
 	// heard says that the roll call has had the node present during this tenure. One that comes
 	// back may begin a tenure before its signs of life get through again.
-	heard bool
-	gone  bool // it was heard, and is no longer
+	heard  bool
+	missed bool // a majority does not hear it now
+	gone   bool // it was heard, and is missed
 }
 
 // A table is who is alive and who owns what, at one revision.
 type table struct {
-	revision   int64
-	fences     map[string]int64     // each live tenure's revision
-	conditions map[string]condition // and its condition
-	owners     [Shards]string       // empty if the shard is free
-	revisions  [Shards]int64
+	revision  int64
+	fences    map[string]int64 // each live tenure's revision
+	withdrawn map[string]bool  // those of them that have
+	owners    [Shards]string   // empty if the shard is free
+	revisions [Shards]int64
 }
 
 func (k *keeper) serve(parent context.Context) error {
@@ -228,7 +220,6 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	k.observe(tab, tick)
 	k.noteGone(k.tenure.store.replica.Gone)
 	k.follow(ctx, tab)
-	k.examine(tab)
 	if silent := k.silent(); len(silent) > 0 {
 		return true, k.takeOver(ctx, tab, silent)
 	}
@@ -251,11 +242,13 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 
 func (s *Store) readTable() (*table, error) {
 	kvs, revision, err := s.replica.Table()
-	tab := &table{revision: revision, fences: map[string]int64{}, conditions: map[string]condition{}}
+	tab := &table{revision: revision, fences: map[string]int64{}, withdrawn: map[string]bool{}}
 	for _, kv := range kvs { // the fences sort first
 		if name, ok := strings.CutPrefix(kv.Key, fenceSpace); ok {
 			tab.fences[name] = kv.Revision
-			tab.conditions[name] = parseCondition(kv.Value)
+			if isWithdrawn(kv.Value) {
+				tab.withdrawn[name] = true
+			}
 		} else if i, ok := strings.CutPrefix(kv.Key, ownerSpace); ok && len(i) == 1 && i[0] < Shards {
 			tab.revisions[i[0]] = kv.Revision
 			if tab.fences[string(kv.Value)] != 0 {
@@ -351,9 +344,9 @@ func (k *keeper) handOver(tab *table) []replica.Op {
 	if load[k.tenure.name] == 0 || !tab.settled() || time.Now().Before(k.nextHandOver) {
 		return nil
 	}
-	// Moving a shard helps only if the two differ by two or more, and the heir is saving.
+	// Moving a shard helps only if the two differ by two or more, and the heir is saving and can be called.
 	heir := lightest(load)
-	if load[k.tenure.name] < load[heir]+2 || k.fences[heir].rounds > 1 {
+	if load[k.tenure.name] < load[heir]+2 || k.fences[heir].rounds > 1 || k.fences[heir].missed {
 		return nil
 	}
 	k.nextHandOver = time.Now().Add(handOverEvery)

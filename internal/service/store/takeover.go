@@ -11,9 +11,9 @@ import (
 // noteGone brings the roll call's findings into what is known of each tenure.
 func (k *keeper) noteGone(isGone func(address string) bool) {
 	for name, f := range k.fences {
-		gone := isGone(addressOf(name))
-		f.heard = f.heard || !gone
-		f.gone = f.heard && gone
+		f.missed = isGone(addressOf(name))
+		f.heard = f.heard || !f.missed
+		f.gone = f.heard && f.missed
 	}
 }
 

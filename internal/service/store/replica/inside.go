@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
@@ -32,6 +33,8 @@ type insides struct {
 	// A quiet node would keep deleted data in its log for days. Every use of the log holds the lock.
 	log   **wal.WAL
 	logMu *sync.RWMutex
+	// etcd times its syncs only for the whole process, and only once they have ended: see timedLog.
+	storage *storage.Storage
 }
 
 // reachInto fails unless all that this file expects is there. etcd must not have started.
@@ -52,6 +55,7 @@ func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
 		sendingSpools: reach[atomic.Int64](etcd, "inflightSnapshots"),
 		log:           reach[*wal.WAL](etcd, "r", "storage", "w"),
 		logMu:         reach[sync.RWMutex](etcd, "r", "storage", "mux"),
+		storage:       reach[storage.Storage](etcd, "r", "storage"),
 	}
 	// These are found anew at each use.
 	indexSize(etcd)

@@ -1,4 +1,5 @@
-package lab
+// Package slowdisk slows the syncs of a process, for tests and the lab.
+package slowdisk
 
 import (
 	"fmt"
@@ -12,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A slowDisk holds up each fsync and fdatasync of this process. It has the kernel stop them, with a
+// A Disk holds up each fsync and fdatasync of this process. It has the kernel stop them, with a
 // seccomp filter, so it reaches etcd's too, and the code under test needs no hook. It needs Linux 5.19.
-type slowDisk struct {
+type Disk struct {
 	delay  atomic.Int64
 	filter sync.Once
 }
@@ -32,8 +33,8 @@ type (
 	}
 )
 
-// set makes each sync take so much longer from now on. Until it is first called, syncs cost what they always do.
-func (d *slowDisk) set(delay time.Duration) (err error) {
+// Set makes each sync take so much longer from now on. Until it is first called, syncs cost what they always do.
+func (d *Disk) Set(delay time.Duration) (err error) {
 	d.delay.Store(int64(delay))
 	d.filter.Do(func() {
 		var listener uintptr
@@ -73,7 +74,7 @@ func stopSyncs() (listener uintptr, err error) {
 }
 
 // serve lets each stopped call go on after the delay, for as long as the process lives.
-func (d *slowDisk) serve(listener uintptr) {
+func (d *Disk) serve(listener uintptr) {
 	for {
 		var call stoppedCall
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call)))

@@ -1,0 +1,76 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A node is judged by the delay that it adds by itself, and not by how long its commits take. So distance, a slow
+// leader and a long queue are no fault of its own.
+const (
+	// It is slow if it adds leastSlow, and slowTimes as much as a majority needs. A reply waits for about six syncs.
+	leastSlow = 75 * time.Millisecond
+	slowTimes = 4
+	// slowAfter rides out a compaction, or the writing of a large file.
+	slowAfter = 2 * time.Second
+
+	// A process that waits leastStall for a processor at each tick is hardly running. A shorter wait is only load.
+	leastStall = 400 * time.Millisecond
+
+	// A disk that takes tooSlow for tooSlowAfter is trouble even if no other is quicker: saving a reply then takes seconds.
+	tooSlow      = 250 * time.Millisecond
+	tooSlowAfter = 10 * time.Second
+)
+
+type delay struct {
+	waits [3]time.Duration // of the last ticks
+	own   time.Duration
+
+	// These are as of the last tick at which it was slow.
+	seen    time.Duration
+	stalled bool
+
+	slower spell
+	// The second is there so that this trouble ends sooner than it began.
+	tooSlow, tooSlowLately spell
+}
+
+// tick reports whether the node is slower than the others at this moment.
+func (d *delay) tick(signs Signs, others []time.Duration, majority int) (slower bool) {
+	d.waits = [...]time.Duration{signs.Wait, d.waits[0], d.waits[1]}
+	waits := slices.Sorted(slices.Values(d.waits[:]))
+	// A sync seems to last until its thread has a processor again.
+	disk := max(signs.Sync-2*waits[1], 0)
+	stalled := waits[0] >= leastStall
+	d.own = disk
+	if stalled {
+		d.own = waits[0]
+	}
+
+	all := append(others, d.own)
+	slices.Sort(all)
+	slower = len(all) >= majority && d.own >= leastSlow && d.own >= slowTimes*all[majority-1]
+	if slower || disk >= tooSlow {
+		d.seen = d.own
+		d.stalled = stalled
+	}
+	d.slower.tick(slower, slowAfter)
+	d.tooSlow.tick(disk >= tooSlow, tooSlowAfter)
+	d.tooSlowLately.tick(disk >= tooSlow, slowAfter)
+	return slower
+}
+
+func (d *delay) troubles() []Trouble {
+	seconds := d.seen.Seconds()
+	slowDisk := fmt.Sprintf("its disk takes %.2f s for each sync: see what else uses it, or replace it", seconds)
+	switch {
+	case d.slower.on && d.stalled:
+		return []Trouble{{Kind: Stalled, Why: fmt.Sprintf("it waits %.1f s at a time for a processor: see what else runs on its machine, or limits it", seconds)}}
+	case d.slower.on:
+		return []Trouble{{Kind: SlowDisk, Why: slowDisk}}
+	case d.tooSlow.on && d.tooSlowLately.on:
+		return []Trouble{{Kind: Shared, Why: slowDisk}}
+	}
+	return nil
+}

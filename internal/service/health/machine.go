@@ -1,0 +1,175 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// TickEvery is how often a Machine is ticked, and each other node is called. All waits are counted in ticks, so
+	// a node that is itself held up blames nobody for the time that it lost.
+	TickEvery = 200 * time.Millisecond
+
+	// A node stays withdrawn for leastRest after its trouble has ended. That doubles each time, up to mostRest,
+	// until it has gone for mostRest without withdrawing.
+	leastRest = 10 * time.Second
+	mostRest  = 10 * time.Minute
+
+	// resignAfter is shorter than slowAfter, since a slow leader slows every commit, and the lead costs little to move.
+	resignAfter = 2 * TickEvery
+)
+
+func ticks(d time.Duration) int { return int(d / TickEvery) }
+
+// A spell says whether something has held for most of a while. It ends once that has been absent for as long.
+type spell struct {
+	level int
+	on    bool
+}
+
+func (s *spell) tick(holds bool, while time.Duration) {
+	if holds {
+		s.level = min(s.level+1, ticks(while))
+	} else {
+		s.level = max(s.level-1, 0)
+	}
+	s.on = s.level == ticks(while) || s.on && s.level > 0
+}
+
+// Signs are what a node has seen of itself since the last tick.
+type Signs struct {
+	Peers    []string      // the addresses of the cell's other voters
+	Sync     time.Duration // the quickest of its log's last few syncs
+	Wait     time.Duration // how long the tick waited for a processor
+	Troubles []Trouble     // all that the Machine cannot find for itself
+}
+
+// Vitals are what two nodes tell each other in a call.
+type Vitals struct {
+	Address  string
+	Troubles Set           // with those that it is resting from
+	Delay    time.Duration // that it adds to a commit by itself
+	Hears    []string      // the nodes that it knows to be running
+}
+
+// A Machine is one node's judgement of itself. It is not safe for concurrent use.
+type Machine struct {
+	address string
+	peers   peers
+	delay   delay
+
+	found   []Trouble // by the Machine itself
+	current Set       // those, and the others of the last tick
+
+	// These cost the node only the lead.
+	slowNow, unlinked spell
+
+	worse   [kinds]spell // another node is spared a trouble of that kind
+	resting [kinds]int   // ticks for which that kind still counts against the node
+	rest    time.Duration
+	served  int // ticks since any did
+}
+
+// New returns the Machine of the node at an address.
+func New(address string) *Machine { return &Machine{address: address} }
+
+// Tick lets one TickEvery pass.
+func (m *Machine) Tick(signs Signs) {
+	m.peers.tick(signs.Peers)
+	slow := m.delay.tick(signs, m.peers.delays(), m.peers.majority())
+	m.slowNow.tick(slow, resignAfter)
+	m.found = slices.Concat(m.peers.troubles(), m.delay.troubles())
+	m.current = 0
+	for _, t := range slices.Concat(signs.Troubles, m.found) {
+		m.current |= t.Kind.set()
+	}
+
+	m.unlinked.tick(m.current.has(Link) && m.peers.anyRunning(func(theirs Set) bool { return !theirs.has(Link) }), cutAfter)
+
+	m.served++
+	if m.held() != 0 {
+		m.served = 0
+	}
+	for kind := range kinds {
+		if traits[kind].patience > 0 {
+			m.weigh(kind)
+		}
+	}
+}
+
+// weigh makes one kind of trouble count against the node, from when it has long been worse off for it until it has rested.
+func (m *Machine) weigh(kind Kind) {
+	worse := m.current.has(kind) && m.peers.anyRunning(func(theirs Set) bool {
+		return !theirs.has(kind) && theirs>>kind < m.current>>kind
+	})
+	m.worse[kind].tick(worse, traits[kind].patience)
+	switch {
+	case worse && m.resting[kind] > 0:
+		m.resting[kind] = ticks(m.rest)
+	case worse && m.worse[kind].on:
+		m.lengthenRest()
+		m.resting[kind] = ticks(m.rest)
+	case m.resting[kind] > 0:
+		m.resting[kind]--
+	}
+}
+
+func (m *Machine) lengthenRest() {
+	switch {
+	case m.held() != 0: // it has not come back since the last time
+	case m.served > ticks(mostRest):
+		m.rest = leastRest
+	default:
+		m.rest = min(max(2*m.rest, leastRest), mostRest)
+	}
+}
+
+// held returns the kinds that count against the node.
+func (m *Machine) held() (held Set) {
+	for kind := range kinds {
+		if m.resting[kind] > 0 {
+			held |= kind.set()
+		}
+	}
+	return held
+}
+
+func (m *Machine) own() Set { return m.current | m.held() }
+
+// Vitals returns what to tell the other nodes.
+func (m *Machine) Vitals() Vitals {
+	return Vitals{Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running()}
+}
+
+// Withdrawn reports whether the node is to have no shards. That is never so of the one that is best off.
+func (m *Machine) Withdrawn() bool {
+	return m.held() != 0 && m.peers.anyRunning(func(theirs Set) bool { return theirs.burden() < m.own().burden() })
+}
+
+// Heir returns the node that is to have the lead if this one has it now, or nothing.
+func (m *Machine) Heir() (address string) {
+	against := m.held()
+	if m.unlinked.on {
+		against |= Link.set()
+	}
+	if m.slowNow.on {
+		against |= SlowDisk.set()
+	}
+	best, found := m.peers.best()
+	shared := best.Troubles & m.current
+	if !found || best.Troubles.handicap() >= (against|shared).handicap() {
+		return ""
+	}
+	return best.Address
+}
+
+// Verdict adds what the Machine knows to the troubles that the node has now.
+func (m *Machine) Verdict(troubles []Trouble) Verdict {
+	v := Verdict(slices.Concat(troubles, m.found))
+	for i := range v {
+		v[i].Withdrawn = m.held().has(v[i].Kind) && m.Withdrawn()
+	}
+	slices.SortStableFunc(v, func(a, b Trouble) int { return cmp.Compare(b.Kind, a.Kind) })
+	return v
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// syncWindow holds a few syncs even of an idle cluster, whose fences are written five times a second.
+const syncWindow = 600 * time.Millisecond
+
+// A timedLog is etcd's log on the disk, and times each write that is synced.
+type timedLog struct {
+	storage.Storage
+
+	mu     sync.Mutex
+	began  time.Time // of the write that is under way, or zero
+	recent []synced  // those that ended within syncWindow of the last
+}
+
+type synced struct {
+	ended time.Time
+	took  time.Duration
+}
+
+func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	if len(entries) > 0 {
+		l.begin(time.Now())
+		defer func() { l.end(time.Now()) }()
+	}
+	return l.Storage.Save(state, entries)
+}
+
+func (l *timedLog) begin(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.began = now
+}
+
+func (l *timedLog) end(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.recent = slices.DeleteFunc(l.recent, func(s synced) bool { return now.Sub(s.ended) > syncWindow })
+	l.recent = append(l.recent, synced{now, now.Sub(l.began)})
+	l.began = time.Time{}
+}
+
+// quickest is what tells a slow disk from a busy one, on which some syncs are still quick.
+func (l *timedLog) quickest(now time.Time) (took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.recent) == 0 {
+		return 0
+	}
+	last := l.recent[len(l.recent)-1]
+	took = last.took
+	if now.Sub(last.ended) > syncWindow && !l.began.IsZero() {
+		return max(took, now.Sub(l.began)) // the disk may have stopped altogether
+	}
+	for _, s := range l.recent {
+		if now.Sub(s.ended) <= syncWindow {
+			took = min(took, s.took)
+		}
+	}
+	return took
+}
+
+// SyncTime returns how long this node's disk has lately needed to sync the log.
+func (s *Replica) SyncTime() time.Duration { return s.timed.quickest(time.Now()) }
+
+// Leading reports whether this node leads its cluster.
+func (s *Replica) Leading() bool { return s.leading() }
+
+// PassLead makes the node at an address the leader, if this one is. No write is taken meanwhile.
+func (s *Replica) PassLead(ctx context.Context, address string) error {
+	m, found := s.memberAt(address)
+	if !found {
+		return errors.New("it is no member")
+	}
+	return s.etcd.MoveLeader(ctx, uint64(s.etcd.MemberID()), m.ID)
+}
+
+// OtherVoters returns the addresses of the other nodes that have a vote.
+func (s *Replica) OtherVoters() []string { return s.otherVoters() }
