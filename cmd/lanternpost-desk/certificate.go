@@ -10,16 +10,43 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/base/durable"
 )
 
 // certificateLifetime is just under the longest that Apple's systems accept.
 const certificateLifetime = 820 * 24 * time.Hour
+
+const certificateRemedy = "put a good one there, or make one with `lanternpost-desk certificate`"
+
+// certificate returns nil if the desk goes without TLS.
+func (c config) certificate(log *slog.Logger) (*certfile.Files, error) {
+	if c.Certificate == "" {
+		return nil, nil
+	}
+	files, err := certfile.Open(c.Certificate, c.CertificateKey, log)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, certificateRemedy)
+	}
+	return files, nil
+}
+
+func showCertificate(node *intake.Node, files *certfile.Files) error {
+	if files == nil {
+		return nil
+	}
+	opts := prometheus.GaugeOpts{Name: "wick_tls_certificate_seconds_left", Help: "Until browsers refuse this desk's certificate."}
+	return node.Register(prometheus.NewGaugeFunc(opts, files.SecondsLeft))
+}
 
 type certificateCmd struct{ configArg }
 
@@ -46,10 +73,12 @@ func (c certificateCmd) Run() error {
 		Subject: pkix.Name{CommonName: host}, NotBefore: now.Add(-time.Hour), NotAfter: now.Add(certificateLifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
-	} else {
-		template.DNSNames = []string{host}
+	for _, name := range cfg.hosts() {
+		if ip := net.ParseIP(name); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {

@@ -2,15 +2,17 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/certfile"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/remind"
 )
@@ -45,8 +47,11 @@ func (c checkCmd) Run(ctx context.Context) error {
 		return cfg.checkNew(ctx)
 	}
 	list := checklist{ctx: ctx, out: os.Stdout}
-	list.try("file", func(context.Context) (string, error) { return "it and the intake's can be read", nil })
+	list.try("file", func(context.Context) (string, error) {
+		return "it and the intake's can be read", node.CheckAddresses(cfg.Listen)
+	})
 	list.try("keys", func(context.Context) (string, error) { return intake.CheckKey(cfg.node) })
+	list.try("node", func(context.Context) (string, error) { return intake.CheckStart(cfg.node) })
 	if c.Offline {
 		list.tryFiles(cfg)
 	} else {
@@ -108,22 +113,27 @@ func (l *checklist) tryAll(cfg config, send bool) {
 }
 
 func (c config) checkCertificate(context.Context) (string, error) {
-	const remedy = "put a new one there, or make one with `lanternpost-desk certificate`"
-	if c.Certificate == "" {
-		return "there is none, and the desk listens on this machine alone", nil
+	files, err := c.certificate(slog.New(slog.DiscardHandler))
+	if files == nil {
+		return "there is none, and the desk listens on this machine alone", err
 	}
-	pair, err := tls.LoadX509KeyPair(c.Certificate, c.CertificateKey)
-	if err != nil {
-		return "", fmt.Errorf("%w: %s", err, remedy)
+	leaf := files.Leaf()
+	if leaf.VerifyHostname(c.host()) != nil {
+		return "", fmt.Errorf("it is not for %s: set host to the name that editors use, or %s", c.host(), certificateRemedy)
 	}
-	until := pair.Leaf.NotAfter.Format(time.DateOnly)
-	if time.Now().After(pair.Leaf.NotAfter) {
-		return "", fmt.Errorf("it expired on %s: %s", until, remedy)
+	if err := files.CheckPrivate(c.host()); err != nil {
+		return "", fmt.Errorf("%w: %s", err, certificateRemedy)
 	}
-	if pair.Leaf.VerifyHostname(c.host()) != nil {
-		return "", fmt.Errorf("it is not for %s: set host to the name that editors use, or %s", c.host(), remedy)
+	found := fmt.Sprintf("it is good for %s until %s", c.host(), leaf.NotAfter.UTC().Format(time.DateOnly))
+	if advice := certfile.Advice(leaf, time.Now()); advice != "" {
+		found = fmt.Sprintf("it is good for %s, but %s", c.host(), advice)
 	}
-	return fmt.Sprintf("it is good for %s until %s", c.host(), until), nil
+	for _, other := range c.OtherHosts { // which may be only for monitors
+		if leaf.VerifyHostname(other) != nil {
+			found += "; browsers will refuse it for " + other
+		}
+	}
+	return found, nil
 }
 
 func (c config) checkNew(ctx context.Context) error {
@@ -158,7 +168,11 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	if archive == nil {
 		return "they stay in the spool, and count against its cap", newsroom.CheckMark(ctx, nil, c.node.Dir)
 	}
-	if err := errors.Join(newsroom.CheckArchive(ctx, archive), c.giveToDesk(probes)); err != nil {
+	err = errors.Join(newsroom.CheckArchive(ctx, archive), c.giveToDesk(probes))
+	if errors.Is(err, newsroom.ErrKeepsVersions) {
+		return "", err
+	}
+	if err != nil {
 		return "", fmt.Errorf("%w: %s", err, remedy)
 	}
 	return "a few bytes were written, read back and deleted", newsroom.CheckMark(ctx, archive, c.node.Dir)

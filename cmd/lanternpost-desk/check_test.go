@@ -86,6 +86,10 @@ func TestCheckSaysWhatToDo(t *testing.T) {
 			t.Errorf("it passed with %s", c[1])
 		}
 	}
+	must.Succeed(t, store.SetVersioningConfiguration("tips", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
+	if !check(good, false, "keeps old versions") {
+		t.Error("it passed with a bucket that keeps versions")
+	}
 	for method, want := range map[string]string{"PUT": "writing failed", "GET": "reading failed", "DELETE": "deleting failed"} {
 		forbidden.Store(method)
 		check(good, false, want)

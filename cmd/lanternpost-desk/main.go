@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/command/cli"
 	"example.org/wick/internal/command/garbage"
 	"example.org/wick/lanternpost/desk"
@@ -23,7 +24,7 @@ import (
 
 type commands struct {
 	Run         runCmd         `cmd:"" help:"Run an intake node and its desk."`
-	Check       checkCmd       `cmd:"" help:"Try the desk's file: its certificate, its bucket, its mail server and its webhook."`
+	Check       checkCmd       `cmd:"" help:"Try the desk's file: its keys, its spool, its certificate, its bucket, its mail server and its webhook."`
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
 	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that documents are sealed to. Run it where the root key is."`
@@ -61,7 +62,11 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Config, err)
 	}
-	listener, err := cfg.listen()
+	certificate, err := cfg.certificate(log)
+	if err != nil {
+		return err
+	}
+	listener, err := cfg.listen(certificate)
 	if err != nil {
 		return err
 	}
@@ -69,6 +74,9 @@ func (c runCmd) Run(ctx context.Context) error {
 	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: archive, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Watched: true, Log: log})
 	if err != nil {
 		return err
+	}
+	if err := showCertificate(room.Node(), certificate); err != nil {
+		return errors.Join(err, room.Close())
 	}
 	go garbage.Bound(ctx, room.Node().LogMemory)
 	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
@@ -88,23 +96,15 @@ func (c runCmd) Run(ctx context.Context) error {
 	return closeErr
 }
 
-func (c config) listen() (net.Listener, error) {
+func (c config) listen(certificate *certfile.Files) (net.Listener, error) {
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("%w: stop what is using it, or change listen", err)
 	}
-	if c.Certificate == "" {
+	if certificate == nil {
 		return listener, nil
 	}
-	// The files are read for each connection, so that a renewal needs no restart.
-	load := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(c.Certificate, c.CertificateKey)
-		return &pair, err
-	}
-	if _, err := load(nil); err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: put your certificate there, or make one with `lanternpost-desk certificate`", err), listener.Close())
-	}
-	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: load, NextProtos: []string{"h2", "http/1.1"}}), nil
+	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: certificate.Get, NextProtos: []string{"h2", "http/1.1"}}), nil
 }
 
 type inviteCmd struct {

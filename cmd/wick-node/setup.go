@@ -1,12 +1,17 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
+	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/hop/authority"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/netfile"
+	"example.org/wick/internal/network/web"
 )
 
 type keygenCmd struct {
@@ -36,10 +41,8 @@ func (c *checkCmd) Run() error {
 	if cfg.Web != nil && c.Role != "gateway" {
 		return fmt.Errorf("only a gateway speaks WebSocket: remove [web] from %s", c.Config)
 	}
-	if cfg.Web != nil {
-		if _, err := cfg.Web.LoadCertificate(); err != nil {
-			return err
-		}
+	if err := errors.Join(cfg.CheckAddresses(), checkWeb(cfg.Web, network.Web[id.Key()])); err != nil {
+		return err
 	}
 	_, err = netfile.Seat(network, id.Key())
 	switch {
@@ -49,6 +52,28 @@ func (c *checkCmd) Run() error {
 		return fmt.Errorf("%s has this identity as an authority's; make the %s its own with `keygen`", cfg.Network, c.Role)
 	}
 	fmt.Printf("%s is fine: %s %v, listening on %s\n", c.Config, c.Role, id.Key(), cfg.Listen)
+	return nil
+}
+
+// checkWeb fails unless browsers would accept a gateway's certificate at its address, which the network file may not have yet.
+func checkWeb(table *node.Web, address string) error {
+	if table == nil || table.Certificate == "" {
+		return nil
+	}
+	files, err := table.OpenCertificate(slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	host := ""
+	if u, err := web.ParseAddress(address); err == nil {
+		host = u.Hostname()
+	}
+	if err := files.CheckPublic(host); err != nil {
+		return fmt.Errorf("browsers would refuse %s: %w", table.Certificate, err)
+	}
+	if advice := certfile.Advice(files.Leaf(), time.Now()); advice != "" {
+		fmt.Println(table.Certificate, advice)
+	}
 	return nil
 }
 

@@ -205,6 +205,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "In {{ $value | humanizeDuration }} sources will send a desk nothing. Run wick network init --root, or wick key certify, and install the result."
+      - alert: WickTLSCertificateEndsSoon
+        expr: wick_tls_certificate_seconds_left < 15 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "In {{ $value | humanizeDuration }} browsers will refuse {{ $labels.instance }}. Renew its TLS certificate, and see in its log that it takes the new one."
       - alert: WickRootOnAServer
         expr: wick_intake_holds_root == 1
         for: 1h

@@ -294,3 +294,10 @@ tests:
     promql_expr_test:
       - {eval_time: 23h, expr: 'count(ALERTS{alertname="WickOldSpoolKept", alertstate="firing"})'}
       - {eval_time: 25h, expr: 'count(ALERTS{alertname="WickOldSpoolKept", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_tls_certificate_seconds_left', values: 2500000+0x119 1000000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickTLSCertificateEndsSoon", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickTLSCertificateEndsSoon", alertstate="firing"})', exp_samples: [{value: 1}]}

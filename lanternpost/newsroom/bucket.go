@@ -26,8 +26,9 @@ type BucketConfig struct {
 
 // A Bucket is an archive in an S3-compatible store, for a cluster.
 type Bucket struct {
-	client *minio.Client
-	name   string
+	client   *minio.Client
+	name     string
+	versions *versionWatch
 }
 
 // NewBucket returns the archive in a bucket, without contacting it: a store
@@ -42,16 +43,17 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	versions := &versionWatch{next: onlyTheStore{transport}}
 	client, err := minio.New(u.Host, &minio.Options{
 		Creds:     credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, ""),
 		Secure:    u.Scheme == "https",
 		Region:    cfg.Region,
-		Transport: onlyTheStore{transport},
+		Transport: versions,
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Bucket{client, strings.Trim(u.Path, "/")}, nil
+	return &Bucket{client, strings.Trim(u.Path, "/"), versions}, nil
 }
 
 // Put implements Archive.

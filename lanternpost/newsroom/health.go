@@ -65,6 +65,9 @@ func (n *Newsroom) Troubles() []string {
 	if n.health.heldBack.Load() {
 		troubles = append(troubles, errNotTenant.Error())
 	}
+	if err := checkDeletes(n.cfg.Archive); err != nil {
+		troubles = append(troubles, err.Error())
+	}
 	return troubles
 }
 
@@ -117,6 +120,13 @@ func (n *Newsroom) keepReading(ctx context.Context) {
 
 // CheckArchive writes a few bytes, reads them back, deletes them, and sees that they are gone. It needs no node.
 func CheckArchive(ctx context.Context, a Archive) error {
+	if err := tryArchive(ctx, a); err != nil {
+		return err
+	}
+	return checkDeletes(a)
+}
+
+func tryArchive(ctx context.Context, a Archive) error {
 	name := "probe-" + rand.Text()
 	if err := a.Put(ctx, name, 0, []byte(name)); err != nil {
 		return fmt.Errorf("writing failed: %w", err)
@@ -140,7 +150,7 @@ func CheckArchive(ctx context.Context, a Archive) error {
 func (n *Newsroom) probe(ctx context.Context) error {
 	err := n.mark(ctx)
 	if err == nil && n.HasArchive() {
-		err = n.archive(ctx, CheckArchive)
+		err = n.archive(ctx, tryArchive)
 	}
 	if err == nil {
 		n.health.putFailed.Store(false)

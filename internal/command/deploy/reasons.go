@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/command/limits"
 	"example.org/wick/internal/network/directory"
 )
@@ -86,6 +88,11 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 	}
 	if c := v.Certificate(n.ID); c != nil && c.Until.Sub(now) < intake.RenewWithin {
 		notes = append(notes, "its certificate ends on "+c.Until.UTC().Format(time.DateOnly)+": renew it with the root")
+	}
+	if c, shown := s.certificates.Load(n.Identity); shown {
+		if advice := certfile.Advice(c.(*x509.Certificate), now); advice != "" {
+			notes = append(notes, "its certificate for the web "+advice)
+		}
 	}
 	return "working", strings.Join(notes, "; ")
 }

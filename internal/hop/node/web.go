@@ -1,20 +1,15 @@
 package node
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
-	"time"
 
+	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/internal/network/web"
 )
-
-// rereadAfter is how long a certificate is used before its files are read again.
-const rereadAfter = time.Second
 
 // Web is a gateway's [web] table: where it speaks WebSocket.
 type Web struct {
@@ -39,16 +34,16 @@ func (w *Web) resolve(file string) error {
 	return nil
 }
 
-// LoadCertificate reads the certificate and its key. It returns nil if there is to be none.
-func (w *Web) LoadCertificate() (*tls.Certificate, error) {
+// OpenCertificate reads the certificate and its key. It returns nil if there is to be none.
+func (w *Web) OpenCertificate(log *slog.Logger) (*certfile.Files, error) {
 	if w.Certificate == "" {
 		return nil, nil
 	}
-	pair, err := tls.LoadX509KeyPair(w.Certificate, w.Key)
+	files, err := certfile.Open(w.Certificate, w.Key, log)
 	if err != nil {
 		return nil, fmt.Errorf("the certificate and key under [web]: %w", err)
 	}
-	return &pair, nil
+	return files, nil
 }
 
 // ListenWeb opens the node's socket for WebSockets. It returns nil if its file asks for none.
@@ -57,7 +52,7 @@ func (n *Node) ListenWeb() (*web.Listener, error) {
 	if table == nil {
 		return nil, nil
 	}
-	first, err := table.LoadCertificate()
+	files, err := table.OpenCertificate(n.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -65,38 +60,9 @@ func (n *Node) ListenWeb() (*web.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if first == nil {
+	if files == nil {
 		return &web.Listener{Listener: ln}, nil
 	}
-	c := &renewedCertificate{web: table, log: n.Log, current: first, read: time.Now()}
-	return &web.Listener{Listener: ln, Certificate: c.get}, nil
-}
-
-// A renewedCertificate follows its files, so that a renewal needs no restart.
-type renewedCertificate struct {
-	web *Web
-	log *slog.Logger
-
-	mu      sync.Mutex
-	current *tls.Certificate
-	read    time.Time
-	failing bool
-}
-
-// get keeps to the last good pair while the files are unreadable, or only one has been replaced.
-func (c *renewedCertificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Since(c.read) < rereadAfter {
-		return c.current, nil
-	}
-	c.read = time.Now()
-	fresh, err := c.web.LoadCertificate()
-	if err == nil {
-		c.current = fresh
-	} else if !c.failing {
-		c.log.Warn("keeping the old certificate", "error", err)
-	}
-	c.failing = err != nil
-	return c.current, nil
+	n.Metrics.Show("wick_tls_certificate_seconds_left", "Until browsers refuse this gateway's certificate.", files.SecondsLeft)
+	return &web.Listener{Listener: ln, Certificate: files.Get}, nil
 }

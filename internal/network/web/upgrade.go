@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/sha1"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -60,6 +61,16 @@ func Dialer(dial link.DialFunc) link.DialFunc {
 		}
 		return w, nil
 	}
+}
+
+// CertificateOf returns the ordinary certificate behind a connection that [Dialer] has made, or nil.
+func CertificateOf(conn net.Conn) *x509.Certificate {
+	if w, is := conn.(*webSocket); is {
+		if outer, is := w.Conn.(*tls.Conn); is {
+			return outer.ConnectionState().PeerCertificates[0]
+		}
+	}
+	return nil
 }
 
 func askUpgrade(conn net.Conn, u *url.URL) error {

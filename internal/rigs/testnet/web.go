@@ -48,7 +48,7 @@ func (n *Net) offerWeb(nd *Node) {
 func WriteCertificate(t must.T, dir string) *node.Web {
 	t.Helper()
 	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
-	template := &x509.Certificate{DNSNames: []string{"*." + WebDomain}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{DNSNames: []string{"*." + WebDomain}, NotAfter: time.Now().AddDate(0, 0, 90)}
 	certificate := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))(t)
 	private := must.Get(x509.MarshalPKCS8PrivateKey(key))(t)
 	web := &node.Web{Certificate: filepath.Join(dir, "certificate.pem"), Key: filepath.Join(dir, "key.pem")}

@@ -1,0 +1,32 @@
+package intake
+
+import (
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/store/replica"
+)
+
+// CheckStart fails if [Listen] would refuse the node's network file, its addresses or its spool. Otherwise it says what
+// the spool is. It changes nothing, and the node may be running. See [CheckKey] for the rest.
+func CheckStart(cfg Config) (string, error) {
+	if _, err := directory.LoadNetwork(cfg.Network); err != nil {
+		return "", err
+	}
+	if err := cfg.common().CheckAddresses(); err != nil {
+		return "", err
+	}
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return "", err
+	}
+	empty, err := replica.CheckDisk(cfg.storeUnder(keys))
+	switch {
+	case err != nil:
+		return "", err
+	case empty && len(cfg.Peers) == 0:
+		return "it has no spool, and starts only after `wick cluster create` or a restore", nil
+	case empty:
+		return "it has no spool, and will copy its peers' unless one is created or restored", nil
+	}
+	return "this release and this key can open its spool", nil
+}
