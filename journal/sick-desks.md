@@ -18,7 +18,7 @@ There were two causes. Each check had its own list of what to look at, and none 
 ## One verdict
 
 `health.Machine` gives a list of troubles, each of a kind. A table says what follows from each kind. `/healthz`, `/readyz`, `status`, `whole`, the metrics and the fence all read that list.
-So `status` now fails for a full spool or a failing bucket, as `/healthz` did. `whole` is the question for a script that restarts nodes.
+So `status` now fails for a full spool or a failing bucket, as `/healthz` did. That broke the manual's "After a theft", which must end well though the thief has spoilt the bucket: `install.sh` waited for `status`. It now asks `status --serving`.
 
 ## What to measure
 

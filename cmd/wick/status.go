@@ -14,22 +14,44 @@ import (
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
 )
 
 var errUnwell = errors.New("not every node is serving well: see docs/deploy.md")
 
+type statusCmd struct {
+	clusterStatus
+	// Lets new keys be installed while the bucket is down or the spool is full; there is no gain to measure. Off because green must
+	// mean that all works. Use it in a script that waits for nodes to start, as install.sh does. See journal/sick-desks.md.
+	Serving bool `help:"Pass over the troubles with which a node still serves, such as a full spool or a bucket that is down."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	if c.Serving {
+		return c.printOnly(ctx, os.Stdout, health.Verdict.AgainstServing)
+	}
+	return c.clusterStatus.Run(ctx)
+}
+
 type clusterStatus struct{ intakeFile }
 
 func (c *clusterStatus) Run(ctx context.Context) error { return c.print(ctx, os.Stdout) }
 
 func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
+	return c.printOnly(ctx, w, func(v health.Verdict) health.Verdict { return v })
+}
+
+func (c *clusterStatus) printOnly(ctx context.Context, w io.Writer, counts func(health.Verdict) health.Verdict) error {
 	s, err := c.findService(ctx)
 	if err != nil {
 		return err
 	}
 	states := s.inspectAll(ctx)
+	for _, state := range states {
+		state.keepOnly(counts)
+	}
 	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
 		defer upgradeOf(states).print(w)
 	}
@@ -77,6 +99,13 @@ type cellStatus struct {
 	nodes []replica.NodeStatus
 	state *cells.State // nil if no node could say
 	err   error        // why its nodes could not even be asked
+}
+
+// keepOnly drops the troubles that do not count.
+func (c cellStatus) keepOnly(counts func(health.Verdict) health.Verdict) {
+	for i, node := range c.nodes {
+		c.nodes[i].Verdict = counts(node.Verdict)
+	}
 }
 
 func (s *service) inspectAll(ctx context.Context) []cellStatus {

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/service/health"
 )
 
 type clusterWhole struct{ intakeFile }
@@ -18,8 +19,6 @@ func (c *clusterWhole) Run(ctx context.Context) error {
 	s := &service{cfg: cfg}
 	s.cells = append(s.cells, s.own())
 	status := s.inspect(ctx, s.own())
-	for i, node := range status.nodes {
-		status.nodes[i].Verdict = node.Verdict.AgainstRestart()
-	}
+	status.keepOnly(health.Verdict.AgainstRestart)
 	return status.printAlone(os.Stdout)
 }

@@ -117,6 +117,11 @@ func (v Verdict) Withdrawn() (Trouble, bool) {
 	return v[at], true
 }
 
+// AgainstServing returns those of the troubles that keep the node from its sources.
+func (v Verdict) AgainstServing() Verdict {
+	return slices.DeleteFunc(slices.Clone(v), func(t Trouble) bool { return t.Serves() && t.Kind != Unreached })
+}
+
 // AgainstRestart returns those of the troubles that make it unsafe to restart a node of the cell.
 func (v Verdict) AgainstRestart() Verdict {
 	return slices.DeleteFunc(slices.Clone(v), func(t Trouble) bool {
