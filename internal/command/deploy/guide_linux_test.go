@@ -349,7 +349,8 @@ func checkMistakes(t *testing.T) {
 		`cp ~/stolen.key service.key; cp ~/stolen.key machines/desk1.example.org/etc/service.key; sh install.sh desk1.example.org`: "from before a revocation",
 		`cp /media/root/root.key .; wick key revoke root.key service.key --keep-all; wick network status`:                          "revocation is not published",
 		`echo x >machines/desk1.example.org/etc/bucket.key; sh install.sh desk1.example.org`:                                       "the access key, then the secret key",
-		`sed -i s/0.0.0.0/192.0.2.201/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:             "wick@relay has stopped",
+		`sed -i s/0.0.0.0/192.0.2.201/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:             "cannot listen on 192.0.2.201",
+		`sed -i s/9470/4700/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:                       "wick@relay has stopped",
 	} {
 		out := do(t, "rm -rf ~/copy && mkdir ~/copy && cp -r *.* machines keys desk-files founders ~/copy && ln -s $PWD/dist ~/copy && cd ~/copy && ! ("+script+")")
 		if !strings.Contains(out, want) || do(t, state) != before {
