@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
@@ -29,7 +30,7 @@ func (n *Node) awaitConversion() error {
 		why, pause, err := n.tryToConvert()
 		if err != nil && n.ctx.Err() == nil {
 			why = fmt.Sprint("its conversion has failed, and will be tried again: ", err)
-			n.store.SetUnfit(why)
+			n.reportStarting(why)
 		}
 		if why == "" && err == nil {
 			return nil
@@ -46,12 +47,17 @@ func (n *Node) awaitConversion() error {
 	}
 }
 
+// reportStarting makes why the node's only trouble.
+func (n *Node) reportStarting(why string) {
+	n.store.Examine(func() []health.Trouble { return []health.Trouble{{Kind: health.Starting, Why: why}} })
+}
+
 // tryToConvert returns what the node waits for, if anything, and for how long.
 func (n *Node) tryToConvert() (why string, pause time.Duration, err error) {
 	conversion := rewrite.Of(n.ctx)
 	if n.Level() < conversion.Level {
 		why = "this release waits for `wick cluster finish-upgrade`"
-		n.store.SetUnfit("")
+		n.reportStarting(why)
 		n.store.SetPaused(why)
 		return why, convertEvery, nil
 	}
@@ -61,7 +67,7 @@ func (n *Node) tryToConvert() (why string, pause time.Duration, err error) {
 		return "", convertAgain, err
 	}
 	why = "the spool is being converted"
-	n.store.SetUnfit(why)
+	n.reportStarting(why)
 	if !n.store.Leading() {
 		return why, convertEvery, nil
 	}

@@ -8,29 +8,52 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
 )
 
-var errUnwell = errors.New("not every node is serving: see docs/deploy.md")
+var errUnwell = errors.New("not every node is serving well: see docs/deploy.md")
+
+type statusCmd struct {
+	clusterStatus
+	// Lets new keys be installed while the bucket is down or the spool is full; there is no gain to measure. Off because green must
+	// mean that all works. Use it in a script that waits for nodes to start, as install.sh does. See journal/sick-desks.md.
+	Serving bool `help:"Pass over the troubles with which a node still serves, such as a full spool or a bucket that is down."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	if c.Serving {
+		return c.printOnly(ctx, os.Stdout, health.Verdict.AgainstServing)
+	}
+	return c.clusterStatus.Run(ctx)
+}
 
 type clusterStatus struct{ intakeFile }
 
 func (c *clusterStatus) Run(ctx context.Context) error { return c.print(ctx, os.Stdout) }
 
 func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
+	return c.printOnly(ctx, w, func(v health.Verdict) health.Verdict { return v })
+}
+
+func (c *clusterStatus) printOnly(ctx context.Context, w io.Writer, counts func(health.Verdict) health.Verdict) error {
 	s, err := c.findService(ctx)
 	if err != nil {
 		return err
 	}
 	states := s.inspectAll(ctx)
 	defer s.noteMissingList(w)
-	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has asked the others, which it may not know of yet
+	for _, state := range states {
+		state.keepOnly(counts)
+	}
+	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
 		defer upgradeOf(states).print(w)
 	}
 	return cmp.Or(printCells(w, states), s.checkMembers(states))
@@ -77,6 +100,13 @@ type cellStatus struct {
 	nodes []replica.NodeStatus
 	state *cells.State // nil if no node could say
 	err   error        // why its nodes could not even be asked
+}
+
+// keepOnly drops the troubles that do not count.
+func (c cellStatus) keepOnly(counts func(health.Verdict) health.Verdict) {
+	for i, node := range c.nodes {
+		c.nodes[i].Verdict = counts(node.Verdict)
+	}
 }
 
 func (s *service) inspectAll(ctx context.Context) []cellStatus {
@@ -185,20 +215,29 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	case n.Paused != "":
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tpaused: %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Paused)
 		return true
-	case n.Withdrawn != "":
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Withdrawn)
-		return false
-	case n.Unfit != "":
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tserves no source, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Unfit)
-		return false
-	case n.Unreached:
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tcut off from the last layer: let its relays reach this node\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20)
-		return false
+	}
+	fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, stateOf(n))
+	return len(n.Verdict) == 0
+}
+
+// stateOf describes a node that is up, and waits for nothing.
+func stateOf(n replica.NodeStatus) string {
+	var troubles []string
+	serves := true
+	for _, t := range n.Verdict {
+		troubles = append(troubles, t.String())
+		serves = serves && t.Serves()
+	}
+	said := strings.Join(troubles, "; and ")
+	if !serves {
+		return said
 	}
 	state := "serving"
 	if n.Leader {
 		state += ", leader"
 	}
-	fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, state)
-	return true
+	if said != "" {
+		state += ", but " + said
+	}
+	return state
 }

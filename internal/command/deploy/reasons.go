@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/command/limits"
 	"example.org/wick/internal/network/directory"
 )
@@ -52,6 +54,9 @@ func (s *survey) judgeNode(now time.Time, n directory.Node) (state, reason strin
 	case e.Status == directory.Probation || e.Strikes > 0 && n.Tier != directory.IntakeTier:
 		return "probation", fmt.Sprintf("it dropped probes or kept restarting (strikes: %d), and returns once it passes them: check that it can reach the next layer", e.Strikes)
 	}
+	if n.Tier == directory.IntakeTier {
+		return "absent", "it answers, but most authorities do not hear from it: check that it can reach them, and see `wick cluster status`, since it keeps silent while it is cut off from its cell"
+	}
 	return "absent", "it answers, but most authorities do not hear from it: check that it can reach them, and read its log"
 }
 
@@ -83,6 +88,11 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 	}
 	if c := v.Certificate(n.ID); c != nil && c.Until.Sub(now) < intake.RenewWithin {
 		notes = append(notes, "its certificate ends on "+c.Until.UTC().Format(time.DateOnly)+": renew it with the root")
+	}
+	if c, shown := s.certificates.Load(n.Identity); shown {
+		if advice := certfile.Advice(c.(*x509.Certificate), now); advice != "" {
+			notes = append(notes, "its certificate for the web "+advice)
+		}
 	}
 	return "working", strings.Join(notes, "; ")
 }
