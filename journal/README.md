@@ -82,6 +82,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
 - [folding](folding.md): history goes to the bucket, and not to a store on each node, which wrote six times its size; ended conversations share keys.
 - [listed-cells](listed-cells.md): the root signs the list of cells, since no cluster could infer it after a restore; keys with no list give no "unknown".
+- [permanent-names](permanent-names.md): a conversation has a random ID and one box of records, so no return copies and no salvage guesses.
 - [device](device.md): a source keeps one folder and asks by ID what the newsroom has; what a shard tells; the simulation of both ends.
 - [one-newsroom](one-newsroom.md): over many cells there is no directory, twins are parted afterwards, and accounts merge; a page of a million takes 14 ms.
 - [editors](editors.md): an editor is a permanent ID, and a removal rewrites no conversation.

@@ -84,7 +84,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [180](bug-180-a-second-try-let-the-claim-go.md): a second try at beginning let another copy of the program into the folder.
 - [181](bug-181-two-copies-held-one-claim.md): two copies of the program could both hold the claim on a folder.
 - [182](bug-182-a-row-deleted-another-conversation.md): deleting a row took another conversation under its codename.
-- [183](bug-183-a-restored-row-stands-for-another.md): a row that a restore brought back stands for another conversation (open).
+- [183](bug-183-a-restored-row-stands-for-another.md): a row that a restore brought back stands for another conversation.
 - [185](bug-185-a-move-deleted-the-only-copy.md): a move deleted the only copy of a document.
 - [186](bug-186-an-incomplete-backup-was-called-damaged.md): a backup that lacked a cell was called damaged.
 - [187](bug-187-an-incomplete-backup-replaced-a-fuller-one.md): a backup that lacked a cell replaced one that had it.
@@ -116,7 +116,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [217](bug-217-marked-read-unseen.md): *Mark read* cleared a tip that had never been shown.
 - [218](bug-218-search-missed-pasted-words.md): a search missed words that were there, and names were garbled.
 - [219](bug-219-one-document-declined.md): a source was told that no more documents are taken, when one had been deleted.
-- [220](bug-220-a-second-beginning-while-a-cell-is-lost.md): a second beginning, made while a cell is lost, keeps the codename (open).
+- [220](bug-220-a-second-beginning-while-a-cell-is-lost.md): a second beginning, made while a cell is lost, keeps the codename.
 - [221](bug-221-healthy-with-the-last-hop-cut.md): a desk that the last layer could not reach said that all was well.
 - [222](bug-222-network-status-and-the-last-hop.md): `wick network status` does not see the last hop.
 - [223](bug-223-status-green-with-no-path.md): the status said "serving" while the mix network had no path.

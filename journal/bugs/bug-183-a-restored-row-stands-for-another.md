@@ -1,7 +1,5 @@
 # 183: a row that a restore brought back stands for another conversation
 
-Mended for the pages, and for scripts that name a version.
-
 **How it showed.** As in [182](bug-182-a-row-deleted-another-conversation.md), but with a request that names only an ID. The API's `DELETE` of the old conversation, which the restored cell listed, deleted the one in use.
 By reading, a label or a mark as spam from that row lands there too.
 
@@ -40,3 +38,5 @@ A `PATCH` with a `length` still reached the new one: [645](bug-645-a-waiting-mar
 That is left, since a 409 would tell a script whose reply was saved in the other cell to send it again under a new `id`.
 
 **Found by** a tester of the fix for 234, on the real programs.
+
+**Mended** with [permanent names](../permanent-names.md). An ID never passes to another conversation, so a request for the old one is a 404, with or without a version. `TestAnIDNeverNamesAnotherConversation`.

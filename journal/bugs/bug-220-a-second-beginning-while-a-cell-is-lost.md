@@ -1,4 +1,4 @@
-# 220: a second beginning, made while a cell is lost, keeps the codename (open)
+# 220: a second beginning, made while a cell is lost, keeps the codename
 
 **How it showed.** A conversation's cell was down, and a program began again under its codename in the other. After a restore the first was set apart, with its tip and its reply, though nobody had deleted it.
 
@@ -32,3 +32,5 @@ Each way to keep more changes a format: A takes a field in a conversation's head
 **Test.** `TestASecondBeginningWhileACellIsLostTakesNoCodename`, marked.
 
 **Found by** a tester of the fix for 234, on the real programs.
+
+**Mended** with [permanent names](../permanent-names.md). Only a codename that has just been drawn may choose a cell, and one that begins again waits for its old one. `TestASourceWhoseCellIsLostBeginsInNoOther`. A program on package `lanternpost` alone must keep that rule itself.

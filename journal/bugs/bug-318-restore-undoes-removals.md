@@ -23,10 +23,9 @@ The bucket's provider sees when accounts change, and when some source makes a ch
 **Not chosen.** A memo named after the codename's ID would need no key, but would let whoever has the bucket and a codename see that it had been used.
 
 **Still open,** where the memo is lost too or never got there: `TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo` is marked.
-So is `TestAVoidCodenameStaysVoidThoughTheArchiveWasDownUntilTheRestore`: no voiding, removal or sign-out waits for an archive that is down, since each is most wanted at once.
 Take two newsrooms that are alike up to a backup, in one of which a codename is then voided, and let both lose every spool and the archive. All that is left of them is the same,
 and the source has erased its folder. So a restore does the same in both: it opens the void codename in one, or shuts out a source who did nothing in the other.
-That argument covers an archive that is lost. Where it was only down, a choice could act at once and be confirmed only when its memo is there. That was not tried.
+That argument covers an archive that is lost. Where it was only down, a choice could act at once and be confirmed only when its memo is there. That is [now so](../permanent-names.md).
 A backup from before this fix has no key for a conversation that had not been folded, and so cannot find its memos.
 
 **The accounts' half is closed.** For editors the second choice costs only invitations, so it is now made: a restore that finds no memo suspends every account, and voids every earlier invitation.

@@ -1,6 +1,6 @@
 # 649: a salvage can still show a restricted conversation to other editors
 
-This is open. Its first way was a limit of [332](bug-332-a-copy-took-other-editors.md), known only by reading.
+Its first way was a limit of [332](bug-332-a-copy-took-other-editors.md), known only by reading.
 
 **How it showed.** In tests, and not on the real programs.
 
@@ -15,3 +15,5 @@ This is open. Its first way was a limit of [332](bug-332-a-copy-took-other-edito
 To tell the two apart takes a record that says so, which is a change of format.
 
 **Found by** a tester of the fix for 647, by trying combinations of damage in a test.
+
+**Mended** with [permanent names](../permanent-names.md). There are no copies, and a conversation whose head was lost or behind is kept to `salvaged`. `TestASalvageShowsNoRestrictedConversationToOthers`.

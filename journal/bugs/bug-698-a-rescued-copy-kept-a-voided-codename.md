@@ -33,3 +33,5 @@ The tests of the second way fail without its fix.
 The test of a voiding no longer met a copy that was still hidden. `TestACopyWhoseRescueIsCutShortGivesUpAVoidedCodename` has that case again.
 
 **Found by** a tester of the fix for 695, by reading, and then in a test.
+
+**Mended** with [permanent names](../permanent-names.md). A return copies nothing, so there is no copy to rescue. `TestASalvageThatUndoesAVoidingHeedsItsMemo`, `TestADeletedConversationThatIsBackLeavesTheCodenameToANewOne`.

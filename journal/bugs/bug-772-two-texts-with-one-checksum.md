@@ -27,3 +27,5 @@ To forget it sooner would keep such a batch from ever being answered.
 **A second reader** of the marked test: the old one lives on unmarked, demands the same refusal and more, and fails without the fix, so it is as strict. The new one takes any error, which is right while nothing can tell the two texts apart.
 
 **Found by** a tester of clients and connectors, on the real programs.
+
+**Mended** with [permanent names](../permanent-names.md). A mark has a keyed hash of 62 bits, so the archive is not read. `TestAnIDIsTakenByATextWithTheSameChecksumWhileTheArchiveIsDown` has lost its mark. A message from before level 5 still has only its CRC-32.

@@ -1,7 +1,5 @@
 # 925: a script that changes a conversation without pause keeps its page from opening
 
-This is open.
-
 **How it showed.** On the real programs, with one desk on a busy machine. One script changed a conversation's labels, each time as soon as it had its answer.
 An editor who had a tip unread there asked for its page 8 times, and never had it within 1.5 s. Nor were 8 marks with a `length` answered in that time, nor 3 of 8 with none.
 A source does not do that. While one had some 750 messages filed, without a pause, all 24 such requests took under 0.3 s.
@@ -17,3 +15,5 @@ To read for a `length` only once counts a colleague's later note as news, and le
 A version that only "Mark unread" changes would mend it, but is a change of format.
 
 **Found by** a tester of the fix for 645, on the real programs.
+
+**Mended** with [permanent names](../permanent-names.md). A mark as read now clashes only with the same editor's later "Mark unread". The test has lost its mark.
