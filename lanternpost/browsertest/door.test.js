@@ -214,10 +214,10 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
 
   await scene("a void codename leads nowhere", async () => {
     await press(page, "Void my codename");
-    await see(page, "Your codename will stop working");
+    await see(page, "Your codename will stop bringing");
     await audit("void");
     await press(page, "Void my codename");
-    await see(page, "Your codename is void");
+    await see(page, "Your codename is void, and");
     await audit("voided");
     await press(page, "I already have a codename");
     await page.getByLabel(ar("The newsroom's address")).fill(link);
