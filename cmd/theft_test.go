@@ -39,11 +39,18 @@ func TestATheft(t *testing.T) {
 	w.start(ours...)
 	mara := ours[0].enrol(w.run("lanternpost-desk", "invite", ours[0].file, "mara", "--admin"), "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567")
 
+	away := w.source("phone")
+	awayCodename := away.begin()
+	away.say("a quiet tip")
+	away.expect("Saved by the newsroom")
+	quiet := mara.await("/api/conversations", `"id":"([0-9a-f]{32})"`)
+	away.stop()
+
 	source := w.source("laptop")
 	codename := source.begin()
 	source.say("the first tip")
 	source.expect("Saved by the newsroom")
-	conversation := mara.await("/api/conversations", `"id":"([0-9a-f]{32})"`)
+	conversation := mara.await("/api/conversations?q=first", `"id":"([0-9a-f]{32})"`)
 	mara.reply(conversation, "thank you")
 	source.expect("thank you")
 	mara.await("/api/conversations/"+conversation, `"delivery":"(saved)"`)
@@ -68,6 +75,7 @@ func TestATheft(t *testing.T) {
 	source.say(codename)
 	posing := thief.enrol(w.run("lanternpost-desk", "invite", thief.file, "mara"), "BCDEFGHIJKLMNOPQRSTUVWXYZ234567A") // his restore has suspended her account
 	posing.await("/api/conversations/"+conversation, `"source":"(connected)"`)
+	source.expect("restored from a backup") // which the thief has had to do
 
 	// One node publishes the revocation, though its cluster cannot start without the other.
 	spare := w.desk(3, "service.key", 0, 1)
@@ -93,18 +101,34 @@ func TestATheft(t *testing.T) {
 	mara.refused("POST", "/api/login", mara.credentials(time.Now().Add(30*time.Second)))
 	mara.refused("GET", forged, nil)
 
-	// The source carries on in the same session, and takes nothing from the thief.
+	// A source that has heard from the thief is told that its session is over. It carries on in another, and takes nothing more from the thief.
 	mara = early.enrol(w.run("lanternpost-desk", "invite", early.file, "mara", "--admin"), "234567ABCDEFGHIJKLMNOPQRSTUVWXYZ")
+	source.expect("This session has ended")
+	source.say("/reconnect")
 	source.say("the second tip")
 	mara.await("/api/conversations/"+conversation, `(the second tip)`)
 	posing.reply(conversation, "meet me at midnight")
 	posing.await("/api/conversations/"+conversation, `"delivery":"(sent)"`)
 	mara.reply(conversation, "we are still here")
 	source.expect("we are still here")
-	mara.await("/api/conversations/"+conversation, `"returns":(0)`)
+	mara.await("/api/conversations/"+conversation, `"returns":(1)`)
 	source.stop()
 	if _, seen := posing.call("GET", "/api/conversations/"+conversation, nil); strings.Contains(seen, "second tip") || source.said("midnight") {
 		t.Errorf("the thief has %s, and the source saw %s", seen, source.output())
+	}
+
+	// One that has not carries on in the same session, whose keys and blocks the thief has.
+	away = w.source("phone")
+	away.say(awayCodename)
+	away.say("the second quiet tip")
+	mara.await("/api/conversations/"+quiet, `(the second quiet tip)`)
+	posing.reply(quiet, "meet me at midnight")
+	mara.reply(quiet, "we are still here")
+	away.expect("we are still here")
+	mara.await("/api/conversations/"+quiet, `"returns":(0)`)
+	away.stop()
+	if _, seen := posing.call("GET", "/api/conversations/"+quiet, nil); strings.Contains(seen, "second quiet tip") || away.said("midnight") || away.said("restored") {
+		t.Errorf("the thief has %s, and the source saw %s", seen, away.output())
 	}
 
 	// The codename still works, in a new session.

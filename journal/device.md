@@ -27,6 +27,12 @@ No one but the service, and that only a round trip before the hello tells it mor
 - Drawing again takes a number of hashes that does not depend on the shard, and leaves the handshake's secret 250 bits.
 - A history gives back the hash of a sealed document's original, under a pad that differs for each entry. So the newsroom cannot tell that two are one file, except that a resend refers to what it replaces.
 
+## Telling an old program that it is too old
+
+A frame that it does not know was the plan, and cannot work. An old program shows that only once a conversation is open, and to keep its session open is to acknowledge tips that nobody files.
+So the session's hello now ends in an *edition*, and the newsroom answers one that has none as if its protocol were retired. Retiring the protocol itself would have stopped every other service's old programs too.
+The price is that any service can tell this release's sources from earlier ones.
+
 ## The simulation
 
 `TestSimulatedSourcesAreToldTheTruth` runs both ends' real rules over streams whose bytes, acknowledgements and resets are late, with lost devices, late hellos, deletions, restores, withheld histories and voidings.
@@ -56,6 +62,8 @@ Each assumed the old model. Those of the guessing itself went with it.
 | `TestASecondCopyLeavesAReconnectionAlone`, and one case of `TestAProgramNeverActsOnSettings…` | The second copy takes the folder over, and loses nothing; the first can save no more. |
 | `TestABeginningIsTriedAgainInTheCellOfItsFirstTry` | The same name. Its first cell is now down, and the other must hear nothing. |
 | `TestAReturnIsSentElsewhereOnlyOnce` | **Less strict:** three times, since a converted conversation is not in its codename's shard. |
+| `TestATheft` | The thief's restore now writes its notice to a source that is connected, so that session ends, as the manual says of any that a thief wrote in. That source reconnects. A second, which was away, is held to the same session. |
+| `TestSeveralFilesAndWhatCanBeTakenBackInSpanish` | With the newsroom down it expects "stopped here", and "cancelled" only afterwards. |
 | `TestVoidingWaitsForTheWithdrawals…` | `TestVoidingWaitsForTheAnswersToItsCancellations` |
 
 Others kept their names, and now expect the new rules. A message that was on its way goes by itself (`TestAMessageFromBeforeAChoice…`, `TestAMessageThatIsTypedAgain…`). After a deletion a document waits for the person

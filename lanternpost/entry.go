@@ -28,7 +28,7 @@ var (
 	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is never one
 	// that an earlier run was given. It is an [UnknownError] where that can say more.
 	ErrUnknown = device.ErrUnknown
-	// ErrReturning means that the history is still on its way to a device that has never had it.
+	// ErrReturning means that the history is still on its way back, and must be awaited.
 	ErrReturning = device.ErrReturning
 	// ErrVoid means that the codename is void, or that [Conversation.Void] has been asked for, so nothing may follow.
 	ErrVoid = device.ErrVoid

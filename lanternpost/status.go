@@ -20,6 +20,8 @@ type Status struct {
 	// no such conversation, or has ever said that the codename is void.
 	Ready   bool
 	Unknown *UnknownError
+	// Returning says that a return is under way.
+	Returning bool
 	// Lost and Unavailable say that the last return left some of the history out: because the newsroom
 	// has lost it, or cannot read it just now. In that case a later return brings it.
 	Lost, Unavailable bool
@@ -57,7 +59,8 @@ func (c *Conversation) Status(ctx context.Context) (status Status) {
 func statusOf(d *device.Device) Status {
 	status := Status{
 		ID: ID(d.Conversation), Ready: d.Stage == device.Ready,
-		Lost: d.Gap != nil && !d.Gap.Unavailable, Unavailable: d.Gap != nil && d.Gap.Unavailable,
+		Returning: d.Returning(),
+		Lost:      d.Gap != nil && !d.Gap.Unavailable, Unavailable: d.Gap != nil && d.Gap.Unavailable,
 		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(),
 	}
 	if d.Stage == device.Unknown || d.Denied() && d.Denial.Voided {

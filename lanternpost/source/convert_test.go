@@ -52,7 +52,10 @@ func (f oldFolder) shows(c *Client) (lines []string) {
 	f.t.Helper()
 	must.Succeed(f.t, c.unlock(f.t.Context(), false, f.stretch))
 	for _, item := range must.Get(c.View(f.t.Context()))(f.t).Items {
-		lines = append(lines, fmt.Sprintf("%s%s: %s, %v", item.Text, item.Name, item.State, item.Resendable))
+		lines = append(lines, fmt.Sprintf("%s%s: %s", item.Text, item.Name, item.State))
+		if item.Resendable {
+			f.t.Errorf("%+v is offered before the newsroom has said what it has", item)
+		}
 	}
 	c.Lock()
 	return lines
@@ -61,14 +64,14 @@ func (f oldFolder) shows(c *Client) (lines []string) {
 func TestAFolderOfEachEarlierReleaseOpensWholeWhereverItsConversionIsKilled(t *testing.T) {
 	t.Parallel()
 	const (
-		saved    = ": Saved by the newsroom, false"
-		received = ": Received in full by the newsroom, false"
-		unsure   = ": May not have arrived, true"
+		saved    = ": Saved by the newsroom"
+		received = ": Received in full by the newsroom"
+		unsure   = ": May not have arrived"
 	)
 	stories := map[string][]string{
-		"long":      {"line 89 of what I know about the reservoir, and of who signed for it" + saved, "question 19: , false", "ledger.txt" + received, "Peña ✓ مرحبا" + saved},
-		"returned":  {"an answer before the return: , false", "before.txt" + received, "written after the return" + saved},
-		"withheld":  {"an answer that no return may show: , false", "written after the choice" + saved},
+		"long":      {"line 89 of what I know about the reservoir, and of who signed for it" + saved, "question 19: ", "ledger.txt" + received, "Peña ✓ مرحبا" + saved},
+		"returned":  {"an answer before the return: ", "before.txt" + received, "written after the return" + saved},
+		"withheld":  {"an answer that no return may show: ", "written after the choice" + saved},
 		"unsent":    {"the first tip of unsent" + saved, "a message that never left unsent" + unsure},
 		"uploading": {"large.txt" + unsure},
 	}
@@ -76,7 +79,11 @@ func TestAFolderOfEachEarlierReleaseOpensWholeWhereverItsConversionIsKilled(t *t
 		w := fixture.Open(t, commit)
 		for name, want := range stories {
 			f := newOldFolder(t, w, name)
-			whole := f.shows(f.copy())
+			first := f.copy()
+			whole := f.shows(first)
+			if copies, _ := filepath.Glob(filepath.Join(first.dir, "*", "outbox", "*")); len(copies) == 0 && name == "uploading" {
+				t.Errorf("%s: the document's copy is gone", commit)
+			}
 			for _, line := range want {
 				if !slices.Contains(whole, line) {
 					t.Errorf("%s, %s: %q is not among %q", commit, name, line, whole)
@@ -144,11 +151,11 @@ func TestConversionKeepsWhatLayBesideTheConversation(t *testing.T) {
 			must.Succeed(t, s.save(c.dir, key))
 		}
 		want := []string{
-			"earlier: , false",
-			"the first tip of unsent: Saved by the newsroom, false",
-			"a message that never left unsent: May not have arrived, true",
-			"lost: The newsroom no longer has this under your codename, true",
-			"unsent: May not have arrived, true",
+			"earlier: ",
+			"the first tip of unsent: Saved by the newsroom",
+			"a message that never left unsent: May not have arrived",
+			"lost: The newsroom no longer has this under your codename",
+			"unsent: May not have arrived",
 		}
 		if got := f.shows(c); !slices.Equal(got, want) {
 			t.Errorf("it shows %q", got)

@@ -59,7 +59,8 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 		item.Tone, item.State = state(l, e)
 	}
 	item.Unsent = item.Mine && e.Standing.Missing() && e.Standing != lanternpost.Failed
-	item.Resendable = e.Standing.Missing() && e.Kept && !voided
+	answered := status.Err == nil && !status.Returning || status.Unknown != nil
+	item.Resendable = e.Standing.Missing() && e.Kept && answered && !voided
 	switch e.Kind {
 	case lanternpost.Unavailable:
 		item.Text = l.Say("This copy of Lanternpost is too old") + ". " + getNewer.In(l)

@@ -117,6 +117,9 @@ func (d *Device) Resend(m Moment, position int) error {
 	if !old.Own() || !d.wanting(old) {
 		return nil
 	}
+	if d.Returning() {
+		return ErrReturning // which may yet show that it has arrived
+	}
 	if old.Document == nil {
 		_, err := d.say(m, Entry{}, d.Body(position), &old)
 		return err

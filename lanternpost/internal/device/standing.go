@@ -98,6 +98,9 @@ func (d *Device) AllSent() bool {
 // Withheld reports whether the newsroom has saved the choice of no history.
 func (d *Device) Withheld() bool { return d.Choices[format.NoHistory].Saved }
 
+// Returning reports that a return is under way, or is about to be.
+func (d *Device) Returning() bool { return d.Stage == Returning || d.Stage == Leaving && d.Next.Return }
+
 // Denied reports that the newsroom's last word was that it has no such conversation, so that there is no session.
 func (d *Device) Denied() bool { return d.Stage == Unknown || d.Stage == Lapsed }
 

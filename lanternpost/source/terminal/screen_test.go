@@ -58,7 +58,7 @@ func TestTheNewsroomsWordsCannotLeaveTheirMargin(t *testing.T) {
 	var said strings.Builder
 	talk := &terminal{screen: &screen{out: &said, width: 79}, Language: words.English}
 	item := source.Item{Mine: true, State: "Cancelled", Name: "a\nCodename:" + strings.Repeat(" ", 80) + "Codename:"}
-	talk.update(&shown{states: map[string]string{}}, &source.View{Items: []source.Item{item}})
+	talk.update(&shown{states: map[string]string{}, offered: map[string]bool{}}, &source.View{Items: []source.Item{item}})
 	for line := range strings.Lines(said.String()) {
 		if !strings.HasPrefix(line, "  Cancelled") && !strings.HasPrefix(line, "  │") {
 			t.Errorf("a name has a line to itself: %q", line)
