@@ -201,6 +201,18 @@ func TestSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
 	}
 }
 
+// The desks would let in whoever was removed after the backup.
+func TestARestoreDoesNotBringBackTheEditorsMemo(t *testing.T) {
+	layFolders(t, "old")
+	memo := must.Get(loadConfig("old.toml"))(t).key.MemoName()
+	must.Succeed(t, newsroom.Folder("old").Put(t.Context(), memo, 0, []byte("nobody is removed")))
+	must.Succeed(t, backUp(t, left.empty, ""))
+	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	if names := must.Get(newsroom.ListNames(t.Context(), newsroom.Folder("new")))(t); names[memo] || !names["minutes"] {
+		t.Errorf("the new folder has %v", names)
+	}
+}
+
 func TestAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, os.WriteFile("old/mi/minutes/7", []byte("rotten"), 0o600))

@@ -33,6 +33,9 @@ A backup from before this fix has no key for a conversation that had not been fo
 A removal or a sign-out still acts at once, but is confirmed only when the memo has it, and is otherwise a 202. Each editor keeps their ID, and so their conversations.
 Two tests had told one story and demanded opposite ends. `TestARestoreThatFindsNoMemoSuspendsEveryAccount` replaces both. The record now excuses no confirmed dismissal after any restore, and invites its staff again after one that lost the archive.
 
+The first form failed the record (seed 1, `lone-restore`): a backup copies the memo too, and `restore` put that old copy in the empty folder, where the desk believed it.
+It is now left out: `TestARestoreDoesNotBringBackTheEditorsMemo`.
+
 The cost: a folder that is merely not mounted at the first start after a restore suspends everyone too. A newsroom with no archive is suspended by every restore and salvage.
 Not covered: with no archive, a backup from an earlier release, which lacks the desk's note of its era; and several cells with no archive, which the manual does not allow.
 

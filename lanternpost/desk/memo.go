@@ -24,6 +24,9 @@ var errNoMemo = problem{statusUntold, "That is done, but a restore from a backup
 
 func (k Key) forMemo() newsroom.Key { return newsroom.Key(k.sign("memo", nil)) }
 
+// MemoName is that of the editors' memo in the archive. A restore must never put an earlier copy of it there.
+func (k Key) MemoName() string { return k.forMemo().Name() + "-memo" }
+
 // ending returns a value that outranks all that came before an entry's own, and not that itself. It is nil if there is no need of one.
 func (d *Desk) ending(key string, value []byte) []byte {
 	switch {

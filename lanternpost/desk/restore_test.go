@@ -134,7 +134,7 @@ func TestARestoreThatFindsNoMemoSuspendsEveryAccount(t *testing.T) {
 		"the archive is lost": func(folder string) error { return os.Rename(folder, folder+"-lost") },
 		"there is no archive": nil,
 		"only the memo is lost": func(folder string) error {
-			memos, _ := filepath.Glob(folder + "/*/*-memo")
+			memos, _ := filepath.Glob(folder + "/*/" + Key{1}.MemoName())
 			return os.RemoveAll(memos[0])
 		},
 	} {
