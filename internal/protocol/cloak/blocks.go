@@ -139,25 +139,25 @@ func (b *Blocks) mailboxFor(n supply.Number) Mailbox {
 // path draws block n's path. Holds are independent of everything.
 func (b *Blocks) path(n supply.Number, gateway sphinx.Ref) (path sphinx.Path) {
 	r := route{number: n, gateway: gateway}
+	var holds [supply.Layers]time.Duration
 	for draws := range mixnet.MaxDraws {
 		// What the last few blocks have left may all be in one site.
-		r.relays = b.drawRelays(n, draws < mixnet.MaxDraws/4)
+		r.relays, holds = b.drawRelays(n, draws < mixnet.MaxDraws/4)
 		if b.net.Spreads([supply.Layers]sphinx.NodeID{r.relays[0].Node, r.relays[1].Node, r.relays[2].Node}) {
 			break
 		}
 	}
 	for layer, ref := range r.relays {
-		hold := min(time.Duration(b.rand.ExpFloat64()*float64(b.net.Hold())), sphinx.MaxHold)
-		path[layer] = sphinx.Hop{Ref: ref, Key: b.net.PublicKey(ref), Hold: hold}
+		path[layer] = sphinx.Hop{Ref: ref, Key: b.net.PublicKey(ref), Hold: holds[layer]}
 	}
 	path[supply.Layers] = sphinx.Hop{Ref: gateway, Key: b.net.PublicKey(gateway)}
 	b.routes = append(b.routes, r)
 	return path
 }
 
-// drawRelays draws each uniformly in its layer. If fresh, it avoids those of the last few
+// drawRelays draws each uniformly in its layer, with its hold. If fresh, it avoids those of the last few
 // blocks, so that the copies of a reply do not die together.
-func (b *Blocks) drawRelays(n supply.Number, fresh bool) (relays [supply.Layers]sphinx.Ref) {
+func (b *Blocks) drawRelays(n supply.Number, fresh bool) (relays [supply.Layers]sphinx.Ref, holds [supply.Layers]time.Duration) {
 	for layer := range supply.Layers {
 		nodes := b.net.Nodes(layer)
 		// Avoid at most half of a layer, so that the drawing below soon ends.
@@ -171,8 +171,9 @@ func (b *Blocks) drawRelays(n supply.Number, fresh bool) (relays [supply.Layers]
 			ref = nodes[b.rand.IntN(len(nodes))]
 		}
 		relays[layer] = ref
+		holds[layer] = min(time.Duration(b.rand.ExpFloat64()*float64(b.net.Hold())), sphinx.MaxHold)
 	}
-	return relays
+	return relays, holds
 }
 
 // roomForRoutes makes room for count more, by forgetting the oldest that the intake is not known to
