@@ -48,6 +48,8 @@ Only entries from before IDs. Their IDs come from kind, number and content, and 
 - A document that editors had deleted has no hash at the newsroom, so it is matched by its number. Bug 693 can therefore still happen to a folder that had it coming before the upgrade.
 - With no history, numbers began again in each session. A reply that had arrived, and whose acknowledgement had not, can show twice, once.
 
+Conversion is tested on the real folders of four commits. Two of the first version's were also put into Chromium's storage, once, and the page converted them.
+
 ## Tests that were replaced
 
 Each assumed the old model. Those of the guessing itself went with it.

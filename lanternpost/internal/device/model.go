@@ -199,6 +199,8 @@ type Census struct {
 	Asked  int `json:",omitempty"`
 	Listed Set `json:",omitempty"` // in the history
 	Stated Set `json:",omitempty"` // by a state
+	// Spanned is how many IDs its states have named.
+	Spanned int `json:",omitempty"`
 	// Restored says that it has told of a restore which is new to this device.
 	Restored bool `json:",omitempty"`
 	// Run is how many new entries have come since the last that this device had.

@@ -15,6 +15,8 @@ const (
 	maxHops = 3
 	// maxDocuments is above what a newsroom takes, and bounds one that lies.
 	maxDocuments = 1 << 16
+	// maxSpanned is more IDs than a conversation can have. A short frame names many, and each costs a look.
+	maxSpanned = 1 << 19
 	// maxSplices is more than gaps that come and go will ever need.
 	maxSplices = 64
 )
@@ -31,7 +33,7 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 			return d.merge(m, f)
 		}
 	case format.State:
-		if (returning || d.Stage == Ready) && int(f.Span.Count) <= d.Entries {
+		if returning && d.Census.Spanned < maxSpanned || d.Stage == Ready && f.Span.Count == 1 {
 			d.takeState(f)
 			return nil
 		}
@@ -138,6 +140,9 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 }
 
 func (d *Device) takeState(f format.State) {
+	if d.Stage == Returning {
+		d.Census.Spanned += int(f.Span.Count)
+	}
 	for i := range format.EntryID(f.Span.Count) {
 		e, known := d.find(f.Span.First + i)
 		if !known || !e.Own() {

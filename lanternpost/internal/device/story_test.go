@@ -269,3 +269,21 @@ func TestAConvertedFolderIsJudgedByTheHistoryAndSendsNothingByItself(t *testing.
 	k.comeBack(format.Restored{Era: 2}, withheld)
 	k.want("a doubtful, r arrived, b uncertain, c uncertain, gone doubtful, cut uncertain, s arrived")
 }
+
+// A state runs from the first ID that was asked about to the last, and a gap may have kept those between from this device.
+func TestAStateMayNameIDsThatThisDeviceLacksButNotWithoutEnd(t *testing.T) {
+	k := begin(t)
+	state := verified(k.say("the tip"))
+	state.Span.Count = 60_000
+	k.comeBack(state, format.Gap{Unavailable: true}, welcome)
+	k.want("the tip arrived")
+	if k.Receive(k.moment(), Place{}, state) == nil {
+		t.Error("it is taken outside a return")
+	}
+	k.comeBack()
+	for taken := 0; k.Receive(k.moment(), Place{}, state) == nil; taken++ {
+		if taken > 10 {
+			t.Fatal("a newsroom can keep a device busy")
+		}
+	}
+}
