@@ -6,7 +6,6 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"os"
@@ -98,7 +97,7 @@ func (c *child) obey(o order) (string, error) {
 		secret := lightSecret(o.Tok)
 		conversation, err := lanternpost.Open(ctx, c.address, lanternpost.Config{Secret: secret, Wick: wick.Config{Network: c.network, Dir: c.dir}})
 		if err == nil {
-			err = conversation.WaitReady(ctx)
+			err = errors.Join(conversation.Reconnect(ctx), conversation.WaitReady(ctx)) // it may be taking up its folder
 			c.light.Store(conversation)
 		}
 		return "", err
@@ -140,8 +139,6 @@ func (c *child) obey(o order) (string, error) {
 	}
 	return "", nil // "look"
 }
-
-func lightSecret(name string) lanternpost.Secret { return sha256.Sum256([]byte(name)) }
 
 // look tells of the screen if that has changed, and now and then if not.
 func (c *child) look(always bool) {

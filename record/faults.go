@@ -255,6 +255,9 @@ func (s *storm) disaster(r *rand.Rand) {
 		return
 	}
 	s.backedUp.Store(true)
+	if s.upgrades { // so the backup is converted too
+		s.upgrade(r)
+	}
 	sleep(s.storm * (0.05 + 0.15*r.Float64()))
 	s.disks.Lock()
 	defer s.disks.Unlock()

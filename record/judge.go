@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -211,6 +212,7 @@ func judge(events []*Event) (status int) {
 	}
 	c.chores()
 	c.strays()
+	c.longFaults()
 	return c.verdict()
 }
 
@@ -404,8 +406,8 @@ func (c *court) access(f *file, e *Event) {
 	in, out := f.admits(e)
 	c.hold(in || !e.good(), "P54 a restricted conversation was open to another editor", e)
 	aboutDocument := e.Op == "download" || e.Op == "shred"
-	removed := aboutDocument && (f.began("shred", e.T, e.Toks[0]) || f.began("cancel", e.T, e.Toks[0]) || f.wiped(e.T) && !e.Final)
-	if !out && !removed && e.Conv == f.idAt(e.T) && len(f.owed(e.T0, e.T)) > 0 {
+	removed := aboutDocument && (f.began("shred", e.T, e.Toks[0]) || f.began("cancel", e.T, e.Toks[0]) || f.cancelledByVoiding(e.Toks[0], e.T) || f.wiped(e.T) && !e.Final)
+	if !out && !removed && e.Conv == f.idAt(e.T) && !f.renamed(e.T) && len(f.owed(e.T0, e.T)) > 0 {
 		c.hold(e.Status != 404, "P43 a conversation or a document that is there was called unknown", e, e.Toks)
 	}
 	if e.Op == "download" && !removed && !c.faulted("damage", e.T0, e.T) && !f.began("delete", e.T) {
@@ -455,7 +457,7 @@ func (c *court) thread(f *file, e *Event) {
 	}
 	for _, a := range f.owed(e.T0, e.T) {
 		kind, _ := kindOf(a.tok)
-		removed := kind == 'd' && (f.began("shred", e.T, a.tok) || f.began("cancel", e.T, a.tok))
+		removed := kind == 'd' && (f.began("shred", e.T, a.tok) || f.began("cancel", e.T, a.tok) || f.cancelledByVoiding(a.tok, e.T))
 		switch {
 		case a.tok == "" || removed:
 		case a.pos >= 0:
@@ -491,9 +493,11 @@ func (f *file) sentAgain(tok string, after float64) bool {
 
 // mayRepeat reports whether a source was warned that something may have arrived before it went again, or could not know.
 func (c *court) mayRepeat(f *file, tok string, by float64) bool {
+	kind, _ := kindOf(tok)
 	broughtBack := f.began("delete", by) && f.restored(0, by)
 	return slices.ContainsFunc(f.events, func(e *Event) bool {
-		return e.Op == "resend" && e.Toks[0] == tok && (e.Arg == perhaps || broughtBack || c.faulted("damage", 0, e.T))
+		blind := e.Kind == "view" && e.View.Earlier && kind == 'd' && (e.View.NoHistory || e.View.Gap != "" || broughtBack)
+		return blind || e.Op == "resend" && e.Toks[0] == tok && (e.Arg == perhaps || broughtBack || c.faulted("damage", 0, e.T))
 	})
 }
 
@@ -613,7 +617,7 @@ func (c *court) listing(e *Event) {
 			since.T0 = e.T0
 		}
 		_, out := f.admits(since)
-		if out || e.List.Warned || slices.Contains(f.values(since, "spam", "false"), fmt.Sprint(e.Arg != "spam")) {
+		if out || e.List.Warned || f.renamed(e.T) || slices.Contains(f.values(since, "spam", "false"), fmt.Sprint(e.Arg != "spam")) {
 			continue
 		}
 		owed := slices.DeleteFunc(f.owed(since.T0, e.T), func(a fact) bool { return a.tok == "" })
@@ -625,7 +629,7 @@ func (c *court) listing(e *Event) {
 			least++
 		case e.Op == "list" && e.Arg == "" && !moved:
 			c.hold(has, "P49 the inbox lacks a conversation, and does not say so", e, f.name)
-		case f.name == about && slices.ContainsFunc(owed, func(a fact) bool { return a.tok == query }) && !f.began("shred", e.T, query) && !f.began("cancel", e.T, query):
+		case f.name == about && slices.ContainsFunc(owed, func(a fact) bool { return a.tok == query }) && !f.began("shred", e.T, query) && !f.began("cancel", e.T, query) && !f.cancelledByVoiding(query, e.T):
 			if c.faulted("damage", e.T0, e.T) {
 				c.hold(has, "P52 a search missed a tip in a damaged archive, and did not say so", e, query)
 			} else {
@@ -748,7 +752,7 @@ func (c *court) audit(e *Event) {
 		}
 		want[[3]string{r.Who, action}]++
 		f := c.files[r.Src]
-		if t := c.threads[r.Conv]; f != nil && r.Op != "search" && t != nil && len(t.Editors) == 0 && !f.wiped(e.T) {
+		if t := c.threads[r.Conv]; f != nil && r.Op != "search" && t != nil && len(t.Editors) == 0 && !f.wiped(e.T) && !f.renamed(e.T) {
 			want[[3]string{r.Who, action, r.Conv}]++
 		}
 	}
@@ -792,7 +796,7 @@ func (c *court) source(f *file) {
 
 func (c *court) mayEnd(f *file, e *Event, opened float64) bool {
 	answered := slices.ContainsFunc(f.owed(e.T-late, e.T), func(a fact) bool { kind, _ := kindOf(a.tok); return kind == 'r' }) && !f.began("spam", e.T)
-	return c.seats > 0 && !answered || f.began("void", e.T) || c.faulted("damage", opened, e.T) ||
+	return c.seats > 0 && !answered || f.began("void", e.T) || c.faulted("damage", opened, e.T) || c.faulted("upgrade", opened, e.T) ||
 		slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.from < e.T && w.until > opened }) ||
 		slices.ContainsFunc(f.events, func(o *Event) bool { return o.Kind == "source" && o.Device > e.Device && o.T0 < e.T })
 }
@@ -872,7 +876,7 @@ func (c *court) ending(f *file) {
 	kept := map[string]Entry{}
 	for id, t := range c.threads {
 		for _, entry := range t.Entries {
-			if id == f.id && (entry.Kind != "document" || entry.State == "verified") {
+			if (id == f.id || f.renamed(math.Inf(1))) && (entry.Kind != "document" || entry.State == "verified") {
 				kept[entry.Tok] = entry
 			}
 		}

@@ -2,7 +2,10 @@ package main
 
 // The judge of conversations' IDs, and of what sources are told after a restore.
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // noteID follows the ID that a source's latest device shows.
 func (f *file) noteID(e *Event) {
@@ -26,6 +29,17 @@ func (f *file) idAt(t float64) (id string) {
 	return id
 }
 
+// renamed reports whether a conversation may have a new ID: one that an earlier release began loses its old ID with its codename.
+func (f *file) renamed(by float64) bool {
+	return f.began("void", by) && len(f.named) > 0 && f.named[len(f.named)-1].View.Earlier
+}
+
+// cancelledByVoiding reports whether a document had no receipt when its source voided the codename.
+func (f *file) cancelledByVoiding(tok string, by float64) bool {
+	kind, _ := kindOf(tok)
+	return kind == 'd' && f.began("void", by) && !slices.ContainsFunc(f.facts, func(a fact) bool { return a.tok == tok && a.pos < 0 && a.known < f.byOp["void"][0].T0 })
+}
+
 // names holds a codename to one conversation, and a deleted conversation's ID to its end.
 func (c *court) names(f *file) {
 	for i, told := range f.named {
@@ -42,6 +56,9 @@ func (c *court) names(f *file) {
 		}
 	}
 	for _, d := range f.byOp["delete"] {
+		if len(f.named) > 0 && f.named[0].View.Earlier && !c.faulted("upgrade", 0, d.T0-late) {
+			continue // the earlier release began again under the same ID
+		}
 		for _, e := range f.events {
 			if d.good() && e.Kind == "editor" && e.Op != "search" && e.Conv == d.Conv && e.T0 > d.T && !f.restored(d.T0, e.T) {
 				c.hold(!e.good(), "P55 the ID of a deleted conversation was served", e, "deleted at", d.T)
@@ -66,7 +83,7 @@ func (c *court) strays() {
 	for id, t := range c.threads {
 		for _, entry := range t.Entries {
 			if _, src := kindOf(entry.Tok); c.files[src] != nil {
-				c.hold(c.files[src].id == id, "P91 an entry is in another conversation than its source's", &Event{Src: src}, id, entry)
+				c.hold(c.files[src].id == id || c.files[src].renamed(math.Inf(1)), "P91 an entry is in another conversation than its source's", &Event{Src: src}, id, entry)
 			}
 		}
 	}

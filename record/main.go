@@ -21,17 +21,18 @@ import (
 )
 
 type shape struct {
-	name                string
-	cells, nodesPerCell int
-	archive             string  // bucket, folder or none
-	fold, admit         int     // settings, or 0 for the default
-	sources, crowd      int     // full sources, and light ones
-	storm, between      float64 // its seconds, and the mean seconds between faults
-	returns             float64 // scales how often sources change device
-	restore, rot, twins bool
-	chores              bool
-	oneCell             bool  // is all that a disaster takes
-	large               int64 // the size of one more document
+	name                  string
+	cells, nodesPerCell   int
+	archive               string  // bucket, folder or none
+	fold, admit           int     // settings, or 0 for the default
+	sources, crowd        int     // full sources, and light ones
+	storm, between        float64 // its seconds, and the mean seconds between faults
+	returns               float64 // scales how often sources change device
+	restore, rot, twins   bool
+	chores                bool
+	upgrades, sick, sited bool
+	oneCell               bool  // is all that a disaster takes
+	large                 int64 // the size of one more document
 }
 
 // slowness keeps the record of a long storm small.
@@ -48,7 +49,7 @@ func (s shape) arrivals() float64 {
 var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "cells-restore", "large", "lone-restore", "spool", "twins"}
 
 // namedShapes run only when they are asked for, so that each seed keeps its shape.
-var namedShapes = []string{"chores", "cells-chores"}
+var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -61,7 +62,13 @@ func shapeOf(name string, r *rand.Rand) shape {
 		s.between = 2 * s.between
 	}
 	s.restore = strings.HasSuffix(name, "restore")
+	s.upgrades = strings.Contains(name, "upgrade")
 	switch name {
+	case "sick", "sites":
+		s.sick = name == "sick"
+		s.sited = !s.sick
+		s.between = 0
+		s.returns = 0.3
 	case "chores", "cells-chores":
 		s.chores = true
 		s.sources = 4
@@ -130,7 +137,7 @@ func main() {
 		limit, _ := strconv.Atoi(os.Getenv("LIMIT"))
 		var over atomic.Bool
 		go func() { run(args[1], seed, name); over.Store(true) }()
-		if !within(float64(cmp.Or(limit, 530)), over.Load) {
+		if !within(float64(cmp.Or(limit, 700)), over.Load) {
 			fmt.Println("The run is out of time.")
 		}
 		os.Exit(judge(recorded()))
@@ -145,6 +152,9 @@ func run(dir string, seed uint64, name string) {
 	w := &world{dir: dir, shape: shapeOf(name, r)}
 	w.oneCell = w.restore && seed%2 == 0
 	note(Event{Kind: "mark", Op: "shape", Arg: fmt.Sprintf("seed %d %+v", seed, w.shape), Pos: []int{w.cells, w.nodesPerCell, w.admit}})
+	if w.upgrades {
+		earlier.Store(new(filepath.Join(dir, "bin", "earlier")))
+	}
 	w.build()
 	accounts := slices.Concat(staff, guests)
 	if w.chores {
@@ -207,7 +217,18 @@ func run(dir string, seed uint64, name string) {
 		if w.rot {
 			story.Go(func() { s.rot(dice(3)) })
 		}
-		story.Go(func() { sleep(w.storm) })
+		switch {
+		case w.sick:
+			s.sicken(dice(3))
+		case w.sited:
+			s.loseSites(dice(3))
+		case w.upgrades && !w.restore:
+			sleep(w.storm * 0.4)
+			s.upgrade(dice(4))
+			sleep(w.storm * 0.3)
+		default:
+			sleep(w.storm)
+		}
 		story.Wait()
 	}
 	storming.Store(false)

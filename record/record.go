@@ -50,6 +50,7 @@ type View struct {
 	Over, NoHistory bool   `json:",omitempty"`
 	Gone            bool   `json:",omitempty"` // the newsroom has no conversation under the codename
 	Restored        bool   `json:",omitempty"` // it tells of a restore
+	Earlier         bool   `json:",omitempty"` // the program is of the earlier release
 	Gap             string `json:",omitempty"`
 	Items           []Item
 }

@@ -47,6 +47,7 @@ type world struct {
 
 // sh runs a command that must succeed.
 func sh(dir string, args ...string) string {
+	args = inRelease(earlier.Load(), args)
 	cmd := exec.Command(args[0], args[1:]...)
 	var out, complaint bytes.Buffer
 	cmd.Dir = dir
@@ -59,6 +60,10 @@ func sh(dir string, args ...string) string {
 }
 
 func (n *node) command(ctx context.Context, args ...string) *exec.Cmd {
+	return n.exactly(ctx, inRelease(earlier.Load(), args)...)
+}
+
+func (n *node) exactly(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "ip", append([]string{"netns", "exec", n.name}, args...)...)
 	cmd.Dir = n.etc
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=4", "ALL_PROXY=", "all_proxy=")
@@ -268,6 +273,9 @@ func (w *world) build() {
 	go http.Serve(listener, w.bucket)
 
 	settings := "web = false\n[intake]\ndir = \"../spool\"\n"
+	if w.sited {
+		settings = strings.Replace(settings, "[intake]", w.siteList()+"[intake]", 1)
+	}
 	if w.admit > 0 {
 		settings += fmt.Sprintf("admit = %d\n", w.admit)
 	}
