@@ -162,12 +162,15 @@ func (w *world) hire(name string) error {
 	if name == staff[0] {
 		args = append(args, "--admin")
 	}
-	link, err := url.Parse(sh(n.etc, args...))
-	must(err)
+	out, err := n.operate(20, args...)
+	_, invitation, found := strings.Cut(out, "/join/")
+	if !found {
+		return fmt.Errorf("%s could not be invited: %v %s", name, err, out)
+	}
 	step := time.Now().Unix() / 30
 	var e Event
 	var login struct{ Token string }
-	if !ask(&e, n, "POST", link.Path, url.Values{"secret": {secret}, "passphrase": {passphrase}, "code": {oneTimeCode(secret, step)}}, func(r *http.Response) error {
+	if !ask(&e, n, "POST", "/join/"+strings.Fields(invitation)[0], url.Values{"secret": {secret}, "passphrase": {passphrase}, "code": {oneTimeCode(secret, step)}}, func(r *http.Response) error {
 		tokens.Store(name+" in a browser", r.Cookies()[0].Value)
 		return nil
 	}) || !ask(&e, n, "POST", "/api/login", map[string]string{"name": name, "passphrase": passphrase, "code": oneTimeCode(secret, step+1)}, into(&login)) {
@@ -468,7 +471,7 @@ func (b *beat) work(deletes bool) {
 // watch only reads, and fast, while the source is returning: its conversation is then passing to another session.
 func (b *beat) watch() {
 	for ; storming.Load(); sleep(0.04) {
-		if !b.p.moving.Load() {
+		if !b.p.moving.Load() || !b.p.began.Load() {
 			sleep(1)
 			continue
 		}

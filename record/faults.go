@@ -271,11 +271,15 @@ func (s *storm) disaster(r *rand.Rand) {
 	within(60, s.well)
 	e := Event{Kind: "fault", Op: "disaster", Node: names(lost), T0: now()}
 	s.stop(syscall.SIGKILL, lost...)
+	backup := filepath.Join(s.dir, "backup")
+	if s.salvages {
+		backup = s.salvage(first, e.T0)
+	}
 	for _, n := range lost {
 		must(os.RemoveAll(n.spool()))
 		must(os.RemoveAll(n.spool() + ".old"))
 	}
-	if len(lost) == len(s.desks) && s.archive != "" && r.IntN(2) == 0 {
+	if len(lost) == len(s.desks) && s.archive != "" && !s.salvages && r.IntN(2) == 0 {
 		e.Arg = archiveToo
 		rehired.Add(1)
 		s.bucket.mu.Lock()
@@ -299,7 +303,7 @@ func (s *storm) disaster(r *rand.Rand) {
 		return n.cell != first.cell
 	})
 	sleep(3)
-	s.operator("restore", first, "lanternpost-desk", "restore", "desk.toml", filepath.Join(s.dir, "backup"))
+	s.operator("restore", first, "lanternpost-desk", "restore", "desk.toml", backup)
 	each(late, s.start)
 	within(60, s.well)
 	if e.Arg == archiveToo {
@@ -320,6 +324,15 @@ func (s *storm) disaster(r *rand.Rand) {
 			s.operator("restore", n, "lanternpost-desk", "take-over", "desk.toml")
 		}
 	}
+}
+
+// salvage makes a backup of one disk. Its desk was well when it was killed, so that has all but the last moments.
+func (s *storm) salvage(n *node, killed float64) (folder string) {
+	folder = filepath.Join(s.dir, "salvage")
+	must(os.MkdirAll(folder, 0o700))
+	s.operator("restore", n, "wick", "cluster", "salvage", "intake.toml", filepath.Join(folder, "spool.backup"), "--accept-loss")
+	note(Event{Kind: "fault", Op: "backup", Arg: "a salvage", T0: killed - noting, T: killed})
+	return folder
 }
 
 // rot damages a third of the archive, and later mends it from the backup.

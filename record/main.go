@@ -31,6 +31,7 @@ type shape struct {
 	restore, rot, twins   bool
 	chores                bool
 	upgrades, sick, sited bool
+	salvages              bool  // the disaster leaves one disk, and no backup
 	oneCell               bool  // is all that a disaster takes
 	large                 int64 // the size of one more document
 }
@@ -49,7 +50,7 @@ func (s shape) arrivals() float64 {
 var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "cells-restore", "large", "lone-restore", "spool", "twins"}
 
 // namedShapes run only when they are asked for, so that each seed keeps its shape.
-var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore"}
+var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "salvage", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -64,6 +65,9 @@ func shapeOf(name string, r *rand.Rand) shape {
 	s.restore = strings.HasSuffix(name, "restore")
 	s.upgrades = strings.Contains(name, "upgrade")
 	switch name {
+	case "salvage":
+		s.restore = true
+		s.salvages = true
 	case "sick", "sites":
 		s.sick = name == "sick"
 		s.sited = !s.sick
@@ -158,7 +162,7 @@ func run(dir string, seed uint64, name string) {
 	w.build()
 	accounts := slices.Concat(staff, guests)
 	if w.chores {
-		accounts = slices.Concat(accounts, racers, []string{besieged})
+		accounts = slices.Concat(accounts, racers, []string{besieged, namesake})
 	}
 	for _, name := range accounts {
 		var err error
@@ -192,6 +196,9 @@ func run(dir string, seed uint64, name string) {
 		work.Go(func() { w.browse(dice(400+i), n) })
 	}
 	if w.chores {
+		p := crowd[0]
+		crowd = crowd[1:]
+		work.Go(func() { w.succeed(dice(514), p) })
 		work.Go(func() { w.doChores(dice, crowd) })
 	}
 	if w.twins {
