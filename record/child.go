@@ -235,6 +235,7 @@ func lightScreen(c *lanternpost.Conversation) *View {
 			item.State = saved
 		case e.Delivery == wick.DeliveryFailed:
 			item.State = perhaps
+			v.Tone = "bad"
 		default:
 			item.State = waiting
 			v.Tone = "wait"
