@@ -100,10 +100,11 @@ func (c *court) faulted(op string, from, to float64) bool {
 
 // forgotten reports that a restore may have undone a source's choice by a time: the backup lacks it, and so may the archive.
 // A choice does not wait for an archive that is down. It gets there just after it is confirmed, and so is unsure if the spool is lost then.
-// Only the wipes of its own conversation count.
+// A voiding does wait, unless an earlier release made it. Only the wipes of its own conversation count.
 func (c *court) forgotten(wipes []wipe, e *Event, by float64) bool {
 	return slices.ContainsFunc(wipes, func(w wipe) bool {
-		unsure := e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting)
+		waits := e.Op == "void" && len(c.files[e.Src].named) > 0 && !c.files[e.Src].renamed(by)
+		unsure := !waits && (e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting))
 		return w.restore && w.from < by && e.T > w.keeps && e.T0 < w.until && (unsure || w.archiveToo)
 	})
 }
