@@ -174,7 +174,7 @@ func (c *child) screen() *View {
 		if s.Cancellable {
 			item.Key = s.Key
 		}
-		if s.Unsent && (s.Resendable || !item.Doc) {
+		if s.Unsent && s.Resendable {
 			item.Resend = s.Key
 		}
 		switch {

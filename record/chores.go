@@ -169,6 +169,9 @@ func (w *world) purge(r *rand.Rand) {
 func (b *beat) takeUp() {
 	r := b.r
 	within(b.w.storm, func() bool { return b.p.began.Load() || calm() })
+	if !b.p.began.Load() {
+		return
+	}
 	e := b.event("")
 	var t *Thread
 	for try := 0; try < 10 && !calm() && (t == nil || t.Length == 0); try++ {

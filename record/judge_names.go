@@ -93,13 +93,15 @@ func (c *court) strays() {
 func (c *court) notices(f *file) {
 	var last, asked *Event
 	for _, e := range f.events {
+		restored := slices.ContainsFunc(c.restores, func(w wipe) bool { return w.from < e.T })
 		switch {
 		case e.Kind == "source" && slices.Contains([]string{"reconnect", "return", "unlock"}, e.Op):
 			asked = e
 		case e.Op == "last":
 			last = e
+		case e.Thread != nil:
+			c.hold(e.Thread.Restored == nil || restored, "P92 an editor was told of a restore, and there was none", e)
 		case e.View != nil:
-			restored := slices.ContainsFunc(c.restores, func(w wipe) bool { return w.from < e.T })
 			c.hold(!e.View.Restored || restored, "P92 a source was told of a restore, and there was none", e)
 			if e.View.Gone && asked != nil && !f.began("void", e.T) {
 				c.hold(f.wiped(e.T), "P43 a codename that has a conversation was called unknown", e)
@@ -108,6 +110,10 @@ func (c *court) notices(f *file) {
 	}
 	if last == nil || last.View.Over || !c.inspected || f.began("delete", last.T) || f.began("void", last.T) {
 		return
+	}
+	for _, item := range last.View.Items {
+		stranded := item.Mine && !item.Doc && item.State != saved && item.State != waiting && item.Resend == ""
+		c.hold(!stranded, "P25 a message has not arrived, and cannot be sent again", last, item)
 	}
 	for _, w := range f.wipes {
 		kept := c.threads[f.id]
@@ -120,6 +126,7 @@ func (c *court) notices(f *file) {
 		})
 		if lost >= 0 {
 			c.hold(last.View.Restored, "P92 a restore lost something that was confirmed, and the source's screen does not tell of it", last, f.facts[lost])
+			c.hold(kept.Restored != nil, "P92 a restore lost something that was confirmed, and editors are not told of it", last, f.facts[lost])
 		}
 	}
 }

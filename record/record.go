@@ -84,6 +84,7 @@ type Row struct {
 	Length, Unread, Documents int
 	Labels, Editors           []string
 	Spam, Void                bool
+	Restored                  *struct{ Length int } `json:",omitempty"`
 }
 
 // A Thread is a whole conversation, as the desk gave it.
