@@ -123,10 +123,8 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 		item.State = l.Say("Stopped here, but the newsroom has not heard yet")
 	case d.Cancelled:
 		item.State = l.Say("Cancelled")
-	case d.Verdict == lanternpost.Declined:
+	case d.Verdict == lanternpost.Declined, d.Deleted: // before all of it had arrived
 		item.State = l.Say("Not taken: the newsroom has declined this document, and may decline others")
-	case d.Deleted:
-		item.State = l.Say("No longer on the newsroom's servers")
 	case e.Standing == lanternpost.Arrived:
 		item.State = l.Say("Received in full by the newsroom")
 		item.Receipt = d.Hash.String()

@@ -144,6 +144,10 @@ func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
 // The same verdict comes when an editor deletes one document as it arrives.
 func TestADeclinedDocumentDoesNotSayThatNoOtherIsTaken(t *testing.T) {
 	declined := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Verdict: lanternpost.Declined}, Delivery: wick.DeliveryFailed}
+	remains := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Verdict: lanternpost.Damaged, Deleted: true}}
+	if state := new(Client).item(remains, lanternpost.Status{}, time.Now()).State; !strings.HasPrefix(state, "Not taken") {
+		t.Errorf("of one that was cut off and then deleted, the source is told %q", state)
+	}
 	if state := new(Client).item(declined, lanternpost.Status{}, time.Now()).State; !strings.Contains(state, "this document") {
 		t.Errorf("the source is told %q", state)
 	}
