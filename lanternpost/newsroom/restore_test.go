@@ -177,19 +177,6 @@ func TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo(t *testing.T) {
 	}
 }
 
-// A lateFolder does not say at first whether cell 1 has used it.
-type lateFolder struct {
-	newsroom.Folder
-	late atomic.Bool
-}
-
-func (f *lateFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
-	if name == "mark-1" && f.late.Load() {
-		return nil, errors.New("not yet")
-	}
-	return f.Folder.Get(ctx, name, n)
-}
-
 // The backup has a session that is open, and a thief has that session's folder.
 func TestAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
 	t.Parallel()

@@ -66,7 +66,9 @@ func writePointers(w *rewrite.Rewrite) error {
 		if err != nil {
 			return err
 		}
-		pointers[line.Key] = pointers[line.Key]
+		if _, kept := pointers[line.Key]; !kept {
+			pointers[line.Key] = nil // so that it is removed
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(pointers)) {
 		if err := w.PutEntry(key, conversation.EncodePointers(pointers[key])); err != nil {
