@@ -21,8 +21,15 @@ an ID could pass from one conversation to another, and after a salvage the desk 
 
 The last was first left out, as no longer possible. A second reader showed that a new device, which does not know the old cell, still does it.
 
+## Simulated salvages
+
+`TestSimulatedSalvagesHideNoLossAndOpenNoRestriction` runs both ends' rules, and loses or takes back a quarter of a conversation's records. It found two faults, both where the history is withheld.
+A message whose page was lost was still called saved, and a document whose index was lost was called missing. Both lists are now made again from the log.
+Seed 2579 was the judge's fault: after a gap a device cannot know that another has sent a document again, and rightly shows the first sending as cut off.
+
 ## What is still so
 
+- After a salvage that loses part of a conversation, a source whose history is withheld sees its folded messages as lost too.
 - A codename that is deleted, begun again, and then voided or withheld, opens its first history after a restore from before the deletion. Only a memo under the lookup key would mend it.
 - A program that calls `lanternpost.Open` with a used secret and no `Return`, while that secret's cell is down, gets a second conversation. Package `source` cannot do that.
 - A salvage that takes back a head, its spare and the copy of its restriction together, to the same earlier state, cannot be noticed.

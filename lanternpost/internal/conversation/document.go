@@ -33,8 +33,11 @@ func (s *Step) document(position int) (Document, error) {
 func (s *Step) saveDocument(d *Document) { s.tx.Put(DocumentKey(d.Position), d.Encode()) }
 
 func (s *Step) index(d *Document) {
-	item := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(d.id())), uint32(d.Position))
-	s.tx.Put(documentsKey, slices.Concat(s.tx.Get(documentsKey), item))
+	s.tx.Put(documentsKey, slices.Concat(s.tx.Get(documentsKey), d.appendIndex(nil)))
+}
+
+func (d *Document) appendIndex(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(d.id())), uint32(d.Position))
 }
 
 // findDocument passes over a record that is lost.

@@ -12,6 +12,7 @@ package conversation
 // Nothing that is sound is deleted, and no position is used twice.
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"slices"
@@ -21,6 +22,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
 )
 
 const (
@@ -96,6 +98,7 @@ func (s *Step) mend() error {
 	}
 	known := s.Entries
 	sound := s.mendLog()
+	s.mendSent(sound)
 	sound = s.mendDocuments() && sound
 	inStep, skipped := s.mendChat()
 	if skipped || stranger || s.Entries > known || note == noteRebuilt {
@@ -262,16 +265,41 @@ func (s *Step) recount(position int, r Run) {
 	}
 }
 
+// mendSent has the spans agree with the log, since a source whose history is withheld has only them to go by. Which
+// IDs are folded is not known here. So if any entry is lost those are given up too, and none is called saved in error.
+func (s *Step) mendSent(sound bool) {
+	afresh := !sound || s.Folded() == 0
+	if afresh {
+		s.Sent = nil
+		s.SentMoved = 0
+		s.tx.Delete(sentKey)
+	}
+	for _, r := range s.unfolded() {
+		if r.Kind != lanternpost.FromSource || r.Entry == 0 {
+			continue
+		}
+		for i := range format.EntryID(len(r.Texts)) {
+			if id := r.Entry + i; afresh || !s.hasSent(id) {
+				s.noteSent(id)
+			}
+		}
+	}
+}
+
 // mendDocuments counts the documents that the head does not know of, and gives up those that cannot go on
 // arriving. It reports whether every document was as the head had it.
 func (s *Step) mendDocuments() (sound bool) {
 	keys := s.tx.Keys(DocumentTable)
 	sound = len(keys) == s.Count[lanternpost.Upload]
 	var arriving []Upload
+	var index []byte
 	for _, key := range keys {
 		position, _ := strconv.ParseInt(strings.TrimPrefix(key, DocumentTable), 16, 0) // DocumentKey wrote it
 		s.recount(int(position), Run{Kind: lanternpost.Upload, Texts: [][]byte{nil}})
 		r, err := s.document(int(position))
+		if err == nil && r.Header.Entry != 0 {
+			index = r.appendIndex(index)
+		}
 		if err != nil || r.Document.Verdict != lanternpost.Unfinished {
 			continue
 		}
@@ -283,6 +311,9 @@ func (s *Step) mendDocuments() (sound bool) {
 		sound = false
 		r.Document.Verdict = lanternpost.Damaged
 		s.saveDocument(&r)
+	}
+	if !bytes.Equal(index, s.tx.Get(documentsKey)) {
+		s.tx.Put(documentsKey, index)
 	}
 	sound = sound && len(arriving) == len(s.Uploads)
 	s.Uploads = arriving

@@ -23,6 +23,8 @@ type story struct {
 	count   int
 	written map[string]*writing
 	had     map[string]bool // the replies that some device has had
+	// salvaging leaves out restores, and voidings, which only a memo could keep through a salvage.
+	salvaging bool
 }
 
 type writing struct {
@@ -108,16 +110,16 @@ func (s *story) fault(at, which int) {
 	case which < 10 && s.pointer != wick.SessionID{}:
 		s.tell("a backup")
 		s.backup = new(s.spool.clone())
-	case which == 10 && s.backup != nil:
+	case which == 10 && s.backup != nil && !s.salvaging:
 		s.tell("a restore")
 		s.restore()
 	case which == 11 && s.pointer != wick.SessionID{}:
 		s.tell("the conversation is deleted")
 		s.step(s.pointer, func(step *conversation.Step) { s.must(step.Delete(s.asker(), conversation.Deletion{})) })
-	case which == 12 && s.seed%3 == 0:
+	case which == 12 && s.seed%3 == 0, which == 10 && s.salvaging && s.seed%2 == 0:
 		s.tell("%d withholds", at)
 		p.do(func(d *device.Device) { d.Choose(format.NoHistory, 0) })
-	case which == 13 && s.seed%8 == 1:
+	case which == 13 && s.seed%8 == 1 && !s.salvaging:
 		s.tell("%d voids", at)
 		p.do(func(d *device.Device) { d.Choose(format.Void, 0) })
 	case which > 13 && len(entries) > 0:
@@ -291,8 +293,8 @@ func (s *story) compare(d *device.Device, filed []lanternpost.Entry, seen map[de
 			s.require(!alone || !remains[words] || has[words] && e.Saved, "%s is shown as gone, and is there", words)
 		default:
 			s.require(standing.Missing(), "%s has standing %d", words, standing)
-			// If the history is withheld, a device is not told that another has sent again what was cut off.
-			hidden := d.Withheld() && e.Foreign && standing == device.Failed
+			// If the history is withheld or has a gap, a device is not told that another has sent again what was cut off.
+			hidden := (d.Withheld() || d.Gap != nil) && e.Foreign && standing == device.Failed
 			s.require(!alone || hidden || !has[words], "%s is shown as missing, and is there", words)
 		}
 	}

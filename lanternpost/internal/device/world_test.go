@@ -186,7 +186,15 @@ func (w *world) filed(box wick.SessionID) []lanternpost.Entry {
 	if s.Stage != conversation.Live {
 		return nil
 	}
-	return s.Resumed()
+	entries := s.Resumed()
+	for _, key := range (deskTx{nil, w.boxes[box]}).Keys(conversation.DocumentTable) { // editors see one whose entry is lost
+		d, err := conversation.DecodeDocument(w.boxes[box][key])
+		w.must(err)
+		if !slices.ContainsFunc(entries, func(e lanternpost.Entry) bool { return e.Position == d.Position }) {
+			entries = append(entries, d.Entry)
+		}
+	}
+	return entries
 }
 
 func (w *world) restore() {
