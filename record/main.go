@@ -206,6 +206,10 @@ func run(dir string, seed uint64, name string) {
 	} else {
 		for _, p := range crowd {
 			lives.Go(func() {
+				// On a full line the crowd must not take the seats of those who are to return.
+				within(120, func() bool {
+					return w.admit == 0 || !slices.ContainsFunc(s.people, func(p *person) bool { return !p.began.Load() })
+				})
 				if !within(12+p.r.ExpFloat64()*w.arrivals(), func() bool { return !storming.Load() }) {
 					p.launch()
 					p.visit(p.r.IntN(4))

@@ -102,7 +102,7 @@ func (w *world) siteList() string {
 	return text
 }
 
-// loseSites has one site cut off, and then another destroyed. That comes back with an empty desk.
+// loseSites has one site cut off, and then another destroyed. That comes back with an empty desk, once a survivor has been restarted.
 func (s *storm) loseSites(r *rand.Rand) {
 	order := r.Perm(sites)
 	dark := s.site(order[0])
@@ -112,6 +112,7 @@ func (s *storm) loseSites(r *rand.Rand) {
 		mend := cut(burnt, slices.Concat(s.nodes, s.homes))
 		s.stop(syscall.SIGKILL, burnt...)
 		return func() {
+			s.restartASurvivor(r, s.site(order[2]))
 			for _, n := range burnt {
 				if n.role == "desk" {
 					must(os.RemoveAll(n.spool()))
@@ -121,4 +122,25 @@ func (s *storm) loseSites(r *rand.Rand) {
 			each(burnt, s.start)
 		}
 	})
+}
+
+// restartASurvivor stops one of the two desks that are left, and copies its disk. Then it kills it, and puts that copy back.
+// The other has every write, so each time the cell must serve again without the third.
+func (s *storm) restartASurvivor(r *rand.Rand, site []*node) {
+	n := site[slices.IndexFunc(site, func(n *node) bool { return n.role == "desk" })]
+	old := n.spool() + ".old"
+	restart := func(op string, signal syscall.Signal, from, to string) {
+		s.hit(op, []*node{n}, 2*r.Float64(), func() func() {
+			s.stop(signal, n)
+			must(os.RemoveAll(to))
+			sh(s.dir, "cp", "-a", "--sparse=always", from, to)
+			return func() { s.start(n) }
+		})
+		if !within(60, func() bool { return ask(&Event{}, n, "GET", "/readyz", nil, nil) }) {
+			mark("stuck", "with a site lost, a second desk did not serve within a minute of its "+op)
+		}
+		sleep(15)
+	}
+	restart("copy", syscall.SIGTERM, n.spool(), old)
+	restart("roll back", syscall.SIGKILL, old, n.spool())
 }
