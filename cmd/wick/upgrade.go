@@ -49,6 +49,7 @@ func (c *clusterFinishUpgrade) Run(ctx context.Context) error {
 	if u.paused {
 		fmt.Println("The nodes now convert it, and serve again once `wick cluster status` succeeds.")
 	}
+	s.noteMissingList(os.Stdout)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -143,13 +144,24 @@ func (w *writer) start(b build) {
 	writing.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(3 * pause) {
 			_, n := w.counts()
-			if w.api(fmt.Sprint("/api/conversations/", w.id, "/messages"), map[string]string{"id": fmt.Sprint(n), "text": message("editor", n)}, nil) == nil {
+			reply := map[string]string{"id": fmt.Sprint(n), "text": message("editor", n)}
+			if d := w.desks[rand.N(len(w.desks))]; d.isReady() && w.apiAt(d, fmt.Sprint("/api/conversations/", w.id, "/messages"), reply, nil) == nil {
 				w.mu.Lock()
 				w.answered++
 				w.mu.Unlock()
 			}
 		}
 	})
+}
+
+// isReady asks as a load balancer does. A desk that is paused gives no answer.
+func (d *desk) isReady() bool {
+	response, err := (&http.Client{Timeout: time.Second}).Get(d.url + "/readyz")
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
 
 func (w *writer) counts() (sent, answered int64) {

@@ -168,7 +168,7 @@ func (s *service) awaitWell(asker build) (status string) {
 			return err
 		}
 		for _, d := range s.desks {
-			row := regexp.QuoteMeta(d.intake.Cluster) + ` +[1-9]\d* +\d+ +` + d.build.release + ` .* (serving|paused)`
+			row := regexp.QuoteMeta(d.intake.Cluster) + ` +([1-9]\d* +\d+ +` + d.build.release + ` .* serving|0 +\d+ +` + d.build.release + ` .* paused)`
 			if !regexp.MustCompile(row).MatchString(status) {
 				return fmt.Errorf("no row like %q in\n%s", row, status)
 			}
