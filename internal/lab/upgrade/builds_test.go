@@ -29,7 +29,7 @@ var root, _ = filepath.Abs("../../..")
 var programs = []string{"wick", "wick-node", "lanternpost", "lanternpost-desk"}
 
 // A build is one release's programs.
-type build struct{ release, dir string }
+type build struct{ release, dir, source string }
 
 func (b build) program(name string) string { return filepath.Join(b.dir, name) }
 
@@ -42,7 +42,7 @@ func output(t *testing.T, dir, program string, args ...string) string {
 }
 
 func compile(t *testing.T, release, source string, changed map[string]string) build {
-	b := build{release, t.TempDir()}
+	b := build{release, t.TempDir(), source}
 	args := []string{"-buildvcs=false", "-ldflags", "-s -X example.org/wick/internal/base/version.release=" + release}
 	for _, name := range programs {
 		args = append(args, "./cmd/"+name)
