@@ -58,9 +58,11 @@ func TestUpgradeWithAConversion(t *testing.T) {
 		t.Errorf("the status does not say that the service is paused:\n%s", status)
 	}
 	for i := range nodesPerCell {
-		s.desks[i].kill()
-		s.desks[nodesPerCell+i].kill()
-		s.swap(old, i, nodesPerCell+i)
+		for _, d := range []*desk{s.desks[i], s.desks[nodesPerCell+i]} {
+			d.kill()
+			d.start(old)
+		}
+		s.awaitWell(new) // whose status knows what a pause is
 	}
 	progress() // in the same sessions
 	for i := range nodesPerCell {
