@@ -205,7 +205,9 @@ func TestAFolderOfLevelOneIsRewritten(t *testing.T) {
 	for cell := range fixture.Cells {
 		must.Succeed(t, Conversion(t.Context(), archive).Convert(cellOn(spoolOf(1, backedUp(t, w, cell)))))
 	}
-	if put, left := must.Get(os.ReadDir(moved))(t), must.Get(os.ReadDir(archive.Folder))(t); len(put) != len(parts) || len(parts) < 5 || len(left) > 0 {
+	put := must.Get(os.ReadDir(moved))(t)
+	left := must.Get(os.ReadDir(archive.Folder))(t)
+	if len(put) != len(parts) || len(parts) < 5 || len(left) > 0 {
 		t.Errorf("of %d parts, %d were put and %d are left", len(parts), len(put), len(left))
 	}
 }
