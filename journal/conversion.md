@@ -11,7 +11,7 @@ which had nothing to finish. So four layouts had to become one, with nothing los
 `internal/rigs/fixture` has one tip line from each of 6dc7c98, 2100203, d3680e4e and 085e5acd: about 1.1 MB each, written by those commits' real programs
 on loopback addresses, with every API answer. The source's program never ends a session, not even at `/erase`. So my first story packed only its
 voided conversation, and my second, which broke the protocol through `wick-connect`, did too: it hung up before the desk could drop the state. I noticed when a benchmark
-looked for a packed conversation by name. Level 4's fixture now has four. Levels 2 and 3 have only the void one.
+looked for a packed conversation by name. Level 4's fixture was written again, with a wait. Levels 2 and 3 have only the void one packed.
 
 Each spool's log has every commit since it was made. Replaying that gives some 250 real moments a fixture, among them every stage of a return, a voiding and a deletion.
 That is a better test than any state that I could have staged, and takes about a second.

@@ -87,19 +87,24 @@ func restoreSpoolBackup(t *testing.T, w *fixture.World) {
 }
 
 func salvageSpools(t *testing.T, w *fixture.World) {
+	var before []map[string][32]byte
 	for cell := range fixture.Cells {
-		before := fingerprint(t, w.Spool(cell))
+		before = append(before, fingerprint(t, w.Spool(cell)))
 		said, err := w.Run(w.Etc(cell), "lanternpost-desk", "run", "desk.toml")
-		if err == nil || !strings.Contains(said, "salvage") {
-			t.Errorf("a desk does not say what to do with its spool: %s", said)
-		}
-		must.Get(w.Run(w.Etc(cell), "wick", "cluster", "salvage", "intake.toml", "old.backup"))(t)
-		if !maps.Equal(before, fingerprint(t, w.Spool(cell))) {
-			t.Error("the spool has changed")
+		if err == nil || !strings.Contains(said, "salvage") || !maps.Equal(before[cell], fingerprint(t, w.Spool(cell))) {
+			t.Errorf("a desk has changed its spool, or does not say what to do with it: %s", said)
 		}
 	}
 	restoreEach(t, w, func(cell int) (string, error) {
-		return must.Get(w.Run(w.Etc(cell), "wick", "cluster", "restore", "intake.toml", filepath.Join(w.Etc(cell), "old.backup")))(t), nil
+		file := string(must.Get(os.ReadFile(filepath.Join(w.Etc(cell), "intake.toml")))(t))
+		must.Succeed(t, os.WriteFile(filepath.Join(w.Etc(cell), "old.toml"), []byte(strings.Replace(file, "/spool", "/spool-old", 1)), 0o600))
+		must.Get(w.Run(w.Etc(cell), "wick", "cluster", "salvage", "old.toml", "old.backup"))(t)
+		for path, sum := range fingerprint(t, w.Spool(cell)+"-old") {
+			if before[cell][strings.Replace(path, "/spool-old", "/spool", 1)] != sum {
+				t.Errorf("the salvage has changed %s", path)
+			}
+		}
+		return must.Get(w.Run(w.Etc(cell), "wick", "cluster", "restore", "intake.toml", "old.backup"))(t), nil
 	})
 }
 
