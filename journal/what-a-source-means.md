@@ -34,6 +34,9 @@ RFC 5892's joining rules would narrow that, but typists put half-spaces after le
 
 A pipe is stopped by a marked message, which breaks scripts that sent one. Taking the marks out unasked would have kept them working. But a text that is marked once may be marked in its wording too, and it cannot be called back.
 
+**A proposed name** keeps only an extension from a list, since whatever follows a dot may be a person's name. Counting on through the conversation had a cost that we missed at first:
+a file that was sent again from another device got a new number, so it was not known for the same, and the newsroom got two. A file of the very size of one that failed is now offered that one's name.
+
 ## When a pipe has fetched its replies
 
 Given only a codename, `chat` printed the old history and exited 0 before it had connected. No packet says "that is all".

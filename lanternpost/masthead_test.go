@@ -82,6 +82,16 @@ func TestEachKindOfRecipientIsTakenOrNamed(t *testing.T) {
 	}
 }
 
+func TestTheSealedSizeIsKnownBeforehand(t *testing.T) {
+	m := Masthead{Recipients: []string{hardwareKey(t), must.Get(age.GenerateX25519Identity())(t).Recipient().String()}}
+	for _, size := range []int64{0, 1, 64 << 10, 64<<10 + 1, 1_000_000} {
+		want := must.Get(io.Copy(io.Discard, must.Get(m.Seal(io.LimitReader(blanks{}, size)))(t)))(t)
+		if got := must.Get(m.SealedSize(size))(t); got != want {
+			t.Errorf("%d bytes come to %d, and not %d", size, want, got)
+		}
+	}
+}
+
 type blanks struct{}
 
 func (blanks) Read(p []byte) (int, error) { return len(p), nil }

@@ -3,6 +3,7 @@ package lanternpost
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"filippo.io/age"
@@ -70,4 +71,16 @@ func (m Masthead) NeedsNewPrograms() bool {
 		}
 	}
 	return false
+}
+
+// SealedSize returns how many bytes [Masthead.Seal] makes of so many.
+func (m Masthead) SealedSize(plain int64) (int64, error) {
+	const chunk = 64 << 10
+	const tagSize = 16 // of each chunk; an empty file has one
+	sealed, err := m.Seal(strings.NewReader(""))
+	if err != nil {
+		return 0, err
+	}
+	empty, err := io.Copy(io.Discard, sealed)
+	return empty + plain + max(plain-1, 0)/chunk*tagSize, err
 }

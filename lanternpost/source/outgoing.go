@@ -103,6 +103,9 @@ func (v *View) ProposedName(d *Document) string {
 	if !v.Masthead.Seals() {
 		return invisible.Remove(d.Name)
 	}
+	if name := v.nameOfFailed(d); name != "" {
+		return name
+	}
 	const form = "document-%d" // in English, which gives away no language
 	documents := 0
 	highest := 0
@@ -116,6 +119,25 @@ func (v *View) ProposedName(d *Document) string {
 		}
 	}
 	return fmt.Sprintf(form, max(documents, highest)+1) + extension(d.Name)
+}
+
+// nameOfFailed returns the name of the latest sealed document that did not arrive and looks like d, if there is one.
+// Under another name, d would not be known for the same document, and the newsroom could get both.
+func (v *View) nameOfFailed(d *Document) (name string) {
+	size, err := v.Masthead.SealedSize(d.Size)
+	if err != nil {
+		return ""
+	}
+	for _, item := range v.Items {
+		switch {
+		case item.bytes != size || item.Cancelled || item.Deleted:
+		case item.Tone == Bad:
+			name = item.Name
+		case item.Name == name: // it has been sent again
+			name = ""
+		}
+	}
+	return name
 }
 
 // extension returns the ending of a name with its dot, in lower case, or nothing if it is not a known one.
