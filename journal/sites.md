@@ -26,7 +26,7 @@ so a small site has no more sources or load than its machines. The price is that
 A point names a site and operator, and the source's best gateway there is taken, by the old ranking. So with no names the draw is the old one, and a new gateway changes few draws.
 Naming sites does change the draw of a codename that returns on a new device, once. A saved sample is never changed, since that would show the source to more gateways; 1.8% of those stay in one site.
 
-`herd` now runs on three sites. Its short form gained 0 sources, and its control all.
+`herd` now runs on three sites too. Its short form gained 0 sources, and its control all.
 
 **What the service learns from a site's loss** (argued, not measured). Before, a session that fell silent had both first choices in that site, which set 9% apart: 3.5 bits. Now none falls silent.
 Two sources in three lose one first choice, and a service that could tell those from the rest would learn 0.6 bits of them and 1.6 of the others. It is told nothing directly, and seven blocks in ten die with their relays in either case.
@@ -55,3 +55,14 @@ such node for another, and ends its generation. Naming the sites of a running ne
 `site-lost` at a twentieth (2,000 sessions, nine relays a layer, three threads, seed 11), with the rules: p99 3.47 s, slowest 13.5, exit 0. One run.
 The slowest had spent 32 blocks in its first second, 27 of them dead, and then waited 11 s for a supply.
 A run at a tenth without the rules gave 54.8 s, but builds shared its three threads, so it shows nothing.
+
+At full size, on 32 AMD EPYC threads. Every promise held in all three.
+
+| | seed | p99 | slowest | starved | the mean at each relay |
+| --- | --- | --- | --- | --- | --- |
+| a523ff25, without the rules | 61001 | 45.3 s | one never came | 3.9% | 0.83 s |
+| 50b9a410, with them, on a busy host | 61001 | 25.9 s | 35.8 s | 5.1% | 1.57 s |
+| the same | 61002 | 21.9 s | 51.9 s | 5.2% | 1.18 s |
+
+So nobody now waits for the site to come back, and the limit of 6 s is still far off. What is left is a crowd: 40,000 sources replace three quarters of their stocks at once, in the surge.
+A hold is 0.45 s, and the slowest replies spent up to 22 s crossing. The small run has the processors for that, and so hides it.

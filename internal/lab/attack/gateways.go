@@ -19,11 +19,21 @@ var (
 
 func runHerd(_ context.Context, s Setting) ([]Finding, error) {
 	length := time.Duration(s.size(11, 600)) * time.Second // a standby is dialled after 8 s
-	with, without, err := s.versus(func(t testnet.T, kept bool) float64 {
-		return hostile.Herd(t, s.size(6, gatewayCount), s.size(30, 400), length, kept)
-	})
-	f := Finding{What: "sources gained, of those that had not drawn its gateway", Unit: "share", Success: with}
-	return []Finding{f.within(0, "a sample that is kept", without)}, err
+	var findings []Finding
+	for _, layout := range []struct {
+		what  string
+		sites int
+	}{{"sources gained, of those that had not drawn its gateway", 0}, {"the same, with the gateways in three sites", 3}} {
+		with, without, err := s.versus(func(t testnet.T, kept bool) float64 {
+			return hostile.Herd(t, s.size(6, gatewayCount), layout.sites, s.size(30, 400), length, kept)
+		})
+		if err != nil {
+			return findings, err
+		}
+		f := Finding{What: layout.what, Unit: "share", Success: with}
+		findings = append(findings, f.within(0, "a sample that is kept", without))
+	}
+	return findings, nil
 }
 
 func runSwamp(_ context.Context, s Setting) ([]Finding, error) {

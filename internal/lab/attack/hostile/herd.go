@@ -25,8 +25,8 @@ type wanderer struct {
 // whenever they are cut off, as one would that looked for a gateway that works. It returns the share
 // of the sources that had not drawn the attacker's gateway, and dialled it. It is an error if they do
 // not all go back to their first choices afterwards.
-func Herd(t testnet.T, gateways, sources int, length time.Duration, kept bool) float64 {
-	network := testnet.Start(t, testnet.Options{Relays: 1, Gateways: gateways, Sites: 3, Hold: shortHold})
+func Herd(t testnet.T, gateways, sites, sources int, length time.Duration, kept bool) float64 {
+	network := testnet.Start(t, testnet.Options{Relays: 1, Gateways: gateways, Sites: sites, Hold: shortHold})
 	theirs := network.Tiers[directory.GatewayTier][0]
 	others := network.Tiers[directory.GatewayTier][1:]
 	crowd := make([]wanderer, sources)
