@@ -66,6 +66,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [baseline](baseline.md): two plain copies give a p99 of 17 s on `newsday` at 16 blocks.
 - [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity; a new link must start wide.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
+- [pledges](pledges.md): a bare majority shuns the absent, so one of it is a witness for another that restarts; what that costs; and the log is kept for whoever is away.
 - [changing-members](changing-members.md): an old disk also forgets who the members are; whom to wait for, and what to do when nobody knows.
 - [restart](restart.md): a proof goes on from the sum that reading the disk made, and the best log stands at once; what is left is etcd's index; a sweep spares a page once.
 - [disks-lie](disks-lie.md): a node checks its own pages and log, and compares a digest with its peers; salvage runs no etcd; what a lone node still cannot see.

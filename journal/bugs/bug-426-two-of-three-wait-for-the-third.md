@@ -1,6 +1,6 @@
 # 426: two sound nodes of three wait for the third
 
-Open, and no fix is possible that keeps promise 11.
+Open for a crash within a minute of the first fault, where no fix is possible that keeps promise 11. [Pledges](../pledges.md) mend a clean restart, and a later crash.
 
 **How it showed.** Seed 30012 of the check. One node was killed, to be replaced, and a second crashed for a moment. The two then waited for the first. Promise 13 has no exception for that.
 

@@ -25,6 +25,11 @@ const (
 	// whole spool. LogBytes bounds them too, since while many upload each is a megabyte.
 	LogEntries = 2000
 	LogBytes   = 96 << 20
+	// For a node that is away they are kept for longer: up to AwayLogBytes, which is over a minute of a full line, and for AwayLogFor.
+	AwayLogBytes = 256 << 20
+	AwayLogFor   = 10 * time.Minute
+	// AbsentAfter is how long a minority must be away before one of the rest can crash and come back without it.
+	AbsentAfter = time.Minute
 	// Disks that have been idle for longer than StaleAfter may be snapshots that were put back. Before they
 	// start with no leader, a node that none of them knows of has ListenAtMost to boot and call.
 	StaleAfter   = 10 * time.Minute

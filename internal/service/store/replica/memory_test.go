@@ -3,8 +3,10 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/limits"
 )
 
 func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
@@ -26,4 +28,51 @@ func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
 		t.Errorf("entries %d to %d are kept", first, last)
 	}
 	must.Succeed(t, n.save(t, Change{Key: "still", Value: []byte("works")}))
+}
+
+func TestANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	for i := range 16 {
+		must.Succeed(t, nodes[0].save(t, Change{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 512<<10)}))
+	}
+	time.Sleep(time.Duration(len(logNeed{}.whole)+1) * trimEvery) // so that the ballast is not part of what it seems to need
+	nodes[2].halt()
+	eventually(t, "it to be missed", func() bool { return nodes[0].logNeeded.Load() > 0 && nodes[1].logNeeded.Load() > 0 })
+	saveTip(t, nodes[0])
+	churn(t, nodes[0], 2*limits.LogEntries)
+	for _, n := range nodes[:2] {
+		n.trimLog(limits.LogBytes)
+	}
+	expectTip(t, start(t, configs[2])...)
+	if nodes[0].sentSize.Load()+nodes[1].sentSize.Load() > 0 {
+		t.Error("it was sent the whole spool")
+	}
+}
+
+func TestTheLogIsKeptOnlyWhileItIsNeeded(t *testing.T) {
+	var need logNeed
+	applied := uint64(0)
+	for _, step := range []struct {
+		what  string
+		away  bool
+		lasts time.Duration
+		want  uint64
+	}{
+		{"all are there", false, 10 * trimEvery, 0},
+		{"one is away", true, time.Minute, 8},
+		{"it catches up", false, catchUpWithin, 8},
+		{"it has had its time", false, trimEvery, 0},
+		{"one stays away", true, limits.AwayLogFor + trimEvery, 0},
+	} {
+		var got uint64
+		for range step.lasts / trimEvery {
+			applied++
+			got = need.tick(step.away, applied)
+		}
+		if got != step.want {
+			t.Errorf("when %s, the log is needed from %d", step.what, got)
+		}
+	}
 }

@@ -117,14 +117,18 @@ func (c *rollCall) gone() (addresses []string) {
 	return addresses
 }
 
+func (c *rollCall) hears(address string) bool {
+	a := c.others[address]
+	return a != nil && a.quiet <= c.patience()
+}
+
 // detour returns a node that this one hears, and that does not miss address, unless this one hears that itself.
 func (c *rollCall) detour(address string) (via string) {
-	hears := func(a *attendance) bool { return a != nil && a.quiet <= c.patience() }
-	if hears(c.others[address]) {
+	if c.hears(address) {
 		return ""
 	}
 	for witness, a := range c.others {
-		if hears(a) && !slices.Contains(a.misses, address) {
+		if c.hears(witness) && !slices.Contains(a.misses, address) {
 			via = max(via, witness)
 		}
 	}

@@ -52,6 +52,12 @@ func (s *Replica) Detour(address string) (via string) {
 	return s.signs.roll.detour(address)
 }
 
+func (s *Replica) hears(m member) bool {
+	s.signs.mu.Lock()
+	defer s.signs.mu.Unlock()
+	return s.signs.roll.hears(m.Address)
+}
+
 func (g *signs) patience() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -1,0 +1,320 @@
+package replica
+
+// While a minority is away, the nodes that are left may be a bare majority. If one of them then restarts, the guard
+// must fear that it committed a write with the absent nodes alone, and has since forgotten that. Pledges rule it out.
+//
+// A witness asks each of the others to shun the absent nodes: to drop all their messages. Each does, and then commits a
+// write. From then on no write commits without the witness, so for as long as that runs, its log has everything. A node
+// may then start on its testimony, provided that it takes the pledge up again.
+//
+// A pledge ends only once the witness has been told. So if the witness dies and the absent nodes return, the cluster waits
+// where it could have served. That is why pledges are asked for only after a long absence, or when a node is being stopped.
+//
+// All of this is in memory, where no old disk can bring it back. model/pledge.pml checks it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/service/peer"
+)
+
+const (
+	pledgeMethod    peer.Method[pledgeRequest, peer.None] = "wick.pledge/1"
+	releaseMethod   peer.Method[peer.None, peer.None]     = "wick.release/1"
+	testimonyMethod peer.Method[peer.None, testimony]     = "wick.testimony/1"
+	leavingMethod   peer.Method[peer.None, peer.None]     = "wick.leaving/1"
+
+	// pledgePatience covers a change of leader and a write.
+	pledgePatience = 3 * time.Second
+)
+
+var errNobodyAbsent = errors.New("the nodes that answer are not a bare majority")
+
+type pledgeRequest struct {
+	Witness string
+	Absent  []member
+}
+
+// A testimony is what a witness relies on. It never changes.
+type testimony struct {
+	Voters, Absent []member
+	Complete       bool // every other voter has pledged
+}
+
+// A pledge is replaced whenever its witness asks again, so that an earlier release cannot end it.
+type pledge struct {
+	absent  []member
+	knocked atomic.Bool // one of them has sent a message
+}
+
+type pledges struct {
+	gathering sync.Mutex
+	testimony atomic.Pointer[testimony] // nil unless this node is a witness, or is asking to be
+
+	mu    sync.RWMutex       // is read-locked until raft has taken a message, so none can follow a pledge
+	given map[string]*pledge // by the witness's address
+}
+
+func hasID(members []member, id uint64) bool {
+	return slices.ContainsFunc(members, func(m member) bool { return m.ID == id })
+}
+
+// filter calls step unless the sender of a message is shunned.
+func (p *pledges) filter(m *raftpb.Message, step func() error) error {
+	if t := p.testimony.Load(); t != nil && hasID(t.Absent, m.GetFrom()) {
+		p.testimony.CompareAndSwap(t, nil) // that node could help to admit another, which would not know of its pledge
+	}
+	if m.GetType() == raftpb.MsgProp { // which makes no majority, and waits while there is no leader
+		return step()
+	}
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	shunned := false
+	for _, given := range p.given {
+		if hasID(given.absent, m.GetFrom()) {
+			given.knocked.Store(true)
+			shunned = true
+		}
+	}
+	if shunned {
+		return nil
+	}
+	return step()
+}
+
+// give adds to the nodes that are shunned for a witness.
+func (p *pledges) give(witness string, absent []member) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := &pledge{absent: slices.Clone(absent)}
+	if earlier := p.given[witness]; earlier != nil {
+		for _, m := range earlier.absent {
+			if !hasID(absent, m.ID) {
+				next.absent = append(next.absent, m)
+			}
+		}
+	}
+	p.given[witness] = next
+}
+
+func (p *pledges) all() map[string]*pledge {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return maps.Clone(p.given)
+}
+
+// end takes a pledge as it was before its witness was told.
+func (p *pledges) end(witness string, told *pledge) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.given[witness] == told {
+		delete(p.given, witness)
+	}
+}
+
+func (s *Replica) servePledges(mux *peer.Mux) {
+	pledgeMethod.Serve(mux, whenRunning(s, s.pledge))
+	leavingMethod.Serve(mux, whenRunning(s, func(ctx context.Context, _ peer.None) (peer.None, error) { return peer.None{}, s.gatherPledges(ctx) }))
+	testimonyMethod.Serve(mux, func(context.Context, peer.None) (testimony, error) { return s.testify(), nil })
+	releaseMethod.Serve(mux, func(context.Context, peer.None) (peer.None, error) {
+		s.pledges.testimony.Store(nil)
+		return peer.None{}, nil
+	})
+}
+
+func (s *Replica) serving() bool {
+	return s.ctx.Err() == nil && s.raft.Load() != nil && s.standing.Load().Waiting == ""
+}
+
+// roll divides the other voters into those that this node hears, and the rest.
+func (s *Replica) roll(voters []member) (present, absent []member) {
+	for _, m := range voters {
+		switch {
+		case m.Address == s.cfg.Address:
+		case s.hears(m):
+			present = append(present, m)
+		default:
+			absent = append(absent, m)
+		}
+	}
+	return present, absent
+}
+
+// bareMajority reports whether this node and those present are a majority that can spare none.
+func bareMajority(present, absent []member) bool {
+	voters := 1 + len(present) + len(absent)
+	return len(absent) > 0 && 1+len(present) == voters/2+1
+}
+
+// gatherPledges makes this node a witness, if it is not one already.
+func (s *Replica) gatherPledges(ctx context.Context) error {
+	p := &s.pledges
+	p.gathering.Lock()
+	defer p.gathering.Unlock()
+	if s.testify().Complete {
+		return nil
+	}
+	voters := votersOf(s.members())
+	present, absent := s.roll(voters)
+	if !s.serving() || !bareMajority(present, absent) {
+		return errNobodyAbsent
+	}
+	asking := &testimony{Voters: voters, Absent: absent}
+	p.testimony.Store(asking)
+	ctx, cancel := context.WithTimeout(ctx, pledgePatience)
+	defer cancel()
+	var g errgroup.Group
+	for _, m := range present {
+		g.Go(func() error {
+			_, err := pledgeMethod.Ask(ctx, s.peers.Apart(m.Address), pledgeRequest{s.cfg.Address, absent})
+			return err
+		})
+	}
+	if err := g.Wait(); err != nil {
+		p.testimony.Store(nil)
+		return err
+	}
+	if !p.testimony.CompareAndSwap(asking, &testimony{Voters: voters, Absent: absent, Complete: true}) {
+		return errNobodyAbsent
+	}
+	s.cfg.Log.Info("the other nodes that run may now be restarted, one at a time, without those that are away", "away", addressesOf(absent))
+	return nil
+}
+
+func addressesOf(members []member) (addresses []string) {
+	for _, m := range members {
+		addresses = append(addresses, m.Address)
+	}
+	return addresses
+}
+
+// pledge is the other side of gatherPledges.
+func (s *Replica) pledge(ctx context.Context, r pledgeRequest) (peer.None, error) {
+	if !s.serving() || slices.ContainsFunc(r.Absent, s.hears) {
+		return peer.None{}, errNobodyAbsent
+	}
+	s.pledges.give(r.Witness, r.Absent)
+	// The witness may lack what was committed before now. It cannot take this write without that.
+	return peer.None{}, s.testWrite(ctx, pledgePatience)
+}
+
+// testify returns what this node relies on. With other voters, a write might have been committed without it.
+func (s *Replica) testify() testimony {
+	held := s.pledges.testimony.Load()
+	if held == nil {
+		return testimony{}
+	}
+	t := *held
+	t.Complete = t.Complete && !s.membersMayChange() && slices.Equal(t.Voters, votersOf(s.members()))
+	return t
+}
+
+// membersMayChange reports whether the log may hold a change of members that has yet to be applied.
+func (s *Replica) membersMayChange() bool {
+	applied := s.etcd.AppliedIndex()
+	last, _ := s.inside.entries.LastIndex() // never fails
+	if last <= applied {
+		return false
+	}
+	entries, err := s.inside.entries.Entries(applied+1, last+1, math.MaxUint64)
+	return err != nil || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal })
+}
+
+// keepWitnessing asks for pledges once the nodes have long been a bare majority.
+func (s *Replica) keepWitnessing() {
+	const every = 2 * signEvery
+	for bare := time.Duration(0); s.sleep(s.ctx, every) == nil; {
+		bare += every
+		if !bareMajority(s.roll(votersOf(s.members()))) {
+			bare = 0
+		}
+		if bare >= s.cfg.absentAfter && s.gatherPledges(s.ctx) != nil {
+			s.sleep(s.ctx, pledgePatience)
+		}
+	}
+}
+
+// findWitness is for a node that is being stopped, so that it can start again.
+func (s *Replica) findWitness() {
+	if !s.serving() {
+		return
+	}
+	present, absent := s.roll(votersOf(s.members()))
+	if !bareMajority(present, absent) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, pledgePatience)
+	defer cancel()
+	if _, err := leavingMethod.Ask(ctx, s.peers.Apart(present[0].Address), peer.None{}); err != nil {
+		s.cfg.Log.Warn("this node may not start again until those that are away are back", "away", addressesOf(absent), "why", err)
+	}
+}
+
+// dueForRelease returns the pledges against nodes that are back.
+func (s *Replica) dueForRelease() map[string]*pledge {
+	due := s.pledges.all()
+	maps.DeleteFunc(due, func(_ string, p *pledge) bool { return !p.knocked.Load() && !slices.ContainsFunc(p.absent, s.hears) })
+	return due
+}
+
+func (s *Replica) keepReleasing() {
+	for s.sleep(s.ctx, signEvery) == nil {
+		var asking sync.WaitGroup
+		for witness, p := range s.dueForRelease() {
+			asking.Go(func() {
+				ctx, cancel := context.WithTimeout(s.ctx, pledgePatience)
+				defer cancel()
+				if _, err := releaseMethod.Ask(ctx, s.peers.Apart(witness), peer.None{}); err == nil {
+					s.pledges.end(witness, p)
+				}
+			})
+		}
+		asking.Wait()
+	}
+}
+
+// awaitedWitness says what a node with no leader waits for, if that is to be released.
+func (s *Replica) awaitedWitness() (waiting string) {
+	witnesses := slices.Sorted(maps.Keys(s.dueForRelease()))
+	if len(witnesses) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s to answer: this node has promised it to do without the nodes that were away", witnesses[0])
+}
+
+// addTestimonies is for a survey that has found no leader. A node that may be a witness, and does not say, counts as silent.
+func (s *Replica) addTestimonies(ctx context.Context, reports map[string]report, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for address, r := range reports {
+		if !r.Running || address == s.cfg.Address {
+			continue
+		}
+		var err error
+		r.testimony, err = testimonyMethod.Ask(ctx, s.peers.Apart(address), peer.None{})
+		reports[address] = r
+		if err != nil && !errors.Is(err, &peer.Error{Code: peer.NoMethod}) { // an earlier release is no witness
+			delete(reports, address)
+		}
+	}
+}
+
+// takeUpPledges comes before every cold start, since this node's last run may have given any of them.
+func (s *Replica) takeUpPledges(self report, reports map[string]report) {
+	for address, r := range reports {
+		if absent := r.testimony.Absent; len(absent) > 0 && !hasID(absent, self.ID) {
+			s.pledges.give(address, absent)
+		}
+	}
+}

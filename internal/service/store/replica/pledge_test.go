@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+)
+
+func awaitMissed(t *testing.T, by []*testNode, count int) {
+	for _, n := range by {
+		eventually(t, "the others to be missed", func() bool {
+			present, absent := n.roll(votersOf(n.members()))
+			return len(absent) == count && bareMajority(present, absent)
+		})
+	}
+}
+
+func createHasty(t *testing.T, n int) []Config {
+	configs := create(t, n)
+	for i := range configs {
+		configs[i].absentAfter = time.Second
+	}
+	return configs
+}
+
+// crash stops a node with no word to the others.
+func crash(n *testNode) {
+	n.stop()
+	n.halt()
+}
+
+func TestTheRestMayBeRestartedFromOldDisksWhileAMinorityIsAway(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			configs := create(t, size)
+			halt(start(t, configs...)...)
+			old := copyOf(t, configs[0].Dir)
+			nodes := start(t, configs...)
+			left := size/2 + 1
+			halt(nodes[left:]...)
+			saveTip(t, nodes[0])
+
+			configs[0].Dir = old
+			for i := range left {
+				awaitMissed(t, nodes[:left], size-left)
+				nodes[i].halt()
+				nodes[i] = start(t, configs[i])[0]
+				expectTip(t, nodes[:left]...)
+			}
+
+			expectTip(t, start(t, configs[left:]...)...)
+			for _, n := range nodes[:left] {
+				eventually(t, "the pledges to end", func() bool { return len(n.pledges.all()) == 0 })
+			}
+		})
+	}
+}
+
+func TestANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *testing.T) {
+	t.Parallel()
+	configs := createHasty(t, 3)
+	nodes := start(t, configs...)
+	nodes[2].halt()
+	saveTip(t, nodes[0])
+	eventually(t, "a witness", func() bool { return nodes[0].testify().Complete })
+	crash(nodes[1])
+	expectTip(t, start(t, configs[1])...)
+
+	successor := Config{Dir: t.TempDir(), Key: testKey, Address: freeAddress(), Peers: configs[0].Peers[:2]}
+	admin := adminOf(t, configs[0])
+	must.Succeed(t, admin.Add(patient(t), successor.Address))
+	must.Succeed(t, admin.Remove(patient(t), configs[2].Address))
+	expectTip(t, start(t, successor)...)
+	if nodes[0].testify().Complete {
+		t.Error("it is still a witness, though the newcomer and the other could commit without it")
+	}
+}
+
+// Were the two to commit, the witness would later vouch for a log that lacks their write.
+func TestNothingCommitsWithoutAWitnessUntilThatHasBeenTold(t *testing.T) {
+	t.Parallel()
+	nodes := startFaulty(t, createHasty(t, 3))
+	witness := nodes[0]
+	giver := nodes[1]
+	absent := nodes[2]
+	absent.Cut.Store(true)
+	eventually(t, "a witness", func() bool { return witness.testify().Complete })
+
+	witness.Cut.Store(true)
+	absent.Cut.Store(false)
+	eventually(t, "the giver to say whom it waits for", func() bool {
+		return strings.HasPrefix(must.Get(giver.ownReport())(t).Waiting, witness.cfg.Address+" to answer")
+	})
+	if giver.testWrite(t.Context(), 4*time.Second) == nil {
+		t.Fatal("a write was committed without the witness")
+	}
+
+	witness.Cut.Store(false)
+	eventually(t, "the pledges to end", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *faultyNode) bool { return len(n.pledges.all()) > 0 || n.testify().Complete })
+	})
+	witness.Cut.Store(true)
+	saveTip(t, giver.testNode)
+	expectTip(t, absent.testNode)
+}
+
+func TestAPledgeOutlastsTheRunThatGaveIt(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	nodes[2].halt()
+	awaitMissed(t, nodes[:2], 1)
+	nodes[1].halt()
+	given := start(t, configs[1])[0].pledges.all()[configs[0].Address]
+	if given == nil || !slices.Equal(addressesOf(given.absent), []string{configs[2].Address}) {
+		t.Errorf("it has pledged %v", given)
+	}
+}
+
+func TestAWitnessThatHasRestartedVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	nodes[2].halt()
+	awaitMissed(t, nodes[:2], 1)
+	nodes[1].halt()
+	crash(nodes[0])
+	openAside(t, configs[0])
+	openAside(t, configs[1])
+	expectWait(t, configs[1], configs[2].Address+" to answer")
+}

@@ -1,0 +1,49 @@
+# A second fault, after a site has gone
+
+**The problem** ([426](bugs/bug-426-two-of-three-wait-for-the-third.md)). A is gone for good. B is restarted, cleanly, and the cell stops until an operator steps in. That is the main risk in the days after a site is lost.
+The guard must wait, since A and B may have committed something while C was cut off, and B's disk may be from before that. But that argument assumes that B and C do nothing between the two faults.
+
+| option | |
+| --- | --- |
+| Remove A from the members after some seconds | It works by hand. But etcd cannot demote, so A comes back as a learner and copies the whole spool, after every long cut. A node that was only cut off is stopped. |
+| Commit a record that A is out | B's disk can go back to before the record, so it is C's memory that counts anyway. It would also take a new level of the spool. |
+| B tells C where its log ended, as it stops | It costs nothing, and does nothing for a crash. |
+| A promise that runs out | It would bound the cost below, but a paused machine would then break it. The guard rests on no clock. |
+| **Pledges, in memory** | Chosen. |
+
+C asks B to drop all of A's messages. B does, commits a write, and answers. No write can now commit without C, so while C runs, B may start on its word, from any disk. A stays a member, and catches up from the log.
+With five nodes, the witness asks both of the others.
+
+## What it costs
+
+B may deal with A again only once it has told C. So if A was only cut off, and C dies before A returns, then A and B wait for C, where before they served. No design avoids this: it is the same write that C could not rule out.
+
+Hence when to ask. After a few seconds, a cut that moves from one node to the next would stop the cell, which it does not today. So C asks after a minute, or at once when B is being stopped, which costs nothing: B could not have started at all.
+A crash within that minute still waits, and so does a power cut of both survivors. The marked test is of the first, and stands.
+
+## The model
+
+`model/pledge.pml` was written first. Any node may take any minority for absent at any time, and a release is two steps, which a new request can come between.
+
+| nodes | entries | disks put back | states | in `make test` |
+| --- | --- | --- | --- | --- |
+| 3 | 3 | 1 | 383,284 | yes |
+| 3 | 4 | 2 | 2,383,663 | no: two minutes |
+
+The search for five nodes has not been run to its end.
+
+Six planted bugs are each caught: nobody is shunned; no write follows the pledge; a restarted node does not take its pledge up again; the witness is not told; an old release ends a new pledge; and the witness goes on after hearing an absent node, which could then help to admit B with no pledge.
+
+It has no terms, no entries that fail to commit and no changes of members. A testimony is void if the voters have changed, or a change waits to be applied, and only a Go test covers that.
+
+With pledges asked for after 0.1 s, `TestRandomFaults` ran 18 rounds on three and five nodes (seed 7, 150 s). There were 26 witnesses, and none of 13,215 answers was lost or repeated.
+With real programs, a message that was sent just after the restart was saved in 5 s. Before, it never was.
+
+## Keeping the log for a node that is away
+
+etcd kept 2,000 entries, half a minute of a full line. A desk that was killed for 25 s took 13.8 s to return, eight of them for the whole spool.
+
+Now `trimLog` alone decides. While a voter is unheard, and for 30 s after, every node keeps the log from just before it went. It must be every node, since a return changes the leader.
+It gives that up once the log is more to send than the spool, or passes 256 MiB, or ten minutes. The last keeps what has been deleted from lingering on a quiet line.
+
+With all nodes there, as much is kept as before. Less would save some 100 MiB, but a follower with a slow disk would then be sent the spool, which is the last thing that it needs.
