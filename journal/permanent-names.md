@@ -23,8 +23,9 @@ The last was first left out, as no longer possible. A second reader showed that 
 
 ## Simulated salvages
 
-`TestSimulatedSalvagesHideNoLossAndOpenNoRestriction` runs both ends' rules, and loses or takes back a quarter of a conversation's records. It found two faults, both where the history is withheld.
+`TestSimulatedSalvagesHideNoLossAndOpenNoRestriction` runs both ends' rules, and loses or takes back a quarter of a conversation's records. It first found two faults, both where the history is withheld.
 A message whose page was lost was still called saved, and a document whose index was lost was called missing. Both lists are now made again from the log.
+Seed 2955 found one that needs no salvage: a device that had the history, and then withheld it, was not told of a deletion.
 Seed 2579 was the judge's fault: after a gap a device cannot know that another has sent a document again, and rightly shows the first sending as cut off.
 
 ## What is still so

@@ -139,7 +139,7 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 		return err
 	}
 	err = s.destroy(&d, 0, lanternpost.Declined)
-	if !s.NoHistory || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
+	if !s.Withheld || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
 		s.notify(d.state())
 	}
 	return err

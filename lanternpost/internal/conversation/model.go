@@ -133,6 +133,8 @@ type Attachment struct {
 	Welcome int64 `json:",omitempty"`
 	// Unavailable says that the history goes on without what is folded, since the archive is down.
 	Unavailable bool `json:",omitempty"`
+	// Withheld says that the session was sent no history. One that has itself chosen [format.NoHistory] has had it all.
+	Withheld bool `json:",omitempty"`
 	// Notices are frames that wait for the welcome, or for room.
 	Notices []byte   `json:",omitempty"`
 	Uploads []Upload `json:",omitempty"`
