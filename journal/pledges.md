@@ -30,7 +30,7 @@ A crash within that minute still waits, and so does a power cut of both survivor
 | 3 | 3 | 1 | 383,284 | yes |
 | 3 | 4 | 2 | 2,383,663 | no: two minutes |
 
-The search for five nodes has not been run to its end.
+The search for five nodes was stopped after 2.4 million states, with no fault found. It has not been run to its end.
 
 Six planted bugs are each caught: nobody is shunned; no write follows the pledge; a restarted node does not take its pledge up again; the witness is not told; an old release ends a new pledge; and the witness goes on after hearing an absent node, which could then help to admit B with no pledge.
 

@@ -13,6 +13,9 @@
 
 Each "now" is one run of the script that found the fault, seven at a time on four cores.
 
+`sick-leader` at a tenth of its size (seed 5, on a crowded machine) has a p99 of 2.02 s, and 3.6 s in its worst ten seconds. The lead moved a second before the node withdrew, and nothing moved back until the disk was mended.
+In that run the node still waited to read its withdrawal back from its fence before it dealt its shards out, and a commit of its own took up to 2 s. One commit now does both.
+
 There were two causes. Each check had its own list of what to look at, and none of the lists tried the work itself. And a node could withdraw only for a trouble that it already knew by name.
 
 ## One verdict

@@ -26,6 +26,10 @@ func (tab *table) mayOwn(name string) bool {
 
 // withdraw deals all of this node's shards out to the others, if it is to have none.
 func (k *keeper) withdraw(tab *table) (ops []replica.Op) {
+	// On a slow disk it would take seconds to read that back from its own fence.
+	if tab.fences[k.tenure.name] != 0 && k.tenure.store.checkup.withdrawn.Load() {
+		tab.withdrawn[k.tenure.name] = true
+	}
 	load := tab.load()
 	if _, mayOwn := load[k.tenure.name]; mayOwn || len(load) == 0 {
 		return nil
