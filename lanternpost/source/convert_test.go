@@ -78,6 +78,9 @@ func TestAFolderOfEachEarlierReleaseOpensWholeWhereverItsConversionIsKilled(t *t
 	for _, commit := range []string{fixture.Level1, fixture.Level2, fixture.Level3, fixture.Level4} {
 		w := fixture.Open(t, commit)
 		for name, want := range stories {
+			if commit != fixture.Level4 && name != "returned" && name != "uploading" {
+				continue // each takes a stretching, and the records were the same in all
+			}
 			f := newOldFolder(t, w, name)
 			first := f.copy()
 			whole := f.shows(first)

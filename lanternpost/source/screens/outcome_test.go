@@ -25,10 +25,9 @@ type talker struct {
 func newTalker(t *testing.T) talker {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	v := visit(t, r, t.TempDir(), r.Address.String())
-	v.press("begin", "address", r.Address.String())
-	codename := v.now().Entrance.Codename
-	v.press("check", "codename", string(codename))
-	return talker{v, r, r.Find(codename)}
+	v.enter(r)
+	v.settle("")
+	return talker{v, r, must.Get(v.client.View(t.Context()))(t).ID}
 }
 
 func (k talker) await(text string) (thread string) {
@@ -53,7 +52,7 @@ func TestThePageSaysHowAVoidingEndedAfterStopTrying(t *testing.T) {
 	k.await("not void yet")
 	k.want(k.press("stop"), "has not confirmed")
 	k.rig.Restart(0)
-	k.want(k.await("Your codename is void"), "data-settled")
+	k.want(k.await("Your codename is void, and"), "data-settled")
 	testnet.Eventually(t, "the erasing", func() bool { return !k.client.Stored() })
 	k.want(k.settle(""), "Your codename is void")
 }
