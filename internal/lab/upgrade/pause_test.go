@@ -10,6 +10,8 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,6 +36,7 @@ import (
 var (
 	ended    = flag.Int("ended", 0, "for TestPause: how many conversations have ended, and are packed")
 	sessions = flag.Int("sessions", 0, "for TestPause: how many have an open session")
+	kills    = flag.Int("kills", 0, "for TestPause: how often to kill each desk while they convert")
 	nodes    = flag.Int("nodes", nodesPerCell, "for TestPause: the size of the cell")
 )
 
@@ -68,6 +71,9 @@ func TestPause(t *testing.T) {
 
 	began := time.Now()
 	must.Get(s.cluster(this, "finish-upgrade"))(t)
+	for range *kills {
+		s.killConverting(this)
+	}
 	for _, d := range s.desks {
 		for !d.isReady() {
 			time.Sleep(100 * time.Millisecond)
@@ -85,6 +91,39 @@ func TestPause(t *testing.T) {
 	t.Log(s.awaitWell(this))
 	for _, d := range s.desks {
 		t.Logf("a desk has had %.0f MiB resident", child.PeakMemory(d.Pid())/(1<<20))
+	}
+	if count := l.countListed(); count != *ended+*sessions {
+		t.Errorf("the inbox has %d conversations", count)
+	}
+}
+
+// killConverting gives the conversion a moment, and then kills each desk in turn, and so the leader.
+func (s *service) killConverting(b build) {
+	for _, d := range s.desks {
+		eventually(s.t, "every desk to wait for the conversion", func() error {
+			if status, _ := s.cluster(b, "status"); strings.Count(status, "being converted") < len(s.desks) {
+				return fmt.Errorf("the status is\n%s", status)
+			}
+			return nil
+		})
+		time.Sleep(mathrand.N(time.Second))
+		d.kill()
+		d.start(b)
+	}
+}
+
+func (l *load) countListed() (count int) {
+	for after := ""; ; {
+		var page struct {
+			Conversations []struct{}
+			Next          string
+		}
+		eventually(l.t, "a page of the inbox", func() error { return l.api("/api/conversations?after="+url.QueryEscape(after), nil, &page) })
+		count += len(page.Conversations)
+		after = page.Next
+		if after == "" {
+			return count
+		}
 	}
 }
 
@@ -112,6 +151,11 @@ func (s *service) addOpenSessions(count int) {
 				rand.Read(c.Value[1:][:len(id)]) // a head begins with the length of its ID, and that
 			}
 			ops = append(ops, spools[0].Seal(c))
+		}
+		for record := range 100 { // one has more marks than a commit takes, and so is staged
+			if i == 0 {
+				ops = append(ops, spools[0].Seal(store.Change{Key: fmt.Sprintf("r/id/%x/%x", id, record), Value: make([]byte, 64<<10)}))
+			}
 		}
 		if i%200 == 0 || i == count-1 {
 			must.Succeed(s.t, spools[0].Persist(s.t.Context(), func(ctx context.Context) error { return spools[0].Write(ctx, ops...) }))

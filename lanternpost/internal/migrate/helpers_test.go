@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +81,7 @@ type box struct {
 	Marks     []byte
 	Chores    []conversation.Chore
 	Pointers  int
+	spare     *conversation.Summary
 }
 
 // boxesIn reads a spool of level 5, and fails if a record has no head, or a pointer leads astray.
@@ -105,7 +107,9 @@ func boxesIn(t testing.TB, m *rewrite.Memory) map[rewrite.ID]*box {
 	each("chore", func(b *box, r rewrite.Record) { b.Chores = append(b.Chores, conversation.Chore(r.Value)) })
 	each("log", func(b *box, r rewrite.Record) {
 		page := must.Get(conversation.DecodePage(r.Value))(t)
-		must.Get(conversation.DecodeHead(page.Spare))(t)
+		if spare := must.Get(conversation.DecodeHead(page.Spare))(t); spare.Stage != conversation.Absent {
+			b.spare = &spare.Summary
+		}
 		for position, run := range page.RunsFrom(b.Head.Folded()) {
 			b.Entries = append(b.Entries, b.Head.EntriesOf(position, run)...)
 		}
@@ -141,6 +145,10 @@ func (b *box) checkSound(t testing.TB, id rewrite.ID) {
 	}
 	if h.Stage == conversation.Deleting {
 		return
+	}
+	// After a restore the newsroom would take a spare that differs for the trace of a salvage, and hide the conversation.
+	if b.spare != nil && (!slices.Equal(b.spare.Editors, h.Editors) || b.spare.Entries != h.Entries) {
+		t.Fatalf("%x has the head %+v, and the spare %+v", id, h.Summary, b.spare)
 	}
 	next := h.Folded()
 	for _, e := range b.Entries {

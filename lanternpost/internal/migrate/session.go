@@ -39,9 +39,8 @@ func (s *session) convert() (err error) {
 		return fmt.Errorf("the head of %x: %w", s.ID, err)
 	}
 	h := &s.head
-	hasEntries := s.Get(conversation.OpenKey) != nil || len(s.Keys(conversation.LogTable)) > 0 || len(s.Keys(conversation.DocumentTable)) > 0
 	switch {
-	case h.Stage <= mute && hasEntries: // a salvage has lost its head, which the newsroom makes again
+	case h.Stage <= mute && len(s.Keys(conversation.LogTable))+len(s.Keys(conversation.DocumentTable)) > 0: // a salvage has lost its head, which the newsroom makes again
 		s.Delete(conversation.HeadKey)
 		return s.convertRecords()
 	case h.Stage <= mute:
