@@ -41,6 +41,8 @@ It has one cell, no archive and no salvage. The joins to Wick are its own, and n
 - Seed 234 found a fault. A device that had been told of a deletion went on calling a reply lost, after a restore had brought it back under a withheld history. An absence that cannot be asked again now lasts only until a restore.
 - Seeds 74, 1284 and 2238 found faults of the judge. It looked before a step had filed what was acknowledged; it let an abandoned device acknowledge without filing; and it wanted a withheld history to show another device's second sending.
 
+`check` seed 20079 found another. With no counts in a gap, a source's next message had another number than at the newsroom. The welcome now has the counts, and the simulation compares the numbers.
+
 ## What is still a guess
 
 Only entries from before IDs. Their IDs come from kind, number and content, and nothing that is converted goes again by itself.

@@ -75,8 +75,8 @@ type Entry struct {
 	Kind     Kind
 	// EntryID is its permanent name, at both ends. Refers is that of the entry which it was sent again for, if any.
 	EntryID, Refers EntryID `json:"-"`
-	// Seq counts from 0 within its kind. It is the same at both ends, unless a return has left something out or has
-	// brought something else first. It names nothing.
+	// Seq counts from 0 within its kind. It is the same at both ends, unless the history is withheld. A message that
+	// waits for a reconnection takes the next one then. It names nothing, since a restore can give it to another entry.
 	Seq int
 	// Time is when this end first had it.
 	Time time.Time

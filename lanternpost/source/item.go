@@ -100,6 +100,7 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 	if d.Name != "" {
 		item.Size = l.Size(d.Size)
 	}
+	item.nameless = d.Name == ""
 	item.bytes = d.Size
 	item.content = d.Hash
 	if d.Sealed {

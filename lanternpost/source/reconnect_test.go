@@ -538,8 +538,11 @@ func TestACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
 	if got := states(s.Client); !slices.Equal(got, want) {
 		t.Errorf("the first device shows %q", got)
 	}
-	if v := must.Get(s.View(t.Context()))(t); v.Tone() != Good {
-		t.Errorf("it is not green: %+v", v)
+	s.want("proof, proof", ErrMissing)
+	s.upload(8 << 20)
+	s.want("proof, proof", ErrUnsent)
+	if v := must.Get(s.View(t.Context()))(t); v.Missing() {
+		t.Errorf("with the declined one on its way again, it shows %+v", v.Items)
 	}
 }
 

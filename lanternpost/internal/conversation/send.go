@@ -131,7 +131,12 @@ func (s *Step) welcome() {
 	if !s.Restored.IsZero() {
 		frames = format.Encode(s.restoredFrame())
 	}
-	end, err := s.tx.Write(s.Chat, format.Append(frames, format.Welcome{Conversation: s.ID, Withheld: s.NoHistory}))
+	welcome := format.Welcome{Conversation: s.ID, Withheld: s.NoHistory}
+	if !s.NoHistory {
+		welcome.Messages = uint32(s.Count[lanternpost.FromSource])
+		welcome.Documents = uint32(s.Count[lanternpost.Upload])
+	}
+	end, err := s.tx.Write(s.Chat, format.Append(frames, welcome))
 	if err == nil {
 		s.Welcome = end
 		s.dirty = true

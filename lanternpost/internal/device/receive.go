@@ -108,6 +108,10 @@ func fateOf(f format.Entry) format.Fate {
 func (d *Device) recognise(e Entry, f format.Entry) {
 	if e.Own() {
 		d.Count[e.Kind] = max(d.Count[e.Kind], int(f.Number)+1)
+		if e.Kind == format.Message && e.Number != int(f.Number) {
+			e.Number = int(f.Number)
+			d.put(e)
+		}
 		d.learn(e, fateOf(f))
 	}
 	if run := d.Census.Run; run > 0 && d.Holed && len(d.Splices) < maxSplices && e.Position < d.Entries-run {

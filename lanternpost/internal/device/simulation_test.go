@@ -259,9 +259,11 @@ func (s *story) end(seen map[device.Standing]int) {
 func (s *story) compare(d *device.Device, filed []lanternpost.Entry, seen map[device.Standing]int) {
 	has := map[string]bool{}
 	remains := map[string]bool{}
+	numbers := map[string]int{}
 	var replies []string
 	for _, e := range filed {
 		has[whole(e)] = true
+		numbers[whole(e)] = e.Seq
 		if e.Document != nil {
 			remains[e.Document.Name] = true
 		}
@@ -289,6 +291,7 @@ func (s *story) compare(d *device.Device, filed []lanternpost.Entry, seen map[de
 			s.require(standing == device.Lost || d.Withheld(), "%s is lost, and has standing %d", words, standing)
 		case standing == device.Arrived:
 			s.require(has[words], "%s is shown as saved, and is not there", words)
+			s.require(!alone || d.Choices[format.NoHistory].Wanted || e.Number == numbers[words], "%s has another number here", words)
 		case standing == device.Settled:
 			s.require(!alone || !remains[words] || has[words] && e.Saved, "%s is shown as gone, and is there", words)
 		default:

@@ -287,3 +287,13 @@ func TestAStateMayNameIDsThatThisDeviceLacksButNotWithoutEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersGoOnFromTheNewsroomsAcrossAGap(t *testing.T) {
+	k := begin(t)
+	k.say("it waited")
+	k.comeBack(format.Gap{Unavailable: true}, format.Welcome{Conversation: welcome.Conversation, Messages: 22, Documents: 3})
+	got := []int{k.Entry(0).Number, k.say("next").Number, k.upload(Document{Name: "a"}).Number}
+	if !slices.Equal(got, []int{22, 23, 3}) {
+		t.Errorf("they are %v", got)
+	}
+}

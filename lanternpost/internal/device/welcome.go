@@ -18,7 +18,8 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		}
 		d.judge(w.Withheld, changed)
 		d.noteReplacements()
-		d.takeUpMessages()
+		d.takeUpMessages(w)
+		d.Count[format.Document] = max(d.Count[format.Document], int(w.Documents))
 		d.takeUpDocuments(m)
 		// A restore may have undone a choice, which then goes again.
 		noHistory := &d.Choices[format.NoHistory]
@@ -108,14 +109,29 @@ func (d *Device) replaceBy(later Entry, unarrived []Entry) {
 	}
 }
 
-func (d *Device) takeUpMessages() {
+// takeUpMessages puts those that wait on their way, under the numbers that the newsroom will give them.
+func (d *Device) takeUpMessages(w format.Welcome) {
 	d.Outbox = Outbox{}
+	if !w.Withheld {
+		d.Count[format.Message] = int(w.Messages)
+	}
 	for position := d.Held; position < d.Entries; position++ {
 		if e := d.Entry(position); e.Kind == format.Message && d.Standing(e) == Waiting {
+			if !w.Withheld {
+				d.renumber(e)
+			}
 			d.Outbox.Waiting++
 			d.weigh(e.Kind, d.Body(position))
 		}
 	}
+}
+
+func (d *Device) renumber(e Entry) {
+	if e.Number != d.Count[e.Kind] {
+		e.Number = d.Count[e.Kind]
+		d.put(e)
+	}
+	d.Count[e.Kind]++
 }
 
 func (d *Device) takeUpDocuments(m Moment) {

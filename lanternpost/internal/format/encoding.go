@@ -103,7 +103,7 @@ func (r *reader) frame(kind byte) Frame {
 	case kindState:
 		return State{r.span(), r.fate()}
 	case kindWelcome:
-		return Welcome{[16]byte(r.take(16)), r.bit()}
+		return Welcome{[16]byte(r.take(16)), r.bit(), r.uint32(), r.uint32()}
 	case kindUnknown:
 		return Unknown{r.uint64(), r.time(), r.bit()}
 	case kindElsewhere:
@@ -229,7 +229,8 @@ func (Probe) appendBody(b []byte) []byte       { return b }
 func (c Cancel) appendBody(b []byte) []byte    { return order.AppendUint64(b, uint64(c.ID)) }
 
 func (w Welcome) appendBody(b []byte) []byte {
-	return append(append(b, w.Conversation[:]...), bit(w.Withheld))
+	b = append(append(b, w.Conversation[:]...), bit(w.Withheld))
+	return order.AppendUint32(order.AppendUint32(b, w.Messages), w.Documents)
 }
 
 func (u Unknown) appendBody(b []byte) []byte {
