@@ -3,7 +3,6 @@ package docs
 import (
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -13,7 +12,7 @@ var (
 )
 
 func TestEveryMarkedBugIsAKnownIssue(t *testing.T) {
-	_, issues, _ := strings.Cut(current(t)["README.md"], "\n## Known issues\n")
+	issues := current(t)["docs/known-issues.md"]
 	var listed []string
 	for _, row := range issueRow.FindAllStringSubmatch(issues, -1) {
 		listed = append(listed, row[1])
@@ -21,7 +20,7 @@ func TestEveryMarkedBugIsAKnownIssue(t *testing.T) {
 	for name, text := range files(t, "_test.go") {
 		for _, m := range mark.FindAllStringSubmatch(text, -1) {
 			if !slices.Contains(listed, m[1]) {
-				t.Errorf("%s marks bug %s, which the README's known issues lack", name, m[1])
+				t.Errorf("%s marks bug %s, which known-issues.md lacks", name, m[1])
 			}
 		}
 	}

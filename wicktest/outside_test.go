@@ -11,17 +11,17 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
-// fenced returns the first block of the README that is in a language and contains some text.
+// fenced returns the first block of library.md that is in a language and contains some text.
 func fenced(t *testing.T, language, containing string) string {
-	readme := must.Get(os.ReadFile("../README.md"))(t)
+	readme := must.Get(os.ReadFile("../docs/library.md"))(t)
 	block := regexp.MustCompile("```" + language + "\n([^`]*" + regexp.QuoteMeta(containing) + "[^`]*)```").FindSubmatch(readme)
 	if block == nil {
-		t.Fatalf("the README has no block with %q", containing)
+		t.Fatalf("library.md has no block with %q", containing)
 	}
 	return string(block[1])
 }
 
-// A new module follows the README's commands. It then compiles the README's test and this package's own, and runs the quick ones.
+// A new module follows library.md's commands. It then compiles that page's test and this package's own, and runs the quick ones.
 func TestAnotherModuleFollowsTheReadme(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it compiles Wick once more")

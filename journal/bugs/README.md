@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each: how it showed, its cause, the mend, its test and its cost. The first digit is its class: 0 an unsteady test, 1 lost data, 2 a wrong answer,
-3 a crash or a hole, 4 a hang, 5 where a source is. When those hundreds were full, 6, 7, 8 and 9 went on from 1, 2, 3 and 4. [The README](../../README.md#known-issues) lists those that are open.
+3 a crash or a hole, 4 a hang, 5 where a source is. When those hundreds were full, 6, 7, 8 and 9 went on from 1, 2, 3 and 4. [The README](../../docs/known-issues.md) lists those that are open.
 
 - [001](bug-001-return-refused.md): a return was refused while a stranger had a seat on another node.
 - [002](bug-002-generation-drawn-again.md): a restart that drew an earlier generation swallowed packets.

@@ -6,7 +6,7 @@
 //		}
 //		...
 //
-// The rest of the test runs in a process of its own, so it may also panic. The numbers are those of the README's known issues.
+// The rest of the test runs in a process of its own, so it may also panic. The numbers are those of docs/known-issues.md.
 package known
 
 import (
@@ -30,7 +30,7 @@ func Bug(t *testing.T, number int) (judged bool) {
 		return false
 	}
 	if passes(t, number) {
-		t.Errorf("known bug %03d no longer shows: take the mark off, and the bug out of the README", number)
+		t.Errorf("known bug %03d no longer shows: take the mark off, and the bug out of docs/known-issues.md", number)
 	}
 	return true
 }
