@@ -4,7 +4,6 @@ package page
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -70,10 +69,17 @@ func watchAFlood(t *testing.T) (before, during, after []time.Duration) {
 	var left atomic.Int64
 	flood := func(tx *wick.Tx) error {
 		for _, st := range tx.Status().Streams {
-			frame := format.Encode(format.Text("x"))
-			if n := min(int(left.Load()), st.Room/len(frame)); n > 0 {
-				left.Add(int64(-n))
-				_, err := tx.Write(st.ID, bytes.Repeat(frame, n))
+			var frames []byte
+			if st.Written == 0 {
+				frames = format.Encode(format.Welcome{Conversation: [16]byte{1}})
+			}
+			reply := format.Entry{Kind: format.Reply, Body: []byte("x")}
+			for range min(int(left.Load()), st.Room/len(format.Encode(reply))) {
+				reply.ID = format.EntryID(left.Add(-1) + 1)
+				frames = format.Append(frames, reply)
+			}
+			if frames != nil {
+				_, err := tx.Write(st.ID, frames)
 				return err
 			}
 		}
