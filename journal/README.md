@@ -142,6 +142,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [seventh-look](seventh-look.md): testers on the real programs, and then on each fix. The records found few of their bugs; what the fixes cost.
 - [eighth-look](eighth-look.md): new testers, the promises again, and three mends that were worse than their bugs.
 - [ninth-look](ninth-look.md): the last testers, six mends that caused bugs, and what was not run.
+- [tenth-look](tenth-look.md): the outside check of permanent names, each verdict that changed, and the second reading of changed fault tests.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring

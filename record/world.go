@@ -246,6 +246,8 @@ func hostList(nodes []*node) string {
 }
 
 func (w *world) build() {
+	// Each program has a mount namespace of its own, which must follow this run's when the archive's folder is unmounted.
+	must(syscall.Mount("none", "/", "", syscall.MS_SHARED|syscall.MS_REC, ""))
 	must(syscall.Mount("none", "/run", "tmpfs", 0, "")) // in this run's own mount namespace, for `ip netns`
 	ip("link set lo up\naddr add " + router + "/32 dev lo\n")
 	must(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
