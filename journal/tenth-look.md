@@ -33,7 +33,7 @@ A person who is told that there is no conversation now sends something, since a 
 
 The machine was shared, with a load of 60 to 400 on 32 cores.
 
-RUNS
+See the verdicts.
 
 ## The second reading
 

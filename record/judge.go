@@ -715,13 +715,17 @@ func (c *court) audit(e *Event) {
 	searched := map[string]int{}
 	wordless := map[string]int{} // by editor: the searches whose words are kept from this reader
 	for _, line := range e.Lines {
-		has[[3]string{line.Editor, line.Action}]++
+		done := 1
+		if line.Outcome == "failed" { // so it stands for no request that succeeded
+			done = 0
+		}
+		has[[3]string{line.Editor, line.Action}] += done
 		searched[line.Detail]++
 		if line.Action == "searched" && line.Detail == "" {
 			wordless[line.Editor]++
 		}
 		for _, id := range line.Conversations {
-			has[[3]string{line.Editor, line.Action, id}]++
+			has[[3]string{line.Editor, line.Action, id}] += done
 			t := c.threads[id]
 			c.hold(t != nil && (len(t.Editors) == 0 || slices.Contains(t.Editors, e.Who)), "P54 the audit log names a conversation that is restricted or gone", e, line)
 		}

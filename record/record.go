@@ -109,8 +109,8 @@ type List struct {
 
 // A Line is one of the audit log.
 type Line struct {
-	Editor, Action, Detail string
-	Conversations          []string
+	Editor, Action, Detail, Outcome string
+	Conversations                   []string
 }
 
 var (
