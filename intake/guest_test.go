@@ -2,14 +2,15 @@ package intake_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -137,9 +138,10 @@ func TestAStepOfNearly5MiBInSmallRecordsIsSaved(t *testing.T) {
 	must.Succeed(t, stepOfRecords(t)(5000, 1<<10))
 }
 
-func TestAnyStepOfUnder5MiBIsSaved(t *testing.T) {
-	if known.Bug(t, 996) {
-		return
+func TestAStepOfTooManyRecordsSaysToSplitIt(t *testing.T) {
+	put := stepOfRecords(t)
+	if err := put(60_000, 0); !strings.Contains(fmt.Sprint(err), "split it") {
+		t.Errorf("the step gives %v", err)
 	}
-	must.Succeed(t, stepOfRecords(t)(60_000, 0))
+	must.Succeed(t, put(30_000, 0))
 }

@@ -125,7 +125,7 @@ func TestMovingAndRestoringAFolder(t *testing.T) {
 	}
 	check := func() error { return checkFile("new.toml") }
 
-	move := moveCmd{"old.toml", "new.toml"}
+	move := moveCmd{Old: "old.toml", New: "new.toml"}
 	if err := move.Run(ctx); err == nil || !errors.Is(check(), newsroom.ErrOtherArchive) {
 		t.Errorf("a move was finished while the desk ran: %v", err)
 	}
@@ -133,7 +133,7 @@ func TestMovingAndRestoringAFolder(t *testing.T) {
 		t.Errorf("backing up the wrong folder: %v", err)
 	}
 	desk.Close()
-	if (moveCmd{"old.toml", "old.toml"}).Run(ctx) == nil || checkFile("old.toml") != nil {
+	if (moveCmd{Old: "old.toml", New: "old.toml"}).Run(ctx) == nil || checkFile("old.toml") != nil {
 		t.Error("a folder was moved to itself, and is now to be emptied")
 	}
 	must.Succeed(t, move.Run(ctx))
@@ -146,7 +146,7 @@ func TestMovingAndRestoringAFolder(t *testing.T) {
 	}
 
 	must.Succeed(t, os.RemoveAll("new"))
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", true}.Run(ctx))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}.Run(ctx))
 	must.Succeed(t, check())
 	if part := must.Get(os.Stat("new/mi/minutes/7"))(t); asRoot && part.Sys().(*syscall.Stat_t).Uid != user {
 		t.Error("the desk's user cannot read what root has restored")
@@ -183,7 +183,7 @@ func TestABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 func TestSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
-	restore := restoreCmd{configArg{"new.toml"}, "backup", true}
+	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}
 	for path, file := range left.archive {
 		lacks := func(err error) bool { return err != nil && strings.Contains(err.Error(), path[len("xx/"):]) }
 		must.Succeed(t, errors.Join(os.Remove("old/"+path), os.RemoveAll("backup"), os.RemoveAll("new")))
@@ -207,7 +207,7 @@ func TestARestoreDoesNotBringBackTheEditorsMemo(t *testing.T) {
 	memo := must.Get(loadConfig("old.toml"))(t).key.MemoName()
 	must.Succeed(t, newsroom.Folder("old").Put(t.Context(), memo, 0, []byte("nobody is removed")))
 	must.Succeed(t, backUp(t, left.empty, ""))
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
 	if names := must.Get(newsroom.ListNames(t.Context(), newsroom.Folder("new")))(t); names[memo] || !names["minutes"] {
 		t.Errorf("the new folder has %v", names)
 	}
@@ -216,7 +216,7 @@ func TestARestoreDoesNotBringBackTheEditorsMemo(t *testing.T) {
 func TestAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, os.WriteFile("old/mi/minutes/7", []byte("rotten"), 0o600))
-	if err := (moveCmd{"old.toml", "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
+	if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
 		t.Errorf("it gives %v", err)
 	}
 }
@@ -233,7 +233,7 @@ func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
 func TestAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, errors.Join(os.MkdirAll("new/mi/minutes", 0o700), os.WriteFile("new/mi/minutes/7", []byte{2}, 0o600)))
-	must.Succeed(t, moveCmd{"old.toml", "new.toml"}.Run(t.Context()))
+	must.Succeed(t, moveCmd{Old: "old.toml", New: "new.toml"}.Run(t.Context()))
 	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
 }
 
@@ -257,14 +257,14 @@ func TestARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
 	must.Succeed(t, errors.Join(os.RemoveAll("old/mi"), backUp(t, left.full, "")))
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
 	if exists("new/mi") {
 		t.Error("what was deleted before the backup is in the archive again")
 	}
 
 	must.Succeed(t, os.RemoveAll("new"))
 	standIn(t, left.empty, "") // the desks have deleted all the rest since
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", true}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}.Run(t.Context()))
 	for path := range left.archive {
 		if exists("new/" + path) {
 			t.Errorf("%s was deleted after the backup, and is in the archive again", path)
@@ -283,7 +283,7 @@ func TestARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted(t *testing.
 		must.Succeed(t, backUp(t, left.emptied, ""))
 	}
 	must.Succeed(t, os.CopyFS("backup/archive", left.archive))
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
 	for path := range left.archive {
 		if exists("new/" + path) {
 			t.Errorf("%s was deleted before the backup, and is in the archive again", path)
@@ -295,7 +295,7 @@ func TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
 	standIn(t, left.full, "")
-	if err := (restoreCmd{configArg{"new.toml"}, "backup", true}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
+	if err := (restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
 		t.Errorf("it gives %v", err)
 	}
 }
@@ -304,7 +304,7 @@ func TestARestoreOntoASpoolWithDataBringsBackNothing(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll("old/mi"), os.MkdirAll("spool/member/snap", 0o700)))
 	standIn(t, nil, "exit 1")
-	if (restoreCmd{configArg{"old.toml"}, "backup", false}).Run(t.Context()) == nil || exists("old/mi") {
+	if (restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}).Run(t.Context()) == nil || exists("old/mi") {
 		t.Error("what was deleted after the backup is in the archive again, for good")
 	}
 }
@@ -343,7 +343,7 @@ func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
 	service.Stop(0)
 	standIn(t, must.Get(os.ReadFile("backup/"+spoolBackup))(t), "touch copied; until [ -e emptied ]; do sleep 0.1; done")
 	restored := make(chan error, 1)
-	go func() { restored <- restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()) }()
+	go func() { restored <- restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()) }()
 	testnet.Eventually(t, "the parts are copied", func() bool { return exists("copied") })
 	service.Stop(1)
 	must.Succeed(t, errors.Join(os.WriteFile("emptied", nil, 0o600), <-restored))
@@ -354,7 +354,7 @@ func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
 func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	backUpTwoCells(t).Stop(0)
 	ctx := testservice.Context(t)
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(ctx))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx))
 	names := must.Get(newsroom.ListNames(ctx, newsroom.Folder("new")))(t)
 	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false, bundle(1, 1): true} {
 		if names[key.Name()] != want {
@@ -371,7 +371,7 @@ func TestARestoreBringsBackNothingForACellThatIsDown(t *testing.T) {
 	service := backUpTwoCells(t)
 	service.Stop(0)
 	service.Stop(1)
-	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
 	if must.Get(newsroom.ListNames(t.Context(), newsroom.Folder("new")))(t)[bundle(1, 0).Name()] {
 		t.Error("the bundle that cell 1 had deleted is in the archive again")
 	}
@@ -420,8 +420,8 @@ func TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
 	must.Succeed(t, newsroom.Reserve(ctx, newsroom.Folder("old"), []wick.Cell{0}))
 	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
 	must.Succeed(t, os.WriteFile("spool/archive-is-marked", tenancy, 0o600))
-	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", false}.Run(ctx))
-	if (moveCmd{"old.toml", "new.toml"}).Run(ctx) == nil {
+	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(ctx))
+	if (moveCmd{Old: "old.toml", New: "new.toml"}).Run(ctx) == nil {
 		t.Error("the live archive is closed, and is to be emptied")
 	}
 }
@@ -431,15 +431,15 @@ func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
 	must.Succeed(t, os.Remove("spool/archive-is-marked")) // the spool is a new one
-	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", false}.Run(ctx))
-	move := moveCmd{"old.toml", "new.toml"}
+	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(ctx))
+	move := moveCmd{Old: "old.toml", New: "new.toml"}
 	if move.Run(ctx) == nil {
 		t.Fatal("before the rehearsal has started, the live archive is closed, and is to be emptied")
 	}
 	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
 	started := bytes.Replace(tenancy, []byte(`"Era":`), []byte(`"Era":7`), 1) // as the restored desk writes it
 	must.Succeed(t, os.WriteFile("spool/archive-is-marked", started, 0o600))
-	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", true}.Run(ctx))
+	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", ArchiveOnly: true}.Run(ctx))
 	if move.Run(ctx) == nil {
 		t.Fatal("the live archive is closed, and is to be emptied")
 	}
@@ -451,7 +451,7 @@ func TestAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
 	desk := layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	standIn(t, left.full, "")
-	move := moveCmd{"old.toml", "new.toml"}
+	move := moveCmd{Old: "old.toml", New: "new.toml"}
 	if move.Run(t.Context()) == nil {
 		t.Fatal("a move was finished while the desk ran")
 	}
@@ -471,7 +471,7 @@ func TestAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
 	desk := layFolders(t, "old")
 	standIn(t, left.full, "")
 	for _, run := range []string{"first", "last"} {
-		if err := (moveCmd{"old.toml", "new.toml"}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
+		if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
 			t.Errorf("the %s run gives %v", run, err)
 		}
 		desk.Close()
@@ -517,7 +517,7 @@ func TestARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
 	entry := intake.Entry{Key: "audit-bundle/2", Value: must.Get(json.Marshal(map[string]any{"Key": bundle(1, 2)}))(t)}
 	must.Succeed(t, service.Nodes[1].Swap(ctx, entry))
 	service.Stop(0)
-	err := restoreCmd{configArg{"new.toml"}, "backup", false}.Run(ctx)
+	err := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx)
 	if err == nil || !strings.Contains(err.Error(), bundle(1, 2).Name()) {
 		t.Errorf("it gives %v", err)
 	}
@@ -550,7 +550,7 @@ func TestARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
 		os.WriteFile("intake.toml", fmt.Appendf(must.Get(os.ReadFile("intake.toml"))(t), "\ncluster = '127.0.0.1:1'\npeers = [%q]", peer.Cluster), 0o600),
 		os.WriteFile("desk.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'"), 0o600),
 	))
-	if err := (restoreCmd{configArg{"desk.toml"}, ".", false}).Run(t.Context()); !errors.Is(err, replica.ErrHasData) {
+	if err := (restoreCmd{configArg: configArg{"desk.toml"}, Folder: "."}).Run(t.Context()); !errors.Is(err, replica.ErrHasData) {
 		t.Errorf("it gives %v", err)
 	}
 }
@@ -563,7 +563,7 @@ func TestDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) 
 	spool[bytes.LastIndex(spool, []byte("wick spool backup"))+100] ^= 1
 	must.Succeed(t, os.WriteFile("backup/"+spoolBackup, spool, 0o600))
 	standIn(t, spool, "")
-	restore := restoreCmd{configArg{"new.toml"}, "backup", false}
+	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}
 	must.Succeed(t, restore.Run(t.Context()))
 	must.Get(newsroom.Folder("new").Get(t.Context(), bundle(0, 0).Name(), 0))(t)
 	service.Stop(1)
@@ -587,7 +587,7 @@ func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
 	service.Stop(0)
 	service.Stop(1)
 	spool := must.Get(os.ReadFile("backup/" + spoolBackup))(t)
-	restore := restoreCmd{configArg{"new.toml"}, "backup", false}
+	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}
 	for i, script := range []string{"exit 1", "mkdir -p spool/member/wal; exit 1"} {
 		standIn(t, spool, script)
 		err := restore.Run(t.Context())
@@ -595,6 +595,39 @@ func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
 			t.Errorf("after %q it gives %v", script, err)
 		}
 	}
+}
+
+func TestARestoreTakesOverOnlyIfItIsToldTo(t *testing.T) {
+	layFolders(t, "old").Close()
+	must.Succeed(t, backUp(t, left.empty, ""))
+	for _, told := range []bool{true, false} { // the second must not inherit the first's word
+		must.Succeed(t, os.RemoveAll("spool/member"))
+		standIn(t, left.empty, "mkdir -p spool/member/wal")
+		must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", TakeOver: told}.Run(t.Context()))
+		if exists("spool/archive-is-to-be-taken") != told {
+			t.Errorf("told %t, it does otherwise", told)
+		}
+	}
+}
+
+func TestARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
+	layFolders(t, "old").Close()
+	must.Succeed(t, backUp(t, left.empty, ""))
+	if (restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Rehearse: true}).Run(t.Context()) == nil {
+		t.Error("it takes the live one")
+	}
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", Rehearse: true}.Run(t.Context()))
+}
+
+func TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
+	desk := layFolders(t, "old")
+	move := moveCmd{Old: "old.toml", New: "new.toml", ReadOnly: true}
+	if move.Run(t.Context()) == nil {
+		t.Error("it ends while a desk runs")
+	}
+	desk.Close()
+	must.Succeed(t, move.Run(t.Context()))
+	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
 }
 
 // The second would write its spool under the name that the first is about to put in place, without the parts that it needs.

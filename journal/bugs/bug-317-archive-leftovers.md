@@ -25,6 +25,8 @@ Two more ways were weighed, on paper. A move back could remove what both the suc
 A restore could leave out all of a cell that is down, for a later `--archive-only`; but its documents are then lost if the backup goes first. Each risks a document to be rid of parts that no desk can open.
 So it is not shown that no fix is possible. A cell that serves again could hold the archive against its own spool, and that was not tried.
 
+It stays open, and [the manual](../../docs/secrets.md#what-deleting-does-not-reach) states it. Such a sweep is safe only once each part's name says which cell wrote it, which is another format of the archive.
+
 **Attacked.** The last two fixes each gave way: [196](bug-196-a-cell-emptied-during-a-restore.md) and [396](bug-396-a-copy-of-a-backups-folder.md). That a spool which is kept outside the folder loses what was deleted since was seen too, and the manual now says so.
 
 **Found by** the outside review of 2100203, where it looked at the newsroom, the store, the promises and the project's own admissions.

@@ -1,6 +1,6 @@
 # 860: after a restore, deletions wait for one more command
 
-Open, and no fix is possible that keeps [108](bug-108-whose-archive.md) mended.
+No fix that asks nothing of the operator keeps [108](bug-108-whose-archive.md) mended.
 
 **How it showed.** The outside review's record restores as the manual of 2100203 says, and so never runs `take-over`. Its shapes `restore` and `cells-restore` then fail P13 (seeds 21017, 21019, 24007, 24009, 34008 and 34010; also `lone-restore`), since `/healthz` stays red.
 What editors delete also stays in the bucket until then, against P56. Its keys are gone at once, as ever.
@@ -18,3 +18,7 @@ That argument covers what the backup has. Parts that the restored cluster has it
 **The test** is `TestWhatIsDeletedAfterARestoreLeavesTheArchiveWithNoMoreAdo`, marked. Our copy of the record runs `take-over`, as the manual now says, and is otherwise as strict.
 
 **Found by** the outside review's record, on the real programs.
+
+**Closed** by asking. `restore --take-over` leaves word beside the spool, and the desk takes the bucket when it starts. A plain restore is as it was, and the manual states that as a limit.
+The marked test demanded it of a restore that is told nothing, which the argument above rules out. `TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo` tells it, and also demands that the earlier desk is shut out.
+Emptying the tenancy during the restore would serve every cell at once, but a rehearsal that was running could then take it.

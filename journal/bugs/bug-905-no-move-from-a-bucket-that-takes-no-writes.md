@@ -1,6 +1,6 @@
 # 905: `move` cannot finish from a bucket that takes no writes
 
-**Open.** Nothing is lost.
+Nothing is lost.
 
 **How it showed.** The old bucket refused every write. The last run of `move` failed with the bucket's bare error.
 
@@ -13,3 +13,5 @@
 **Tests.** `TestAMoveEndsThoughTheOldArchiveTakesNoWrites` is marked. `TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo` fails without the new words.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Closed** by asking. With `move --read-only` the operator says that the bucket takes no desk's writes. It is refused while a desk answers, and once the new one has a mark. The marked test now says so too.

@@ -138,22 +138,53 @@ func BeginMove(ctx context.Context, to, from Archive, needed ...Part) (copied in
 // looks at the mark after each part that it puts, so even one that still runs relies on nothing that the copy misses.
 // It can be run again if it is cut short.
 func Move(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
-	c := &copying{last: true}
 	m, err := markFor(ctx, to, from)
 	if err != nil || from == nil {
 		return 0, errors.Join(err, checkOpen(ctx, from))
 	}
 	if err := writeMark(ctx, from, markName, mark{Address: m.Address, Leaving: true}); err != nil {
 		return 0, fmt.Errorf("the old folder or bucket could not be closed, so try again. If it will take no more writes, "+
-			"take a backup, stop every desk, and run `lanternpost-desk restore --archive-only` with the new file: %w", err)
+			"stop every desk, and run `lanternpost-desk move --read-only`: %w", err)
 	}
+	c := &copying{last: true}
+	err = c.rest(ctx, to, from, needed, func() error { return writeMark(ctx, from, copiedName, tenancy{}) })
+	if err != nil {
+		return c.outcome(errors.Join(err, reopen(context.WithoutCancel(ctx), from, m)))
+	}
+	err = writeMark(ctx, to, markName, m)
+	if err == nil {
+		err = impatient{from}.Delete(ctx, markName)
+	}
+	return c.outcome(err)
+}
+
+// MoveFromReadOnly is [Move] for an archive that takes no writes, and so cannot be closed. If any desk can
+// still add to that, the new one will lack it.
+func MoveFromReadOnly(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
+	m, err := markFor(ctx, to, from)
+	if err != nil || from == nil {
+		return 0, err
+	}
+	if used, err := readMark(ctx, to, markName, new(mark)); used || err != nil { // a repeat would bring back what has been deleted since
+		return 0, cmp.Or(err, errors.New("the new folder or bucket has been used, or this move has already ended: start the desks with it, or give an empty one"))
+	}
+	c := &copying{last: true}
+	err = c.rest(ctx, to, from, needed, func() error { return nil })
+	if err == nil {
+		err = writeMark(ctx, to, markName, m)
+	}
+	return c.outcome(err)
+}
+
+// rest makes a move's last copy, of all but the mark. It calls begin once it knows that the two archives are apart.
+func (c *copying) rest(ctx context.Context, to, from Archive, needed []Part, begin func() error) error {
 	used, err := readMark(ctx, to, markName, new(mark))
 	c.renews = !used
 	if err == nil {
 		err = checkApart(ctx, to, from)
 	}
 	if err == nil {
-		err = writeMark(ctx, from, copiedName, tenancy{})
+		err = begin()
 	}
 	if err == nil {
 		_, err = c.run(ctx, to, from, needed)
@@ -164,14 +195,7 @@ func Move(ctx context.Context, to, from Archive, needed ...Part) (copied int64, 
 	if err == nil {
 		err = endTenancies(ctx, to)
 	}
-	if err != nil {
-		return c.outcome(errors.Join(err, reopen(context.WithoutCancel(ctx), from, m)))
-	}
-	err = writeMark(ctx, to, markName, m)
-	if err == nil {
-		err = impatient{from}.Delete(ctx, markName)
-	}
-	return c.outcome(err)
+	return err
 }
 
 const (

@@ -162,11 +162,8 @@ func TestAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 }
 
 // The two copies take turns to run here, since they have one identity.
-func TestWhatIsDeletedAfterARestoreLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
+func TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 860) {
-		return
-	}
 	ctx := t.Context()
 	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
 	archive := newsroom.Folder(t.TempDir())
@@ -179,12 +176,21 @@ func TestWhatIsDeletedAfterARestoreLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
 	admin.Close()
 	room.Close()
 
+	earlier := cfg.Dir
 	cfg.Dir = t.TempDir()
 	must.Succeed(t, replica.Restore(ctx, must.Get(spoolconfig.Of(cfg))(t), &backup))
+	must.Succeed(t, newsroom.TakeOverAtStart(cfg.Dir))
 	room = must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: archive}))(t)
 	defer room.Close()
 	probeOnce(t, room)
 	must.Succeed(t, room.Remove(ctx, key.Name()))
+	if must.Get(newsroom.ListNames(ctx, archive))(t)[key.Name()] {
+		t.Error("it is still in the archive")
+	}
+	room.Close()
+	if err := newsroom.CheckMark(ctx, archive, earlier); err == nil {
+		t.Error("the earlier desk may still use the archive")
+	}
 }
 
 func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
@@ -583,16 +589,20 @@ func startReadOnly(t *testing.T) newsroom.Archive {
 
 func TestAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 905) {
-		return
+	successor := newsroom.Folder(t.TempDir())
+	old := startReadOnly(t)
+	if copied := must.Get(newsroom.MoveFromReadOnly(t.Context(), successor, old))(t); copied != 1 {
+		t.Errorf("%d parts are copied", copied)
 	}
-	must.Get(newsroom.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t)))(t)
+	if _, err := newsroom.MoveFromReadOnly(t.Context(), successor, old); err == nil {
+		t.Error("a move that has ended can be repeated")
+	}
 }
 
 func TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
 	t.Parallel()
 	_, err := newsroom.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t))
-	if !strings.Contains(fmt.Sprint(err), "restore --archive-only") {
+	if !strings.Contains(fmt.Sprint(err), "move --read-only") {
 		t.Errorf("the operator is told: %v", err)
 	}
 }
