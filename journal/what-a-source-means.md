@@ -32,7 +32,8 @@ Four words leave 39 bits, so four within 100 letters are refused. The page's lis
 **Invisible marks.** The old search of text files counted every joiner, and so warned of all Persian and most emoji. Now such a character is a mark unless it stands alone where the writing needs one. That lets a watermark through that uses only lone half-spaces in Persian.
 RFC 5892's joining rules would narrow that, but typists put half-spaces after letters that do not join, and a warning that always comes is not read.
 
-A pipe is stopped by a marked message, which breaks scripts that sent one. Taking the marks out unasked would have kept them working. But a text that is marked once may be marked in its wording too, and it cannot be called back.
+A pipe cannot be asked. At first a marked message stopped it, since a text that is marked once may be marked in its wording too. But that broke scripts which had worked, over one stray no-break space, and no person is there to weigh the wording.
+So a pipe's marks are taken out, and it is told so.
 
 **A proposed name** keeps only an extension from a list, since whatever follows a dot may be a person's name. Counting on through the conversation had a cost that we missed at first:
 a file that was sent again from another device got a new number, so it was not known for the same, and the newsroom got two. A file of the very size of one that failed is now offered that one's name.

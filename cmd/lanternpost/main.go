@@ -116,9 +116,9 @@ type chatCmd struct {
 	// Whoever gets the codename can read nothing old; the gain was not measured. Off because the source cannot either, and it is for good.
 	// Use it if the codename may be seized. See journal/sealing.md.
 	NoHistory bool `help:"Have your codename bring back no history. This cannot be undone."`
-	// Lets a pipe send a message that has invisible marks; there is no gain to measure. Off because a marked text may be marked in its
-	// wording too, so the source should decide. Use it for text that is the source's own. See journal/what-a-source-means.md.
-	Invisible terminal.Marks `enum:"ask,remove,keep" default:"ask" help:"What to do with a message's invisible characters: ask, remove or keep. A script that would be asked is stopped."`
+	// Lets the marks go, as when they are themselves the evidence; there is no gain to measure. Off because they can name the source.
+	// Use keep only for text that the source has checked. See journal/what-a-source-means.md.
+	Invisible terminal.Marks `enum:"ask,remove,keep" default:"ask" help:"What to do with a message's invisible characters: ask, remove or keep. A script is not asked, and has them removed."`
 }
 
 func (c *chatCmd) Run(ctx context.Context, cli *cli, l *words.Language) error {

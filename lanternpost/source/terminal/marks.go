@@ -7,10 +7,9 @@ import (
 
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/source"
-	"example.org/wick/lanternpost/words"
 )
 
-// Marks says what becomes of a message's invisible marks. Otherwise a person is asked, and a pipe is stopped.
+// Marks says what becomes of a message's invisible marks. Otherwise a person is asked, and a pipe's are removed.
 type Marks string
 
 // The answers that can be given beforehand.
@@ -18,9 +17,6 @@ const (
 	RemoveMarks Marks = "remove"
 	KeepMarks   Marks = "keep"
 )
-
-// A pipe is not asked, since the question does not always come, and its answer would then go as a message.
-var errMarked error = words.New("To send it, start Lanternpost again with --invisible remove, or with --invisible keep.")
 
 func (t *terminal) sendMessage(ctx context.Context, s *shown, typed string) error {
 	err := t.client.Send(ctx, "", typed)
@@ -49,11 +45,11 @@ func (t *terminal) sendMarked(ctx context.Context, typed string) (err error) {
 
 // askAboutMarks returns neither answer if the message is not to go.
 func (t *terminal) askAboutMarks(ctx context.Context, typed string) (Marks, error) {
-	t.tell(source.Marked)
-	if t.editor == nil {
-		t.write(t.wrap("  ", excerpt(typed)))
-		return "", errMarked
+	if t.editor == nil { // a pipe is not asked: the question does not always come, and its answer would then go as a message
+		t.say(t.Say("Invisible characters, which can mark whose copy a text is, were taken out of {message}. To keep them, give --invisible keep.", excerpt(invisible.Remove(typed))))
+		return RemoveMarks, nil
 	}
+	t.tell(source.Marked)
 	yes, err := t.confirm(ctx, t.Say("Send it without them?"))
 	if yes {
 		return RemoveMarks, nil

@@ -93,15 +93,17 @@ func TestAPipeSendsNothingThatWasNotMeant(t *testing.T) {
 	for input, want := range map[string]error{
 		s.codename + "\n" + s.codename + "\n":     source.ErrRevealing,
 		s.codename + "\nSe\xf1or Pe\xf1a\nnext\n": source.ErrNotUTF8,
-		utf16:                                  source.ErrNotUTF8,
-		s.codename + "\n" + marked + "\nyes\n": errMarked,
+		utf16: source.ErrNotUTF8,
 	} {
 		if _, err := s.run(Options{}, input); !errors.Is(err, want) {
 			t.Errorf("%q ended with %v, and not %v", input, err, want)
 		}
 	}
-	for _, marks := range []Marks{RemoveMarks, KeepMarks} {
-		must.Get(s.run(Options{Invisible: marks}, "\ufeff"+s.codename+".\r\n"+marked+"\r\n"))(t)
+	for _, marks := range []Marks{"", KeepMarks} {
+		output := must.Get(s.run(Options{Invisible: marks}, "\ufeff"+s.codename+".\r\n"+marked+"\r\n"))(t)
+		if strings.Contains(output, "Invisible characters") != (marks == "") {
+			t.Errorf("with %q it said:\n%s", marks, output)
+		}
 	}
 	var got []string
 	testnet.Eventually(t, "both messages", func() bool {
