@@ -121,7 +121,8 @@ func (f *folder) addDesk(b *bundle, m *machine, node map[string]any) {
 	b.addCopy("etc/"+serviceFile, f.path(serviceFile))
 	b.addSettings("etc/intake.toml", node, intake, f.hosts.Node, f.hosts.Intake)
 	b.addSettings("etc/desk.toml", desk, f.hosts.Desk)
-	b.addShipped("lanternpost-desk.service")
+	unit, err := deskUnit(f.hosts.Desk["documents"], f.hosts.Intake["dir"])
+	b.add(deskUnitFile, unit, err)
 }
 
 // writeMachines replaces the machines' folders, once all the new ones are written and found sound.
