@@ -43,6 +43,19 @@ It has one cell, no archive and no salvage. The joins to Wick are its own, and n
 
 `check` seed 20079 found another. With no counts in a gap, a source's next message had another number than at the newsroom. The welcome now has the counts, and the simulation compares the numbers.
 
+## What a return costs
+
+One run of each, in turn, on four cores of a busy machine, with the test rig's network at no loss and the usual pacing. Half the entries are replies, and each has about 104 bytes.
+
+| entries | return on a new device, 085e5acd | now | reconnection, 085e5acd | now | unlocking without the stretch, 085e5acd | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0.84 s | 0.55 s | 0.63 s | 0.47 s | 3 ms | 3 ms |
+| 1,000 | 2.1 s | 2.2 s | 2.0 s | 2.3 s | 7 ms | 14 ms |
+| 10,000 | 25 s | 28 s | 24 s | 28 s | 30 ms | 96 ms |
+
+A long return takes as long as its bytes do, and each entry now has 19 more. **Not done:** a reconnection is still sent the whole history, nearly all of which it has. If its hello named the last entry that it had in this era,
+the newsroom could begin after that. The device would then have to take such a history as whole, although it lists little.
+
 ## What is still a guess
 
 Only entries from before IDs. Their IDs come from kind, number and content, and nothing that is converted goes again by itself.

@@ -35,7 +35,7 @@ import (
 
 // docs/promises.md: "Constant pacing never varies, in either direction."
 //
-// At a moment of its choosing, the newsroom sends 200,000 messages of one letter: 800 KB, in 220 replies. The
+// At a moment of its choosing, the newsroom sends 200,000 messages of one letter, as fast as the link takes them. The
 // page's program files and draws them in the process that keeps the clock. A
 // watcher of the link times the packets. The program has two threads, as on a small laptop.
 func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
