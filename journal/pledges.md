@@ -11,7 +11,7 @@ The guard must wait, since A and B may have committed something while C was cut 
 | A promise that runs out | It would bound the cost below, but a paused machine would then break it. The guard rests on no clock. |
 | **Pledges, in memory** | Chosen. |
 
-C asks B to drop all of A's messages. B does, commits a write, and answers. No write can now commit without C, so while C runs, B may start on its word, from any disk. A stays a member, and catches up from the log.
+C asks B to drop all of A's messages. B does, commits a write, and answers. No write can now commit without C, so while C runs, B may start on its word, from a disk of any age. An empty or damaged one will not do, since a new member needs a majority to add it. A stays a member, and catches up from the log.
 With five nodes, the witness asks both of the others.
 
 ## What it costs
@@ -19,7 +19,7 @@ With five nodes, the witness asks both of the others.
 B may deal with A again only once it has told C. So if A was only cut off, and C dies before A returns, then A and B wait for C, where before they served. No design avoids this: it is the same write that C could not rule out.
 
 Hence when to ask. After a few seconds, a cut that moves from one node to the next would stop the cell, which it does not today. So C asks after a minute, or at once when B is being stopped, which costs nothing: B could not have started at all.
-A crash within that minute still waits, and so does a power cut of both survivors. The marked test is of the first, and stands.
+A crash within that minute still waits. So do a stop before A has even been missed, which takes up to 2 s, and a power cut of both survivors. The marked test is of the first, and stands.
 
 ## The model
 
