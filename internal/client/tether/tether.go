@@ -5,7 +5,6 @@ package tether
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"example.org/wick/internal/base/when"
@@ -29,20 +28,15 @@ const (
 	longestAttempt = 4 * time.Second
 )
 
-// Redials are one source's.
-type Redials struct {
-	turn chan struct{} // holds a token for the link that has its head start
-
-	mu   sync.Mutex
-	next time.Time // when a link that has failed is to be dialled again
-}
+// Redials are one source's. The channel holds a token for the link that has its head start.
+type Redials chan struct{}
 
 // NewRedials returns those of a source that has yet to dial.
-func NewRedials() *Redials { return &Redials{turn: make(chan struct{}, 1)} }
+func NewRedials() Redials { return make(Redials, 1) }
 
 // Keep keeps one link up until ctx ends. connect returns the function that serves the link until it
 // breaks, or nil if it has made none. failed is called after either.
-func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve func()), failed func()) {
+func (r Redials) Keep(ctx context.Context, connect func(context.Context) (serve func()), failed func()) {
 	pause := minRedial
 	lost := time.Now()
 	for serve := connect(ctx); ; serve = r.inTurn(ctx, connect) {
@@ -55,7 +49,7 @@ func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve
 			lost = time.Now()
 		}
 		failed()
-		when.Sleep(ctx, r.wait(time.Now(), pause))
+		when.Sleep(ctx, pause/2+rand.N(pause))
 		if ctx.Err() != nil {
 			return
 		}
@@ -66,28 +60,15 @@ func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve
 	}
 }
 
-// wait returns how long a link waits, for a pause of that mean. Links that are down together are dialled together.
-// If each kept its own time, a source would come back at the earlier of two, and a crowd in half the time that it needs.
-func (r *Redials) wait(now time.Time, pause time.Duration) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if shared := r.next.Sub(now); shared > minRedial/2 && shared < pause*3/2 {
-		return shared
-	}
-	wait := pause/2 + rand.N(pause)
-	r.next = now.Add(wait)
-	return wait
-}
-
 // inTurn calls connect, once the source's other link has had its head start.
-func (r *Redials) inTurn(ctx context.Context, connect func(context.Context) func()) (serve func()) {
+func (r Redials) inTurn(ctx context.Context, connect func(context.Context) func()) (serve func()) {
 	select {
-	case r.turn <- struct{}{}:
+	case r <- struct{}{}:
 	case <-ctx.Done():
 		return nil
 	}
 	began := time.Now()
-	timer := time.AfterFunc(longestAttempt, func() { <-r.turn })
+	timer := time.AfterFunc(longestAttempt, func() { <-r })
 	serve = connect(ctx)
 
 	var headStart time.Duration // a failure earns none

@@ -71,16 +71,6 @@ func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
 //go:linkname cutLog go.etcd.io/etcd/server/v3/storage/wal.(*WAL).cut
 func cutLog(*wal.WAL) error
 
-// restoreChunkKeys is how many records etcd reads at a time as it builds its index, and how many keys it remembers meanwhile.
-// Any other key costs a search of its tree for each record, on one thread, and that was most of a start.
-//
-//go:linkname restoreChunkKeys go.etcd.io/etcd/server/v3/storage/mvcc.restoreChunkKeys
-var restoreChunkKeys int
-
-// This covers the keys of a full line. More would let the reading run further ahead, with copies of the values in memory.
-// It must not change while any etcd runs.
-func init() { restoreChunkKeys = 1 << 18 }
-
 // endLogFile has etcd go on in a new file, unless it has closed its log.
 func (in insides) endLogFile() error {
 	in.logMu.Lock()
