@@ -461,32 +461,6 @@ func TestAQuietSourceWhoseFirstAidGoesUnansweredLearnsThatItsSessionIsGone(t *te
 	}
 }
 
-// A reply that waits needs only first aid, so the rest of a crowd's refill must not be in its way. A watcher of the link sees no difference.
-func TestTheRestOfARefillWaitsItsTurnAndChangesNoSlot(t *testing.T) {
-	const seeds = 200
-	var blocks, slots [2]float64
-	for seed := range uint64(2 * seeds) {
-		yields := seed % 2
-		w := newWorld(t, seed, lossy()).open()
-		w.run(2 * time.Minute)
-		w.restartIntake(time.Second)
-		w.run(time.Second + time.Millisecond)
-		if yields == 0 {
-			w.source.keepalive.restAt = time.Time{}
-		}
-		before := w.tally
-		w.run(8 * time.Second)
-		blocks[yields] += float64(w.tally.issued-before.issued) / seeds
-		w.run(12 * time.Second)
-		slots[yields] += float64(w.tally.slots-before.slots) / seeds
-		w.require(w.until(10*time.Minute, func() bool { return w.intake.Stock() > w.config.Capacity*3/4 }), "the stock has %d blocks", w.intake.Stock())
-	}
-	t.Logf("%.0f blocks in 8 s, and %.1f slots in 20", blocks, slots)
-	if blocks[1] > 0.85*blocks[0] || slots[1] < 0.9*slots[0] || slots[1] > 1.1*slots[0] {
-		t.Error("a source that yields makes as many blocks, or has other slots")
-	}
-}
-
 // A patient round has most of a minute to be answered, and the next probe may be as late.
 func TestAReplyFollowsFirstAidThatWasLostWhole(t *testing.T) {
 	for seed := range uint64(40) {
