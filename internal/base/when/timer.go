@@ -1,0 +1,15 @@
+package when
+
+import (
+	"runtime"
+	"time"
+)
+
+// AfterFunc is [time.AfterFunc] for a timer of which a process has thousands. Go runs what timers start before what sockets wake.
+// In a process that cannot keep up, some timers would so take every turn, and no socket be read for many seconds. Here f queues like the rest.
+func AfterFunc(d time.Duration, f func()) *time.Timer {
+	return time.AfterFunc(d, func() {
+		runtime.Gosched()
+		f()
+	})
+}
