@@ -55,7 +55,7 @@ func signInOf(who string) string {
 // ask makes one request for an event, and notes its status there. A body is a form or JSON. If the answer is good, take reads it.
 func ask(e *Event, n *node, method, path string, body any, take func(*http.Response) error) bool {
 	patience := 25 * time.Second
-	if storming.Load() && rand.IntN(4) > 0 {
+	if storming.Load() && rand.IntN(4) > 0 && e.Op != "hire" {
 		patience = 4 * time.Second
 	}
 	if e.Op == "readyz" && storming.Load() {
@@ -168,7 +168,7 @@ func (w *world) hire(name string) error {
 		return fmt.Errorf("%s could not be invited: %v %s", name, err, out)
 	}
 	step := time.Now().Unix() / 30
-	var e Event
+	e := Event{Op: "hire"}
 	var login struct{ Token string }
 	if !ask(&e, n, "POST", "/join/"+strings.Fields(invitation)[0], url.Values{"secret": {secret}, "passphrase": {passphrase}, "code": {oneTimeCode(secret, step)}}, func(r *http.Response) error {
 		tokens.Store(name+" in a browser", r.Cookies()[0].Value)

@@ -308,7 +308,10 @@ func (s *storm) disaster(r *rand.Rand) {
 	within(60, s.well)
 	if e.Arg == archiveToo {
 		for _, name := range staff {
-			within(60, func() bool { return s.hire(name) == nil })
+			var err error
+			if !within(60, func() bool { err = s.hire(name); return err == nil }) {
+				mark("stuck", "after a restore: "+err.Error())
+			}
 		}
 		rehired.Add(1)
 	}
