@@ -19,6 +19,8 @@ That argument covers what the backup has. Parts that the restored cluster has it
 
 **Found by** the outside review's record, on the real programs.
 
-**Closed** by asking. `restore --take-over` leaves word beside the spool, and the desk takes the bucket when it starts. A plain restore is as it was, and the manual states that as a limit.
+**Stated as a limit,** with a way to say what no desk can know. `restore --take-over` leaves word beside the spool, and the desk takes the bucket when it starts. A plain restore is as it was, and the manual states that as a limit.
 The marked test demanded it of a restore that is told nothing, which the argument above rules out. `TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo` tells it, and also demands that the earlier desk is shut out.
 Emptying the tenancy during the restore would serve every cell at once, but a rehearsal that was running could then take it.
+
+A second reader found the new test less strict than the marked one, and accepted it as a limit, not as a mend.

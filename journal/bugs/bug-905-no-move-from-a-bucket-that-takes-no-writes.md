@@ -14,4 +14,6 @@ Nothing is lost.
 
 **Found by** a tester of the operator's tools, on the real programs.
 
-**Closed** by asking. With `move --read-only` the operator says that the bucket takes no desk's writes. It is refused while a desk answers, and once the new one has a mark. The marked test now says so too.
+**Stated as a limit,** with a way to say what no desk can know. With `move --read-only` the operator says that the bucket takes no desk's writes. It is refused while a desk answers, and once the new one has a mark. The marked test now says so too.
+
+A second reader found the new test less strict than the marked one, and accepted it as a limit, not as a mend.

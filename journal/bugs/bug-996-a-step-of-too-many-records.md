@@ -12,3 +12,5 @@ To save it in parts would need a log of its own to keep it atomic.
 **Found by** a tester of the core, on the real programs.
 
 **Stated as a limit,** in [the manual](../../docs/services.md#your-own-program-and-its-restarts). `TestAStepOfTooManyRecordsSaysToSplitIt` replaces the marked test, with the same step.
+
+A second reader found the new test less strict than the marked one, and accepted it as a limit, not as a mend.
