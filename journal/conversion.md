@@ -52,8 +52,11 @@ The pauses are in [docs/upgrades.md](../docs/upgrades.md#upgrade-a-newsroom-to-l
 that a lone desk took for 900,000. The rest is the store: reading the vaults three times, and some 700 commits of a megabyte, one after another. Overlapping those with the
 rewriting could save perhaps a quarter. It happens once, so I left it.
 
+With `-kills 1`, each of three desks was killed in turn while they converted 310,000 conversations, one of them staged. They were ready after 28 s, and the inbox had all 310,000.
+With every program's clock 3 and 400 days ahead, the fixtures that I tried still opened.
+
 ## What is not covered
 
 - Two conversations under one codename, in two cells, keep one ID. Parting them needs every cell to be up at once, and a comparison in the newsroom that level 5 has just deleted.
 - A lossy salvage of an earlier level is tested only with whole copies, with and without a head.
-- Levels 1 and 2 are tested with lone desks, and without `install.sh`.
+- Levels 1 and 2 are tested with lone desks, and without `install.sh`. An empty cell of three of each was salvaged and restored once, by hand.
