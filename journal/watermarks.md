@@ -39,7 +39,51 @@ which earlier programs pass over. An earlier source refills as before, and an ea
 
 A node keeps out of the view until its shelf is open, so that its keys and its name come together. The witness takes 0.09 to 0.15 s of a start, at full size.
 
-A power cut takes the shelf's last 30 s. So a source whose stock is newer than that gives first aid, as it did at 2100203.
+A power cut takes the shelf's last 30 s. So a source whose stock is newer than that gives first aid, much as at 2100203.
+
+## `blackout` still misses
+
+All at full size, on 32 threads of an AMD EPYC, one run each. *Dropped* has the witness always in doubt, to show a refill that cannot be avoided. The limit allows 490 replies over 7.5 s in all.
+The host took some of the processors away in most runs, and *stolen* is how many core-seconds. So only large differences mean anything.
+
+| | seed | stolen | p99 | slowest | over 7.5 s: gateways, cell | the cell serves after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 085e5acd, from an earlier measure | three | | 33 to 40 | 42 to 51 | | |
+| watermarks, and four threads for a gateway (9158cfe3) | 81101 | 962 | **12.5** | 26.3 | 1,737 and 956 | 3.5 s |
+| the same, dropped | 81102 | 6 | 33.8 | 43.3 | 655 and 6,793 | 3.0 |
+| with all of 22534588 | 81103 | 207 | **9.7** | 17.8 | 928 and 652 | 3.1 |
+| the same, dropped | 81104 | 90 | 28.0 | 39.4 | 724 and 5,707 | 3.1 |
+| timers queue (db63d9d1), with permanent names | 81105 | 2,356 | **213** | 245 | | 7.1 |
+| the same, dropped | 81106 | 13 | 16.5 | 70.0 | 580 and 3,249 | 4.8 |
+
+Run 81105 had jammed before its first fault, and never recovered. It exited 1, for promise 5, with two messages undelivered and three live keys dropped. The host is the suspect, and that is not proved.
+Two small runs that were overloaded on purpose, side by side, both jammed: the one with db63d9d1 had opened 2,290 of 2,500 sessions when it was stopped, and the one without 575. No other run broke a promise.
+**What was kept (304be7b0) has not been run at full size.**
+
+**The cell's half** is now its start, and 1.6 s for the backlog and the crossing. That alone misses the limit. Reading the disk takes 0.6 to 0.8 s and etcd 1.6 to 2.0, with 250,000 keys. Permanent names brought 355,000 keys, and 1.25 and 2.8 s.
+The start would have to take under 2 s, which needs fewer records, or an index that is not built on one thread.
+
+**The gateways' half** is the machine. On threads that share their cores a link costs a gateway about 0.9 ms and a source more, mostly for X25519 and ML-KEM. So the first 40,000 fill it for about four seconds, however they are arranged.
+Over half of that would be on sources' own devices. A gateway's four threads were not measured by themselves.
+
+### Kept
+
+- **A session's timer queues behind the network (db63d9d1).** The slowest replies spent 10 to 24 s "crossing", while no relay was full, and the sources' processes missed their own samples for 8 s at a time.
+  Go puts what a timer starts on its thread's own queue, and what a socket wakes on a shared one, which a busy thread looks at once in 61 turns. So in a process of 2,500 sources some sent on, and the rest were not read.
+  One yield took the refill's p99 from 28 to 16.5 s, though the cell started 1.7 s later. It changes no slot. An intake node's sessions have the same timers.
+- **A source counts its old blocks.** The rule of 2100203 gave first aid if the stock had turned over in the last 42 s. Now it does only if under a quarter of a stock is older than that. Not measured by itself.
+- **A gateway may have 128 MiB of garbage as it starts.** The collector was 13% of a small gateway's profile then. Not measured by itself.
+
+### Tried and taken back (22534588)
+
+- **One schedule for both links' redials,** so that a crowd comes back over 3 s and not 1.5. The gateways' half had 928 and 724 slow replies with it, against 655 and 580, and a longer tail. The host was busier too.
+- **A larger cache for etcd's index,** of 262,144 keys for 10,000. On a made-up spool etcd's part went from 2.9 to 1.85 s, for 220 MB more. On the real one it went from 1.75 to 1.63.
+- **Thinner first aid after a restart:** four blocks a packet for eight, and three of the four knocks put off. In the simulation a source made 42 blocks in 8 s for 77, in the same slots (20.0 against 20.3 in 20 s).
+  The refill's p99 went from 33.8 to 28 s. But a reply then takes a whole supply, and in run 81106, which had it, nine or more later replies waited 30 to 70 s for a block. Whether it caused those is not known.
+
+**Wrong guesses:** that the rest of the stock was in the waiting replies' way. A source sends none until its first aid has been answered. And that the queue was at the relays.
+
+What is left of a refill is the first round itself: eight packets from every source, and the cover that follows. The cell cannot say whose reply waits, so only less cover would make that smaller.
 
 ## Limits
 

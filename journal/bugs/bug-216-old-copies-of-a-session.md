@@ -28,6 +28,8 @@ On the real programs, with no loss, 36 quiet sources heard from a restarted cell
 A source's program from before this fix does not know to send more, and waits for its probe: 8 to 55 s. The cell cannot tell it, having no block.
 A node that starts may wait 2 s for a frozen one, and fetches the whole shelf again if none answers.
 
+That cost `blackout` 25 s, so [the first relays now witness](../watermarks.md) that no disk went back, and all of this is only for a cell in doubt.
+
 **Tried before.** To inherit nothing and tell no source gave a median wait of 36 s, and to tell them as after a restore 17 s, against 0.8 s.
 
 **Limits,** by reading. If most disks are put back while one node keeps running, that node vouches for the shelves.
