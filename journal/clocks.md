@@ -44,7 +44,7 @@ the node just works. The same holds for relays, gateways and an authority itself
 The median alone is not enough. With one authority down, there are two readings and no telling which is right. So a node keeps its own
 time unless a majority says that it is too early, or a majority that it is too late. An authority reports its raw clock, not the agreed
 time, or the three would echo each other and drift.
-That is not enough for deleting, or for the stamps that deleting counts from: see [685](bugs/bug-685-a-disputed-clock-deleted.md).
+That is not enough for deleting, or for the stamps that deleting counts from: see [685](bugs/bug-685-a-disputed-clock-deleted.md), and [the calendar](calendar.md), which replaced its fix.
 
 The `signed` time in opinions looked as if it would do with no new format. It can be 30 s old, or a day if the authorities are down,
 so it shows only that a time has passed. That is enough for a source's credentials, and not for choosing keys.

@@ -1,5 +1,7 @@
 # 685: a clock that too few could outvote deleted things
 
+**Closed** by [the calendar](../calendar.md), which replaced the code and the tests that are named below.
+
 **How it showed.** Three desks, with `keep_days = 180`.
 
 - The network's only authority was 400 days behind for a minute. The desks dated their audit lines by it, and the next sweep deleted them.

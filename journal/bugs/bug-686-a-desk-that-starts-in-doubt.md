@@ -1,5 +1,7 @@
 # 686: a desk that starts while the time is in doubt can date things early
 
+**Closed** by [the calendar](../calendar.md), which replaced the code and the tests that are named below.
+
 **How it showed.** A desk and one of three authorities started ten minutes behind, while another authority was down. An editor labelled five conversations through that desk.
 The next sweep took the conversation and the time of day off all five lines, since each seemed older than its conversation.
 With an error of 400 days the desk gets no view, and does not open. But behind a sole authority it opens whatever the error.

@@ -1,5 +1,7 @@
 # 688: the fixes for a clock that is behind dated things a year ahead
 
+**Closed** by [the calendar](../calendar.md), which replaced the code and the tests that are named below.
+
 **How it showed.** Three desks and a sole authority.
 
 - The authority was 400 days ahead for three seconds, in which someone failed to sign in. It was put right. Later, with every clock right, the desks started while it was down.

@@ -1,4 +1,6 @@
-# 786: a desk that is ahead of a sole authority is borne out by its own audit lines (open)
+# 786: a desk that is ahead of a sole authority is borne out by its own audit lines
+
+**Closed** by [the calendar](../calendar.md), which replaced the code and the tests that are named below.
 
 **How it showed.** Three desks and a sole authority. One desk's clock was ahead.
 

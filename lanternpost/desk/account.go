@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -221,9 +222,7 @@ func (d *Desk) changeAccount(v *visit, action, name string, edit func(*account) 
 			return err
 		}
 		a.Changed = a.Changed.Add(time.Nanosecond) // never earlier, or the invitation that it was made with would work again
-		if now := d.stamp(); now.After(a.Changed) {
-			a.Changed = now
-		}
+		a.Changed = slices.MaxFunc([]time.Time{a.Changed, d.now(), d.stamp()}, time.Time.Compare)
 		return edit(a)
 	})
 	if err != nil {

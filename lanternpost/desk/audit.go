@@ -104,14 +104,7 @@ func timeOfKey(key string) time.Time {
 // auditLine stamps an event, and returns the entry that is to hold it.
 func (d *Desk) auditLine(e event) intake.Entry {
 	e.Time = d.stamp().UTC()
-	key := auditKey(e.Time) + rand.Text()[:8] // the line keeps its place in the log, whatever its date
-	for _, id := range e.Conversations {
-		// It may have opened while a clock was ahead. An earlier line would be redacted, as one about a deleted conversation.
-		if card := d.catalogue.Card(id); card != nil && card.Opened().Sub(e.Time) > nodesDiffer {
-			e.Time = card.Opened().UTC()
-		}
-	}
-	return intake.Entry{Key: key, Value: encoded(e)}
+	return intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8], Value: encoded(e)}
 }
 
 // audit saves a line whose outcome is known. That is "done", unless it says otherwise.

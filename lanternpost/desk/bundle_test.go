@@ -21,7 +21,7 @@ func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
 	o.clock.Store(time.Now().Add(time.Hour).UnixNano())
 	d := New(o.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
-	d.now = o.now
+	o.setClock(d)
 	go o.Rooms[0].Watch(ctx)
 	kept := o.Begin().ID
 	gone := o.Begin().ID
@@ -106,7 +106,7 @@ func TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
 	o.clock.Store(time.Now().UnixNano())
 	d := New(o.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
-	d.now = o.now
+	o.setClock(d)
 	page := event{Editor: "bo", Action: "searched", Detail: "harbour", Paged: true}
 	first := page
 	first.Conversations = []lanternpost.ID{{1}} // which no cell lets the reader see
@@ -134,7 +134,7 @@ func TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan(t *testing.T) {
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
 	began := time.Now()
 	d := New(o.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
-	d.now = o.now
+	o.setClock(d)
 	at := func(since time.Duration, e event) {
 		o.clock.Store(began.Add(since).UnixNano())
 		must.Succeed(t, d.audit(ctx, e))

@@ -83,7 +83,7 @@ func openCellsWith(t *testing.T, cells, nodes int, cfg newsroom.Config) *campus 
 
 func (c *campus) openDesk(node int) {
 	d := New(c.Rooms[node], Config{Key: Key{1}, Keep: c.keep, Log: slog.New(slog.DiscardHandler)})
-	d.now = c.now
+	c.setClock(d)
 	go d.Run(c.t.Context())
 	server := httptest.NewServer(d)
 	c.t.Cleanup(server.Close)
@@ -420,7 +420,7 @@ func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
 	c.restart(1)
 	d := c.all[1]
 	testnet.Eventually(t, "its card, and the time", func() bool {
-		_, sure := d.surelyPast()
+		_, sure := d.date()
 		return sure && d.catalogue.Card(s.ID) != nil && d.node.Owns(d.catalogue.Card(s.ID).Box)
 	})
 	c.pass(60 * day)

@@ -1,104 +1,130 @@
 package desk
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/calendar"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-func TestOneClockDeletesNothing(t *testing.T) {
-	const year = 366 * 24 * time.Hour
-	o := open(t)
-	c := o.editor("ada", true)
-	s := o.Begin()
-	d := o.desks[0]
-	s.Say("a tip")
-	c.await("/", "a tip", true)
-	o.pass(2 * year)
-	for name, clockError := range map[string]func() (time.Duration, bool){
-		"only the authorities say so":    func() (time.Duration, bool) { return -2 * year, true },
-		"only this node's clock says so": func() (time.Duration, bool) { return 0, false },
-	} {
-		d.clockError = clockError
-		must.Succeed(t, d.sweep(t.Context()))
-		if _, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil {
-			t.Fatalf("two years have passed, but %s: %v", name, err)
-		}
-		if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
-			t.Fatalf("two years have passed, but %s: the audit log is empty", name)
-		}
-	}
-}
-
-func TestATimeThatNoMajorityBearsOutDeletesNothing(t *testing.T) {
-	const years = 2 * 366 * 24 * time.Hour
-	o := open(t)
-	c := o.editor("ada", true)
-	s := o.Begin()
-	d := o.desks[0]
-	s.Say("a tip")
-	c.await("/", "a tip", true)
-	o.pass(years)
-	d.clockDoubt = func() (earlier, later time.Duration) { return years, 0 }
-	must.Succeed(t, d.sweep(t.Context()))
-	if _, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil {
-		t.Error(err)
-	}
-	if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
-		t.Error("the audit log is empty")
-	}
-}
-
-func TestALineWrittenWhileTheNetworksTimeIsBehindIsKept(t *testing.T) {
-	const years = 2 * 366 * 24 * time.Hour
-	o := open(t)
-	d := o.desks[0]
-	d.clockDoubt = func() (earlier, later time.Duration) { return 0, years }
-	must.Succeed(t, d.audit(t.Context(), event{Editor: "ada", Action: "replied"}))
-	o.pass(years)
-	d.clockDoubt = func() (earlier, later time.Duration) { return 0, 0 }
-	d.clockError = func() (time.Duration, bool) { return 0, true }
-	must.Succeed(t, d.sweep(t.Context()))
-	if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
-		t.Error("the audit log is empty")
-	}
-}
-
-func TestADeskThatStartsInDoubtGoesByItsLog(t *testing.T) {
-	t.Parallel()
-	r := rig.Start(t, 1, 0, newsroom.Config{})
-	cfg := Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)}
-	must.Succeed(t, New(r.Rooms[0], cfg).audit(t.Context(), event{Editor: "ada", Action: "replied"}))
-	r.SetClockBack(10 * time.Minute)
-	r.Restart(0)
-	d := New(r.Rooms[0], cfg)
+// tipAt opens a desk that goes by its node's clocks, and leaves a tip and a line of the audit log.
+func tipAt(t *testing.T, r *rig.Rig) (d *Desk, id lanternpost.ID) {
+	d = New(r.Rooms[0], Config{Keep: 24 * time.Hour, Log: slog.New(slog.DiscardHandler)})
 	go d.Run(t.Context())
-	testnet.Eventually(t, "the desk stamps later than its authority would", func() bool {
-		_, heard := d.clockError()
-		return heard && d.stamp().Sub(d.now()) > time.Minute
+	s := r.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	must.Succeed(t, d.audit(t.Context(), event{Editor: "ada", Action: "replied"}))
+	testnet.Eventually(t, "the desk lists it", func() bool { return d.catalogue.Card(s.ID) != nil })
+	return d, s.ID
+}
+
+// setAuthorityBack returns once the node has taken the authority's time.
+func setAuthorityBack(t *testing.T, r *rig.Rig, by time.Duration) {
+	r.SetClockBack(by)
+	testnet.Eventually(t, "the node hears the authority", func() bool {
+		ahead, known := r.Rooms[0].Node().ClockError()
+		return known && (ahead-by).Abs() < 5*time.Second
 	})
 }
 
-func TestAFoldedLogStillShowsHowLateItIs(t *testing.T) {
-	t.Parallel()
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
-	d := New(r.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
-	line := d.auditLine(event{Editor: "ada", Action: "replied"})
-	must.Succeed(t, d.saveLine(t.Context(), line))
-	written := timeOfKey(line.Key)
-	if !must.Get(d.foldAudit(t.Context(), written.Add(time.Second), 1))(t) {
-		t.Fatal("nothing was folded")
+func TestOneClockDeletesNothingAndDatesNothingWrongly(t *testing.T) {
+	const years = 2 * 366 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		behind   time.Duration
+		restarts bool
+	}{
+		"the only authority goes ahead": {-years, false}, "it goes back": {years, false},
+		// Years off, it would get no view, and never open.
+		"the desk starts while it is ahead": {-10 * time.Minute, true}, "the desk starts while it is behind": {10 * time.Minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			r := rig.Start(t, 1, 0, newsroom.Config{})
+			d, id := tipAt(t, r)
+			testnet.Eventually(t, "the cell has saved the time", func() bool {
+				return bytes.Contains(must.Get(d.node.Get(ctx, "calendar"))(t).Value, []byte("Agreed"))
+			})
+			setAuthorityBack(t, r, c.behind)
+			if c.restarts {
+				r.Restart(0)
+				setAuthorityBack(t, r, c.behind)
+				d = New(r.Rooms[0], d.cfg)
+				go d.Run(ctx)
+			}
+			time.Sleep(1500 * time.Millisecond) // the calendar hears the clocks each second
+			must.Succeed(t, d.audit(ctx, event{Editor: "ada", Action: "replied"}))
+			must.Get(r.Rooms[0].Send(ctx, id, newsroom.Message{Text: []byte("a reply")}))(t)
+			d.sweep(ctx) // it may refuse
+			setAuthorityBack(t, r, 0)
+			testnet.Eventually(t, "a sweep", func() bool { return d.sweep(ctx) == nil })
+
+			events, _, err := d.events(ctx, "")
+			active := must.Get(r.Rooms[0].Look(ctx, id))(t).Active
+			if err != nil || len(events) != 2 || time.Since(events[0].Time).Abs() > 5*time.Minute || time.Since(active).Abs() > 5*time.Minute {
+				t.Errorf("the reply is dated %v, and the log has %+v, %v", active, events, err)
+			}
+		})
 	}
-	if latest := must.Get(d.lastAudited(t.Context()))(t); !latest.Equal(written) {
-		t.Errorf("the last line is of %v, and not %v", written, latest)
+}
+
+// A cell that has just started cannot tell which of two clocks is right.
+func TestWhatWasDatedInDoubtIsKeptFromTheDoubtsEnd(t *testing.T) {
+	const years = 2 * 366 * 24 * time.Hour
+	c := openCells(t, 2, 1)
+	ctx := t.Context()
+	c.keep = 24 * time.Hour
+	c.restart(0)
+	c.restart(1)
+	s := c.BeginIn(1)
+	d := c.all[1]
+	testnet.Eventually(t, "the desk lists it", func() bool { return d.catalogue.Card(s.ID) != nil })
+	must.Succeed(t, c.all[0].audit(ctx, event{Editor: "ada", Action: "replied"})) // cell 1 may have dated it
+	doubt := calendar.Doubt{From: newsroom.DayOf(c.now().Add(-time.Minute)), Until: c.now().Add(years)}
+	testnet.Eventually(t, "the doubt is noted", func() bool {
+		e := must.Get(d.node.Get(ctx, "calendar"))(t)
+		e.Value = encoded(calendar.Record{Doubts: []calendar.Doubt{doubt}})
+		return d.node.Swap(ctx, e) == nil
+	})
+	left := func() (conversation, line bool) {
+		must.Succeed(t, errors.Join(d.sweep(ctx), c.all[0].sweep(ctx)))
+		events, _, err := d.events(ctx, "")
+		must.Succeed(t, err)
+		return must.Get(c.Rooms[1].Holds(ctx, s.ID))(t), slices.ContainsFunc(events, func(e event) bool { return e.Action == "replied" })
+	}
+	c.pass(years)
+	if conversation, line := left(); !conversation || !line {
+		t.Errorf("at the doubt's end, the conversation is left: %t, and the line: %t", conversation, line)
+	}
+	c.pass(auditLifetime + time.Minute)
+	if conversation, line := left(); conversation || line {
+		t.Errorf("a year on, the conversation is left: %t, and the line: %t", conversation, line)
+	}
+}
+
+func TestAGuessAtTheDateDeletesNothing(t *testing.T) {
+	o := open(t)
+	running, id := tipAt(t, o.Rig)
+	d := New(o.Rooms[0], running.cfg)
+	d.date = func() (time.Time, bool) { return time.Now().AddDate(2, 0, 0), false }
+	if err := d.sweep(t.Context()); err != errNoDate {
+		t.Errorf("the sweep gives %v", err)
+	}
+	must.Get(o.Rooms[0].Look(t.Context(), id))(t)
+	if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
+		t.Error("the audit log is empty")
 	}
 }
 
@@ -121,8 +147,8 @@ func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
 	o.editor("bob", false)
 	path := must.Get(Key{1}.Invite("bob", false, o.now().Add(time.Minute)))(t)
 	d := New(o.Rooms[0], o.desks[0].cfg)
-	d.now = o.now
-	d.clockDoubt = func() (earlier, later time.Duration) { return 0, time.Hour }
+	o.setClock(d)
+	d.date = func() (time.Time, bool) { return o.now().Add(time.Hour), true }
 	go d.Run(t.Context())
 	server := httptest.NewServer(d)
 	defer server.Close()

@@ -129,7 +129,7 @@ func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
 	must.Get(io.ReadAll(bulk))(t) // its receipt
 
 	d := New(room, Config{Keep: time.Hour, Log: slog.New(slog.DiscardHandler)})
-	must.Succeed(t, d.expireConversations(ctx, offered.Active.Add(time.Hour+time.Nanosecond)))
+	must.Succeed(t, d.expireIdle(ctx, offered.Active.Add(time.Nanosecond)))
 	must.Get(room.Look(ctx, id))(t)
 }
 
@@ -144,7 +144,7 @@ func TestAConversationIsKeptFromTheEndOfItsDay(t *testing.T) {
 	active := must.Get(o.Rooms[0].Look(t.Context(), s.ID))(t).Active
 	o.clock.Store(newsroom.DayOf(active).Add(day + d.cfg.Keep - time.Minute).UnixNano())
 	testnet.Eventually(t, "the time", func() bool {
-		_, sure := d.surelyPast()
+		_, sure := d.date()
 		return sure
 	})
 	must.Succeed(t, d.sweep(t.Context()))

@@ -44,7 +44,7 @@ func open(t *testing.T) *office {
 	o.clock.Store(time.Now().Add(time.Hour).UnixNano())
 	for i := range o.desks {
 		d := New(o.Rooms[0], Config{Key: Key{1}, Keep: 30 * 24 * time.Hour, Log: slog.New(slog.DiscardHandler)})
-		d.now = o.now
+		o.setClock(d)
 		go d.Run(t.Context())
 		server := httptest.NewServer(d)
 		t.Cleanup(server.Close)
@@ -56,6 +56,12 @@ func open(t *testing.T) *office {
 
 func (o *office) now() time.Time       { return time.Unix(0, o.clock.Load()) }
 func (o *office) pass(d time.Duration) { o.clock.Add(int64(d)) }
+
+// setClock has a desk go by the office's clock.
+func (o *office) setClock(d *Desk) {
+	d.now = o.now
+	d.date = func() (time.Time, bool) { return o.now(), true }
+}
 
 func (o *office) code() string {
 	code, _ := totp.GenerateCode(secret, o.now())

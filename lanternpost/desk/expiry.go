@@ -33,60 +33,55 @@ func (d *Desk) sweep(ctx context.Context) error {
 	d.checks.Clear()
 	defer d.foldedFindings.Clear()
 	d.guessers.prune(d.now())
-	past, sure := d.surelyPast()
-	if !sure {
-		return nil
+	today, counted := d.date()
+	if !counted {
+		return errNoDate
 	}
+	signInTime := earlier(today, d.now())
 	return errors.Join(
-		d.room.Evict(ctx, past.Add(-loiterLimit)),
-		d.expireConversations(ctx, newsroom.DayOf(past)), // only whole days of silence count
-		d.expireStaff(ctx, loginPrefix, past),
-		d.expireStaff(ctx, invitationPrefix, past),
-		d.expirePlaces(ctx, past),
-		d.room.Blur(ctx, past.Add(-sharpFor)),
-		d.redactAudit(ctx, past),
+		d.evictLoiterers(ctx, today),
+		d.expireConversations(ctx, today),
+		d.expireStaff(ctx, loginPrefix, signInTime),
+		d.expireStaff(ctx, invitationPrefix, signInTime),
+		d.expirePlaces(ctx, today),
+		d.room.Blur(ctx, today.Add(-sharpFor)),
+		d.redactAudit(ctx, today),
 	)
 }
 
-// surelyPast returns the earlier of this machine's time and the one that a majority of the authorities says has passed.
-// A deletion cannot be undone, so it needs both: a network may have only one authority, whose clock may be ahead.
-func (d *Desk) surelyPast() (past time.Time, sure bool) {
-	ahead, known := d.clockError()
-	earlier, _ := d.clockDoubt()
-	return d.now().Add(min(ahead, -earlier)), known
+var errNoDate = errors.New("the clocks have not agreed since this desk started, so it deletes nothing for its age: set its clock and the authorities' with NTP, and see that they are up")
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
-// stamp returns the time to put on what is deleted by age: the latest that it may be.
+// stamp returns the date for a record. Sign-ins, codes and invitations go by the network's time instead.
 func (d *Desk) stamp() time.Time {
-	_, later := d.clockDoubt()
-	return d.now().Add(later)
+	date, _ := d.date()
+	return date
 }
 
-// recallTime tells the node, which may have started with a clock that is behind, how late the audit log shows it to be.
-func (d *Desk) recallTime(ctx context.Context) error {
-	for ; ctx.Err() == nil; time.Sleep(pollEvery) {
-		if latest, err := d.lastAudited(ctx); err == nil {
-			d.node.RecallTime(latest)
-			break
-		}
-	}
-	return nil
-}
-
-// lastAudited returns the time of this cell's newest line, or zero.
-func (d *Desk) lastAudited(ctx context.Context) (time.Time, error) {
-	lines, err := d.entries(ctx, auditPrefix, "", 1)
+func (d *Desk) evictLoiterers(ctx context.Context, today time.Time) error {
+	before, err := d.room.DatedBefore(ctx, today.Add(-loiterLimit))
 	if err != nil {
-		return time.Time{}, err
+		return err
 	}
-	if len(lines) > 0 {
-		return timeOfKey(lines[0].Key), nil
+	return d.room.Evict(ctx, before)
+}
+
+var datedBeforeMethod = intake.Method[time.Time, time.Time]("desk.dated-before/1")
+
+// expiredLines returns the key after which the audit log's lines have had their time. A line may have been dated
+// by any cell, so none expires while one is silent.
+func (d *Desk) expiredLines(ctx context.Context, today time.Time) string {
+	dates, silent := fanout.Gather(ctx, d.cells, d.cells.All(), datedBeforeMethod, today.Add(-auditLifetime), fanout.Patience)
+	if len(silent) > 0 {
+		return auditKey(time.Unix(0, 0))
 	}
-	bundles, err := d.bundles(ctx)
-	if len(bundles) == 0 {
-		return time.Time{}, err
-	}
-	return timeOfKey(bundles[0].Newest), nil
+	return auditKey(slices.MinFunc(dates, time.Time.Compare))
 }
 
 var keepMethod = intake.Method[fanout.None, time.Duration]("desk.keep/1")
@@ -133,7 +128,7 @@ func (d *Desk) knowsEveryKeep() error {
 	return nil
 }
 
-func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
+func (d *Desk) expireConversations(ctx context.Context, today time.Time) error {
 	if d.cfg.Keep == 0 {
 		return nil
 	}
@@ -145,7 +140,14 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 	if keep == 0 {
 		return nil
 	}
-	idleSince := past.Add(-keep)
+	before, err := d.room.DatedBefore(ctx, today.Add(-keep))
+	if err != nil {
+		return err
+	}
+	return d.expireIdle(ctx, newsroom.DayOf(before)) // only whole days of silence count
+}
+
+func (d *Desk) expireIdle(ctx context.Context, idleSince time.Time) error {
 	idle, _ := d.catalogue.Cards(newsroom.Place{Active: idleSince.UnixNano()})
 	own := slices.DeleteFunc(slices.Collect(idle), func(card *newsroom.Card) bool { return !d.node.Owns(card.Box) })
 	return forEach(ctx, own, func(ctx context.Context, card *newsroom.Card) error { return d.expire(ctx, card.ID, idleSince) })

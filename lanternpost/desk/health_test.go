@@ -19,7 +19,7 @@ func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{SpoolMiB: 1}}), t: t}
 	o.clock.Store(time.Now().UnixNano())
 	d := New(o.Rooms[0], Config{Key: Key{1}})
-	d.now = o.now
+	o.setClock(d)
 	server := httptest.NewServer(d)
 	t.Cleanup(server.Close)
 	o.urls = [2]string{server.URL, server.URL}

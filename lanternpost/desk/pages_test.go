@@ -90,7 +90,7 @@ func TestLabelsAndNicknamesAreFoundHoweverTheyAreTyped(t *testing.T) {
 	ada.want(200, "GET", "/?label=urg%C3%A9nt", nil, first.ID.String(), silent.ID.String())
 	ada.want(200, "GET", "/?view=mine", nil, silent.ID.String())
 	ada.want(400, "PATCH", one, map[string]any{"label": strings.Repeat("я", 33)}, "32 of Russian")
-	ada.want(400, "POST", one+"/messages", map[string]any{"id": "1", "text": " \n\u00a0"}, "empty")
+	ada.want(400, "POST", one+"/messages", map[string]any{"id": "1", "text": " \n\u00a0\u200b"}, "empty")
 
 	for _, typed := range []string{"urgent", bird(first.ID), shade(first.ID) + " harbour", first.ID.String()[:4]} {
 		ada.want(200, "GET", "/?q="+url.QueryEscape(typed), nil, `href="/c/`+first.ID.String())

@@ -141,7 +141,7 @@ func TestADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing
 	o := open(t)
 	channel := &countingChannel{}
 	d := New(o.Rooms[0], Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)})
-	d.now = o.now
+	o.setClock(d)
 	schedule := must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
 	d.cfg.Reminders = Reminders{Schedule: schedule, Channels: []remind.Channel{channel}}
 	for _, step := range []struct {

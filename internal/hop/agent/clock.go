@@ -18,8 +18,6 @@ const (
 	readingLasts = 3 * KeepaliveEvery
 	// clockWrong is an error that is worth an operator's attention.
 	clockWrong = 5 * time.Second
-	// bearsOut is how much further than the records a later clock is believed, as a factor. They lag by however long they were idle.
-	bearsOut = 5
 )
 
 // A Clock tells the network's time, so that no one machine's clock, this one's
@@ -37,9 +35,7 @@ type Clock struct {
 	mu       sync.Mutex
 	readings []reading // the latest of each authority
 	agreed   reading   // zero until a majority has been heard
-	earliest reading   // the time that a majority says has passed
-	latest   reading   // and the one that a majority says has not
-	settled  reading   // the time when it was last beyond dispute; until it has been, see Recall
+	disputed bool      // at the latest heartbeat that made a majority
 	wrong    bool
 }
 
@@ -81,8 +77,6 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 		agreed = latest
 	}
 	c.agreed = reading{said: agreed, at: now}
-	c.earliest = reading{said: earliest, at: now}
-	c.latest = reading{said: latest.Add(-clockSlack), at: now}
 
 	ahead := timeOfDay(now).Sub(agreed)
 	wasWrong := c.wrong
@@ -94,21 +88,7 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 	}
 
 	// A sole authority is one machine's word against another's, so this one's counts too.
-	if majority == 1 && !c.wrong {
-		c.settled = reading{said: timeOfDay(now), at: now}
-	} else if majority > 1 && latest.Sub(earliest) < clockWrong {
-		c.settled = c.agreed
-	}
-}
-
-// Recall takes a time that has passed, by the node's own records. It counts only until the
-// time is first beyond dispute, since a node that has just started knows no better one.
-func (c *Clock) Recall(now, passed time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.settled.at.IsZero() {
-		c.settled = reading{said: timeOfDay(passed), at: now}
-	}
+	c.disputed = latest.Sub(earliest) >= clockWrong || majority == 1 && c.wrong
 }
 
 // lose notes that the link to an authority has broken.
@@ -145,27 +125,21 @@ func (c *Clock) Error(now time.Time) (ahead time.Duration, known bool) {
 	return timeOfDay(now).Sub(c.agreed.carriedTo(now)), true
 }
 
-// Doubt returns how much earlier, and how much later, than the network's time it may be. Both
-// are zero unless clocks disagree and too few are heard to outvote the wrong one.
-func (c *Clock) Doubt(now time.Time) (earlier, later time.Duration) {
+// Agreed returns the network's time, and whether a majority of the authorities is heard to agree on it.
+func (c *Clock) Agreed(now time.Time) (t time.Time, agreed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	agreed := timeOfDay(now)
-	if !c.agreed.at.IsZero() {
-		agreed = c.agreed.carriedTo(now)
-		earlier = agreed.Sub(c.earliest.carriedTo(now))
+	if c.agreed.at.IsZero() {
+		return timeOfDay(now), false
 	}
-	if earlier <= clockWrong {
-		earlier = 0
-	}
-	later = c.settled.carriedTo(now).Sub(agreed)
-	if later <= clockWrong || c.settled.at.IsZero() {
-		return earlier, 0
-	}
-	// The network's time has gone back, so a later clock may be right: this machine's, or an authority's that is not outvoted.
-	// Each must bear the other out. A record may be from a clock that was ahead, and seconds of drift vouch for no leap of a year.
-	byClocks := max(0, timeOfDay(now).Sub(agreed), c.latest.carriedTo(now).Sub(agreed))
-	return earlier, min(byClocks, bearsOut*later)
+	return c.agreed.carriedTo(now), !c.disputed && c.agreed.freshAt(now)
+}
+
+// All returns this machine's time, and then that of each authority that has been heard of late.
+func (c *Clock) All(now time.Time) []time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return append([]time.Time{timeOfDay(now)}, c.fresh(now)...)
 }
 
 // HearsMajority reports whether most of the authorities have been heard in the last few seconds.

@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 )
 
 const year = 366 * 24 * time.Hour
@@ -41,30 +40,25 @@ func TestOneClockDoesNotMoveTheNetworksTime(t *testing.T) {
 	}
 }
 
-func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
+func TestATimeThatNoMajorityBearsOutIsNotAgreed(t *testing.T) {
 	const silent = time.Duration(-1)
 	type clocks []time.Duration // ours, and then each authority's
 	for name, c := range map[string]struct {
-		history        []clocks
-		recalled       time.Duration
-		earlier, later time.Duration
+		history []clocks
+		agreed  bool
 	}{
-		"no majority has been heard":               {history: []clocks{{year, 0, silent, silent}}},
-		"ours is outvoted":                         {history: []clocks{{year, 0, 0, silent}}},
-		"ours and one of theirs are outvoted":      {history: []clocks{{year, year, 0, 0}}},
-		"one is ahead, and one is down":            {history: []clocks{{0, year, 0, silent}}},
-		"we share one that is ahead":               {history: []clocks{{year, year, 0, silent}}, earlier: year},
-		"we share one that goes back":              {history: []clocks{{0, 0, 0, silent}, {-year, -year, 0, silent}}, later: year},
-		"we start with one that is behind":         {history: []clocks{{-year, -year, 0, silent}}, recalled: -year / 2, later: year},
-		"a record is ahead, and none is heard":     {history: []clocks{{0, silent}}, recalled: year},
-		"we start ahead of the only authority":     {history: []clocks{{year, 0}}},
-		"a record is ahead, and the clocks agree":  {history: []clocks{{0, 0, 0, silent}}, recalled: year},
-		"the only authority is behind":             {history: []clocks{{0, -year}}, later: year},
-		"it is behind, and our records are old":    {history: []clocks{{0, -year}}, recalled: -year / 2, later: year},
-		"the only authority goes back":             {history: []clocks{{0, 0}, {0, -year}}, later: year},
-		"the only authority is put right":          {history: []clocks{{0, -year}, {0, 0}}},
-		"ours jumps ahead of the only authority's": {history: []clocks{{0, 0}, {year, 0}}},
-		"ours is put right by the only authority":  {history: []clocks{{year, 0}, {0, 0}}},
+		"no majority has been heard":               {[]clocks{{year, 0, silent, silent}}, false},
+		"ours is outvoted":                         {[]clocks{{year, 0, 0, silent}}, true},
+		"ours and one of theirs are outvoted":      {[]clocks{{year, year, 0, 0}}, true},
+		"one is ahead, and one is down":            {[]clocks{{0, year, 0, silent}}, false},
+		"we share one that is ahead":               {[]clocks{{year, year, 0, silent}}, false},
+		"we share one that goes back":              {[]clocks{{0, 0, 0, silent}, {-year, -year, 0, silent}}, false},
+		"we start ahead of the only authority":     {[]clocks{{year, 0}}, false},
+		"the only authority is behind":             {[]clocks{{0, -year}}, false},
+		"the only authority goes ahead":            {[]clocks{{0, 0}, {0, year}}, false},
+		"the only authority is put right":          {[]clocks{{0, -year}, {0, 0}}, true},
+		"ours jumps ahead of the only authority's": {[]clocks{{0, 0}, {year, 0}}, false},
+		"ours is put right by the only authority":  {[]clocks{{year, 0}, {0, 0}}, true},
 	} {
 		clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, len(c.history[0])-1)})
 		right := time.Now()
@@ -77,99 +71,13 @@ func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
 				}
 			}
 		}
-		clock.Recall(now, right.Add(c.recalled))
-		earlier, later := clock.Doubt(now)
-		if (earlier-c.earlier).Abs() > clockSlack || (later-c.later).Abs() > clockSlack {
-			t.Errorf("%s: it may be %v earlier, or %v later", name, earlier, later)
+		at, agreed := clock.Agreed(now)
+		if agreed != c.agreed || agreed && at.Sub(right).Abs() > clockSlack {
+			t.Errorf("%s: it is off by %v, and agreed: %t", name, at.Sub(right), agreed)
 		}
-	}
-}
-
-func TestSecondsOfDriftDoNotBearOutAClockThatIsAYearAhead(t *testing.T) {
-	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
-	right := time.Now()
-	clock.Hear(right, 0, right)
-	const lasts = 48 * time.Hour
-	now := setAhead(right.Add(lasts+10*time.Second), year) // it also runs fast, by 58 parts in a million
-	clock.Hear(now, 0, right.Add(lasts))
-	if _, later := clock.Doubt(now); later > time.Minute {
-		t.Errorf("a stamp is %v late", later)
-	}
-}
-
-func TestANodeThatStartsInDoubtWithOldRecordsStampsNothingEarly(t *testing.T) {
-	if known.Bug(t, 686) {
-		return
-	}
-	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
-	now := time.Now()
-	clock.Hear(now, 0, now.Add(-time.Hour))
-	clock.Recall(now, now.Add(-2*time.Hour))
-	_, later := clock.Doubt(now)
-	if early := now.Sub(clock.At(now).Add(later)); early > clockWrong {
-		t.Errorf("a stamp is %v early", early)
-	}
-}
-
-func TestANodeThatStartsBehindAndHearsNoMajorityStampsNothingEarly(t *testing.T) {
-	if known.Bug(t, 686) {
-		return
-	}
-	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 3)})
-	right := time.Now()
-	now := setAhead(right, -10*time.Minute)
-	clock.Recall(now, right)
-	_, later := clock.Doubt(now)
-	if early := right.Sub(clock.At(now).Add(later)); early > clockWrong {
-		t.Errorf("a stamp is %v early", early)
-	}
-}
-
-func TestANodeThatStartsBehindBelievesOneAuthorityThatItsRecordsBearOut(t *testing.T) {
-	if known.Bug(t, 686) {
-		return
-	}
-	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 3)})
-	right := time.Now()
-	now := setAhead(right, -year)
-	clock.Hear(now, 0, right)
-	clock.Recall(now, right)
-	if earlier, later := clock.Doubt(now); earlier > clockSlack || (later-year).Abs() > clockSlack {
-		t.Errorf("it may be %v earlier, or %v later", earlier, later)
-	}
-}
-
-func TestANodeThatIsAheadIsNotBorneOutByItsOwnStamps(t *testing.T) {
-	if known.Bug(t, 786) {
-		return
-	}
-	right := time.Now()
-	now := setAhead(right, year)
-	first := right.Add(8 * time.Second)
-	stamp := first
-	for range 5 { // it starts again, and writes a record
-		clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
-		clock.Hear(now, 0, right)
-		clock.Recall(now, stamp)
-		_, later := clock.Doubt(now)
-		stamp = clock.At(now).Add(later)
-	}
-	if grown := stamp.Sub(first); grown > time.Minute {
-		t.Errorf("the error has grown by %v", grown)
-	}
-}
-
-func TestASoleAuthorityThatIsAheadDatesNothingLate(t *testing.T) {
-	if known.Bug(t, 785) {
-		return
-	}
-	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
-	now := time.Now()
-	clock.Hear(now, 0, now)
-	clock.Hear(now, 0, now.Add(year))
-	_, later := clock.Doubt(now)
-	if late := clock.At(now).Add(later).Sub(now); late > clockWrong {
-		t.Errorf("a stamp is %v late", late)
+		if _, agreed := clock.Agreed(now.Add(readingLasts)); agreed || len(clock.All(now.Add(readingLasts))) != 1 {
+			t.Errorf("%s: authorities that have fallen silent still count", name)
+		}
 	}
 }
 

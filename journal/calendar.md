@@ -1,0 +1,48 @@
+# Counting age
+
+## The problem
+
+A desk dated records by a best guess at the time, and deleted by those dates. Five mends (685 to 689) tuned the guess. Three bugs stayed open:
+a desk that started under a clock that was behind deleted early (686), a sole authority that was ahead dated things ahead (785), and a desk's own wrong dates bore its clock out (786).
+No guess can be right there. A right desk under a wrong authority sees just what a wrong desk sees under a right one. So safety must not rest on the guess.
+
+## Options
+
+Only the last was built.
+
+| | deletes early | dates | cost |
+| --- | --- | --- | --- |
+| Refuse to write until the clocks agree | never | true | An outage of the authorities stops editors. |
+| Stamp with a counter of running time, and derive each date from the present | never | heal once the clocks agree | Stamps stop being dates. Cells' lists and logs merge by stamp, and days are blurred by it, so every reader, cursor and history would need its cell's table of gaps. An operator must confirm some gaps. |
+| Treat every gap in a saved time as doubtful | never | as below | It needs no write before the first stamp. But each honest downtime would keep its last day's conversations that much longer. |
+| **Keep dates, count on from the last agreed time, and note each doubt before using it** | never | true, unless a whole cell starts in doubt and guesses wrongly | Chosen. |
+
+Stored stamps need no conversion, and no reader changes. The record of doubts is in the spool, so a restore takes it back with the stamps that it is about.
+Only an agreed time is ever saved, so a guess cannot bear itself out. A doubt that ends on the day it began leaves nothing, since deletion goes by days.
+
+A count is never ahead, but falls behind if its machine is suspended. So a node also notes a doubt whenever any clock is later than its count.
+An audit line may be dated in one cell and kept in another, so lines expire only when every cell has answered.
+
+With permanent IDs a line can be about no other conversation than the one that it names. So redaction no longer compares its date with the conversation's, which was how a wrong date took names off lines (686, 687).
+
+## What failed
+
+A node took any change in the saved time for a fresh one. The seeded test (seed 157) had it read a change a day late, under an own clock that was behind, and so note no doubt. A change now counts only if the node had looked seconds before.
+
+## The cost
+
+One write at a start and one once the time is agreed. Then each node reads the record once a minute, and each cell writes it. While the time is not agreed, a node reads it every second.
+A desk that has never had an agreed time deletes nothing for its age, where it had gone by the earlier clock. A doubt delays deletions by its length. A desk that dies in doubt leaves that open until the cell next has an agreed time.
+
+## The limits
+
+- Clocks that agree on a wrong time are believed. Nothing inside the system can tell that from time having passed.
+- A wrong guess is not mended afterwards, so what was written meanwhile keeps its date. If that is ahead, it is also deleted late.
+- The time of day is taken off old entries by their dates, doubt or no doubt, since to keep it is the greater harm.
+- A retired cell's doubts do not go with its audit lines.
+
+## The tests
+
+Five marked tests in `internal/hop/agent` demanded a right *stamp* from the clock alone. Their stories are now cases of `TestAWrongClockDatesNothingWrongly`, with the saved time in place of the audit log's.
+One of them no rule can pass: a cell that was down for longer than its sole authority is behind. `TestWhatIsDatedByAWrongGuessIsKeptItsWholeTime` has that, and demands that nothing be deleted early.
+`TestNothingEverCountsAsOlderThanItIs` mixes wrong clocks, restarts, suspensions and restores over 2,000 seeds. `TestOneClockDeletesNothingAndDatesNothingWrongly` runs a real node under an authority that is two years off, and starts one under an authority that is ten minutes off.

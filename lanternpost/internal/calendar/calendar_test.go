@@ -1,0 +1,214 @@
+package calendar
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/service/store/replica"
+)
+
+const (
+	year   = 400 * day
+	silent = time.Duration(-1)
+)
+
+// A cell has nodes that share a record, in a world whose true time it knows.
+type cell struct {
+	truth  time.Time
+	record Record
+	nodes  [3]node
+}
+
+type node struct {
+	Calendar
+	monotonic time.Time
+}
+
+func newCell() *cell {
+	c := &cell{truth: time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)}
+	for i := range c.nodes {
+		c.nodes[i].monotonic = time.Unix(1, 0)
+	}
+	return c
+}
+
+func (c *cell) pass(d time.Duration) {
+	c.truth = c.truth.Add(d)
+	for i := range c.nodes {
+		c.nodes[i].monotonic = c.nodes[i].monotonic.Add(d)
+	}
+}
+
+func (c *cell) restart(node int, down time.Duration) {
+	c.nodes[node].Calendar = Calendar{}
+	c.pass(down)
+}
+
+// date has a node consult its own clock and a sole authority's, which are so far ahead, and returns its date.
+func (c *cell) date(node int, own, authority time.Duration) time.Time {
+	clocks := Clocks{Network: c.truth.Add(own), Agreed: own == authority, All: []time.Time{c.truth.Add(own)}}
+	if authority != silent {
+		clocks.Network = c.truth.Add(authority)
+		clocks.All = append(clocks.All, clocks.Network)
+	}
+	n := &c.nodes[node]
+	n.Calendar, _ = n.Consult(n.monotonic, clocks, &c.record)
+	date, _ := n.Date(n.monotonic)
+	return date
+}
+
+func TestAWrongClockDatesNothingWrongly(t *testing.T) {
+	for name, story := range map[string]struct {
+		restarts       bool
+		own, authority time.Duration
+	}{
+		"the only authority goes ahead":          {false, 0, year},
+		"it goes back":                           {false, 0, -year},
+		"ours goes ahead":                        {false, year, 0},
+		"ours goes ahead, and none is heard":     {false, year, silent},
+		"we start, and it is ahead":              {true, 0, year},
+		"we start, and it is behind":             {true, 0, -time.Hour},
+		"we start ahead of it":                   {true, year, 0},
+		"we start behind it":                     {true, -year, 0},
+		"we start behind, and none is heard":     {true, -10 * time.Minute, silent},
+		"we start rightly, and none is heard":    {true, 0, silent},
+		"we start behind, and it is further off": {true, -time.Hour, -year},
+	} {
+		c := newCell()
+		c.date(0, 0, 0)
+		for range 5 { // no error may grow
+			if story.restarts {
+				c.restart(0, 0)
+			}
+			if off := c.date(0, story.own, story.authority).Sub(c.truth); off != 0 {
+				t.Errorf("%s: a date is off by %v", name, off)
+			}
+			if !story.restarts {
+				c.pass(day)
+			}
+		}
+	}
+}
+
+func TestANodeThatHearsNoAuthorityTakesTheDateFromAnother(t *testing.T) {
+	c := newCell()
+	c.date(0, 0, 0)
+	c.pass(SaveEvery)
+	c.date(1, year, silent)
+	if _, counted := c.nodes[1].Date(c.nodes[1].monotonic); counted {
+		t.Error("it would delete by a guess")
+	}
+	c.pass(time.Second)
+	c.date(0, 0, 0)
+	if off := c.date(1, year, silent).Sub(c.truth); off != 0 {
+		t.Errorf("a date is off by %v", off)
+	}
+}
+
+func TestWhatIsDatedByAWrongGuessIsKeptItsWholeTime(t *testing.T) {
+	for name, begin := range map[string]func(*cell){
+		"a new cell": func(*cell) {},
+		"a cell that was down for longer than the error": func(c *cell) {
+			c.date(0, 0, 0)
+			c.restart(0, 2*year)
+		},
+		"a machine that was suspended": func(c *cell) {
+			c.date(0, 0, 0)
+			c.truth = c.truth.Add(2 * year)
+		},
+	} {
+		c := newCell()
+		begin(c)
+		made := c.truth
+		date := c.date(0, 0, -year)
+		if c.record.Before(made).After(date) {
+			t.Errorf("%s: it counts as old at once", name)
+		}
+		c.restart(0, time.Hour) // and so nothing but the record knows
+		c.date(0, 0, 0)
+		if c.record.Before(made).After(date) || !c.record.Before(made.Add(time.Hour)).After(date) {
+			t.Errorf("%s: what is dated %v ages by %+v", name, date, c.record)
+		}
+	}
+}
+
+func TestRightClocksDelayNoDeletion(t *testing.T) {
+	c := newCell()
+	for range 100 {
+		c.date(0, 0, silent)
+		c.pass(2 * time.Second)
+		c.date(0, 0, 0)
+		c.pass(30 * time.Hour)
+		c.date(0, 0, silent) // the authority is stopped first
+		c.restart(0, 30*day)
+	}
+	if !c.record.Open.IsZero() || slices.ContainsFunc(c.record.Doubts, func(d Doubt) bool { return d.Until.Sub(d.From) > day+time.Minute }) {
+		t.Errorf("the record is %+v", c.record)
+	}
+}
+
+// One clock at a time is wrong, while nodes start, are suspended and lose their authority, and the cell is restored.
+func TestNothingEverCountsAsOlderThanItIs(t *testing.T) {
+	type stamp struct{ date, made time.Time }
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		pick := func(from ...time.Duration) time.Duration { return from[r.IntN(len(from))] }
+		c := newCell()
+		var stamps []stamp
+		var backup Record
+		backedUp := 0
+		for range 60 {
+			i := r.IntN(len(c.nodes))
+			span := pick(time.Second, time.Hour, day, 30*day, 2*year)
+			suspended := false
+			switch r.IntN(8) {
+			case 0, 1:
+				c.restart(i, span)
+			case 2:
+				suspended = true
+				c.pass(span)
+				c.nodes[i].monotonic = c.nodes[i].monotonic.Add(-span)
+			case 3:
+				backup = c.record
+				backedUp = len(stamps)
+			case 4:
+				c.record = backup
+				stamps = stamps[:backedUp]
+				for i := range c.nodes {
+					c.restart(i, span)
+				}
+			default:
+				c.pass(span)
+			}
+			wrong := pick(0, 0, time.Hour, -time.Hour, 3*day, -3*day, year, -year)
+			own := wrong
+			authority := pick(0, silent)
+			if r.IntN(2) == 0 {
+				own = 0
+				authority = wrong
+			}
+			lags, _ := c.nodes[i].Date(c.nodes[i].monotonic)
+			if authority == silent && (suspended || lags.Before(c.truth)) && c.nodes[i].counted {
+				own = 0 // or every clock that it has would be behind
+			}
+			date := c.date(i, own, authority)
+			stamps = append(stamps, stamp{date, c.truth})
+			if _, counted := c.nodes[i].Date(c.nodes[i].monotonic); !counted {
+				continue
+			}
+			for _, keep := range []time.Duration{day, 30 * day, year} {
+				cutoff := c.record.Before(date.Add(-keep)).Truncate(day)
+				for _, s := range stamps {
+					if s.date.Truncate(day).Before(cutoff) && c.truth.Sub(s.made) < keep {
+						t.Fatalf("seed %d: %+v is deleted at %v, to be kept for %v, by %+v", seed, s, c.truth, keep, c.record)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestGoldenRecord(t *testing.T) { golden.Record[Record](t, "calendar", replica.SpoolFormat) }
