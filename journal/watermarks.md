@@ -41,6 +41,9 @@ A node keeps out of the view until its shelf is open, so that its keys and its n
 
 A power cut takes the shelf's last 30 s. So a source whose stock is newer than that gives first aid, much as at 2100203.
 
+`small-blackout` starved 64 to 76% of its replies before. With seeds 7201 to 7203, side by side on five cores, it starved none and exited 0, with a p99 of 2.5, 3.7 and 1.9 s.
+The independent check's seed 2008 passes. In it a whole cell's disks lose what they had not synced, and its nodes come back with old shelves or none. No power cut was run on separate machines, and no relay or node of an earlier release.
+
 ## `blackout` still misses
 
 All at full size, on 32 threads of an AMD EPYC, one run each. *Dropped* has the witness always in doubt, to show a refill that cannot be avoided. The limit allows 490 replies over 7.5 s in all.
