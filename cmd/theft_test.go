@@ -76,6 +76,9 @@ func TestATheft(t *testing.T) {
 	posing := thief.enrol(w.run("lanternpost-desk", "invite", thief.file, "mara"), "BCDEFGHIJKLMNOPQRSTUVWXYZ234567A") // his restore has suspended her account
 	posing.await("/api/conversations/"+conversation, `"source":"(connected)"`)
 	source.expect("restored from a backup") // which the thief has had to do
+	// Once this is saved nothing of his is owed an answer, so he spends no blocks on it after the revocation.
+	posing.reply(conversation, "nothing has changed")
+	posing.await("/api/conversations/"+conversation, `nothing has changed"[^}]*"delivery":"(saved)"`)
 
 	// One node publishes the revocation, though its cluster cannot start without the other.
 	spare := w.desk(3, "service.key", 0, 1)

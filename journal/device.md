@@ -79,7 +79,7 @@ Each assumed the old model. Those of the guessing itself went with it.
 | `TestASecondCopyLeavesAReconnectionAlone`, and one case of `TestAProgramNeverActsOnSettings…` | The second copy takes the folder over, and loses nothing; the first can save no more. |
 | `TestABeginningIsTriedAgainInTheCellOfItsFirstTry` | The same name. Its first cell is now down, and the other must hear nothing. |
 | `TestAReturnIsSentElsewhereOnlyOnce` | **Less strict:** three times, since a converted conversation is not in its codename's shard. |
-| `TestATheft` | The thief's restore now writes its notice to a source that is connected, so that session ends, as the manual says of any that a thief wrote in. That source reconnects. A second, which was away, is held to the same session. |
+| `TestATheft` | The thief's restore now writes its notice to a source that is connected, so that session ends, as the manual says of any that a thief wrote in. That source reconnects. A second, which was away, is held to the same session. In 15 runs under load it failed once, waiting for the thief's last reply to be sent, and perhaps a second time, whose log was not kept. The guess, not proved, is that he had spent his blocks on a notice that was never acknowledged, so the test now waits for that before the revocation. It has passed 9 of 9 since. |
 | `TestSeveralFilesAndWhatCanBeTakenBackInSpanish` | With the newsroom down it expects "stopped here", and "cancelled" only afterwards. |
 | `TestVoidingWaitsForTheWithdrawals…` | `TestVoidingWaitsForTheAnswersToItsCancellations` |
 
