@@ -29,6 +29,10 @@ With permanent IDs a line can be about no other conversation than the one that i
 
 A node took any change in the saved time for a fresh one. The seeded test (seed 157) had it read a change a day late, under an own clock that was behind, and so note no doubt. A change now counts only if the node had looked seconds before.
 
+A second reader found two more. A machine that wakes from suspension takes what it last heard for fresh, so for up to 6 s it dated things by the time at which it fell asleep, and noted no doubt.
+An agreed time that leaps past the count now makes one afterwards. And sign-ins and invitations still went by the network's time, so a sole authority that went back revived them. They now go by the later of that and the count.
+Two planted bugs also passed the tests on a real node, which now demand a saved doubt and a refused sweep. The old test of 48 hours' drift has no successor.
+
 ## The cost
 
 One write at a start and one once the time is agreed. Then each node reads the record once a minute, and each cell writes it. While the time is not agreed, a node reads it every second.

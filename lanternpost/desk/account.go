@@ -115,7 +115,7 @@ func (d *Desk) invited(ctx context.Context, token string) (invitee, error) {
 		return in, err
 	}
 	// One from the future would outlive the account's removal, and void all later ones until its time came.
-	if inv.Issued.Sub(d.now()) > inviteEarly {
+	if inv.Issued.Sub(d.latest()) > inviteEarly {
 		return in, errEarlyInvitation
 	}
 	if err := d.awaitRound(ctx, staleAfter); err != nil {
@@ -133,7 +133,7 @@ func (d *Desk) invited(ctx context.Context, token string) (invitee, error) {
 		return in, errRestoredInvitation
 	}
 	in.old, in.entry, err = d.holder(ctx, inv.Name)
-	if err == nil && (note.Ended || !inv.Issued.After(in.old.Changed) || d.now().Sub(inv.Issued) > inviteLifetime) {
+	if err == nil && (note.Ended || !inv.Issued.After(in.old.Changed) || d.latest().Sub(inv.Issued) > inviteLifetime) {
 		err = errInvitation
 	}
 	return in, err

@@ -67,7 +67,15 @@ func TestOneClockDeletesNothingAndDatesNothingWrongly(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond) // the calendar hears the clocks each second
 			must.Succeed(t, d.audit(ctx, event{Editor: "ada", Action: "replied"}))
 			must.Get(r.Rooms[0].Send(ctx, id, newsroom.Message{Text: []byte("a reply")}))(t)
-			d.sweep(ctx) // it may refuse
+			err := d.sweep(ctx) // it may refuse
+			if c.restarts {
+				if err != errNoDate {
+					t.Errorf("with only a guess at the date, the sweep gives %v", err)
+				}
+				testnet.Eventually(t, "the cell has saved its doubt", func() bool {
+					return bytes.Contains(must.Get(d.node.Get(ctx, "calendar"))(t).Value, []byte("Open"))
+				})
+			}
 			setAuthorityBack(t, r, 0)
 			testnet.Eventually(t, "a sweep", func() bool { return d.sweep(ctx) == nil })
 
@@ -187,4 +195,22 @@ func TestLinesAboutAConversationThatOpenedAheadStayInOrder(t *testing.T) {
 	if order != "fedcba" {
 		t.Errorf("the lines come as %q, %v", order, err)
 	}
+}
+
+func TestANetworkTimeThatGoesBackBringsBackNoInvitationOrSignIn(t *testing.T) {
+	o := open(t)
+	ada := o.editor("ada", true)
+	path := must.Get(Key{1}.Invite("bob", true, o.now()))(t)
+	d := New(o.Rooms[0], o.desks[0].cfg)
+	o.setClock(d)
+	d.date = func() (time.Time, bool) { return o.now().Add(inviteLifetime + loginLifetime), true }
+	go d.Run(t.Context())
+	if _, err := d.invited(t.Context(), path[len("/join/"):]); err != error(errInvitation) {
+		t.Errorf("an invitation that has run out: %v", err)
+	}
+	server := httptest.NewServer(d)
+	defer server.Close()
+	ada.await("/people", "<title>Sign in", false)
+	o.urls = [2]string{server.URL, server.URL}
+	ada.await("/people", "<title>Sign in", true)
 }

@@ -27,7 +27,7 @@ func (d *Desk) noteKey(inv invitation) string {
 
 // invite returns the path of a new invitation, once that is noted.
 func (d *Desk) invite(v *visit, name string, admin bool) (string, error) {
-	inv := invitation{name, admin, d.now().Truncate(time.Microsecond).UTC()}
+	inv := invitation{name, admin, d.latest().Truncate(time.Microsecond).UTC()}
 	path, err := d.cfg.Key.Invite(inv.Name, inv.Admin, inv.Issued)
 	if err != nil {
 		return "", err
@@ -47,7 +47,7 @@ func (d *Desk) openInvitations(ctx context.Context, r roster) (open []invitation
 	entries, err := d.entries(ctx, invitationPrefix, "", unlimited)
 	for _, e := range entries {
 		n := decoded[invitationNote](e.Value)
-		if e.Key == d.noteKey(n.invitation) && !n.Ended && d.now().Before(n.Expires) && n.Issued.After(r[n.Name].Changed) {
+		if e.Key == d.noteKey(n.invitation) && !n.Ended && d.latest().Before(n.Expires) && n.Issued.After(r[n.Name].Changed) {
 			open = append(open, n)
 		}
 	}

@@ -36,6 +36,7 @@ func (n *Newsroom) DatedBefore(ctx context.Context, t time.Time) (time.Time, err
 	if err != nil {
 		return time.Time{}, err
 	}
+	n.calendar.Load().Consult(time.Now(), n.clocks(), &record) // for a doubt that is yet to be saved
 	return record.Before(t), nil
 }
 
@@ -93,7 +94,7 @@ func (n *Newsroom) startCalendar() {
 func (n *Newsroom) keepCalendar() {
 	var due time.Time
 	for sleep(n.ctx, hearClocksEvery) == nil {
-		if n.hearClocks() && time.Now().Before(due) {
+		if n.hearClocks() && !n.calendar.Load().Leapt() && time.Now().Before(due) {
 			continue
 		}
 		due = time.Time{}

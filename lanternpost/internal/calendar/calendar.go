@@ -91,7 +91,11 @@ type Calendar struct {
 	counted   bool  // from an agreed time, and so it is never ahead
 	saved     count // the record's Agreed, from when this node first read it
 	consulted time.Time
+	leftAt    time.Time // the count's date when the agreed time leapt past it, until the record has that doubt
 }
+
+// Leapt reports that the clocks have shown the count to be behind, and that the record does not say so yet.
+func (c Calendar) Leapt() bool { return !c.leftAt.IsZero() }
 
 // Date returns the date for a record, while the clocks do not agree. It is not counted if it is only a guess, which nothing may be deleted by.
 func (c Calendar) Date(now time.Time) (date time.Time, counted bool) {
@@ -100,6 +104,10 @@ func (c Calendar) Date(now time.Time) (date time.Time, counted bool) {
 
 // Hear returns the calendar that follows from the clocks alone.
 func (c Calendar) Hear(now time.Time, clocks Clocks) Calendar {
+	// A machine that wakes from suspension goes on with the time at which it fell asleep, and at first takes that for agreed.
+	if clocks.Agreed && c.counted && !c.Leapt() && clocks.Network.Sub(c.current.carriedTo(now)) > tolerance {
+		c.leftAt = c.current.date
+	}
 	if clocks.Agreed || c.current.at.IsZero() {
 		c.current = count{clocks.Network, now}
 		c.counted = clocks.Agreed
@@ -117,6 +125,8 @@ func (c Calendar) Consult(now time.Time, clocks Clocks, r *Record) (next Calenda
 	}
 	c.consulted = now
 	c = c.Hear(now, clocks)
+	changed = c.Leapt() && r.doubt(c.leftAt)
+	c.leftAt = time.Time{}
 	switch {
 	case clocks.Agreed:
 		return c, r.agree(clocks.Network)
@@ -129,9 +139,9 @@ func (c Calendar) Consult(now time.Time, clocks Clocks, r *Record) (next Calenda
 	// A count falls behind if its machine is suspended.
 	date := c.current.carriedTo(now)
 	if c.counted && !slices.ContainsFunc(clocks.All, date.Add(tolerance).Before) {
-		return c, false
+		return c, changed
 	}
-	return c, r.doubt(date)
+	return c, r.doubt(date) || changed
 }
 
 func (c Calendar) guess(now time.Time, clocks Clocks) time.Time {

@@ -212,3 +212,19 @@ func TestNothingEverCountsAsOlderThanItIs(t *testing.T) {
 }
 
 func TestGoldenRecord(t *testing.T) { golden.Record[Record](t, "calendar", replica.SpoolFormat) }
+
+func TestWhatIsDatedJustAfterASuspensionIsKeptItsWholeTime(t *testing.T) {
+	const asleep = 40 * day
+	c := newCell()
+	c.date(0, 0, 0)
+	c.truth = c.truth.Add(asleep)
+	made := c.truth
+	date := c.date(0, -asleep, -asleep) // what it heard before it slept still seems fresh
+	c.pass(2 * time.Second)
+	n := &c.nodes[0]
+	n.Calendar = n.Hear(n.monotonic, Clocks{Network: c.truth, Agreed: true})
+	c.date(0, 0, 0)
+	if c.record.Before(made).After(date) || !c.record.Before(made.Add(time.Hour)).After(date) {
+		t.Errorf("what is dated %v ages by %+v", date, c.record)
+	}
+}
