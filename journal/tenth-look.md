@@ -33,7 +33,32 @@ A person who is told that there is no conversation now sends something, since a 
 
 The machine was shared, with a load of 60 to 400 on 32 cores.
 
-See the verdicts.
+| at | held | failed |
+| --- | --- | --- |
+| before the merge, 640dff4c | record 4102 `restore`, 4103 `cells`, 4201 `upgrade`, 4204 and 4401 `sites`, 4205 `cells-restore`, 4206 `twins`, 4302 `salvage`, 4305 `damage`, 4307 `cells-upgrade-restore`, 4308 `sick`, 4402 `lone-upgrade`, 4403 `lone-restore`; check 20060, 20088, 60001, 60002 | record 4101, 4202, 4203, 4303, 4304; check 20026, 20079 |
+| 8f45129f | record 1 `lone-restore`, 4303 `cells-chores`, 4502 `lone`, 4503 `large`, 4504 `three`, 4505 `cells`, 4507 `spool`, 4508 `chores` | record 4203, 4501, 4506; check 29685 |
+| b97d22b1 | record 4510 `cells-upgrade`, 4511 `salvage`, 4512 `twins`; check 20079, 29631, 29654, 29661, 29670, 29681, 29685, 29687, 29695, 29701, 29708, 29711, 29716, 29720, 29723, 30077 | record 4203 |
+
+Faults of the product:
+
+| found by | what | since |
+| --- | --- | --- |
+| reading the deleted tests | After one cell's restore a codename had two conversations, and a voiding left it opening the deleted one. | Mended. |
+| record 4506 `restore` | A backup had a beginning that was still claiming its codename, and so had no key. Its later voiding was confirmed, and the restore could not find the memo. | Open when this was written. |
+| record 4203 `upgrade-restore` | A restore put back the backup's memo of editors, and let in two who had been shut out. | It had just been mended. The seed now keeps them out. |
+| the same, at b97d22b1 | A conversation with no session has `restored` when it is read, and not in a list. | Open when this was written. |
+| check 20079 | After a gap, `Entry.Seq` began again at 0. | Mended. The seed holds. |
+| record 4201, which held | A converted folder offered to send again before its return was answered, and five messages were filed twice. | Mended. |
+
+Faults of the rigs, and of the machine:
+
+- 4101 was the verdict on a voiding's documents, above. In 4202 the recorder's own screen for a light source was green beside a failed message. Neither seed was run again.
+- 4203 and 4303 each crashed the recorder once, on a source that had no ID yet.
+- In 4304 `full` the crowd took every seat before three slow sources had begun. It now waits for them, and the seed holds.
+- In 4501 `cells-restore` the recorder gave an invitation 4 s, and went on without that editor. It now waits, and the seed holds.
+- Desks never saw the archive's folder unmounted, unless they started meanwhile, and then for good. So until now `lone` had not had that fault.
+- Three runs were starved, with up to 400 threads ready on six cores. 20026 had too little in it, and 29685's editor never signed in. Both hold unchanged with more room. 4203 ran out of time, with searches that said that they were incomplete.
+  Five more of the check's seeds were stopped then with no verdict, and are among those of b97d22b1.
 
 ## The second reading
 
@@ -48,6 +73,7 @@ Each fault test that was changed or deleted since 085e5acd was read against its 
 | `TestACellThatIsLostForGoodIsRetiredByTheRoot` | No: nothing refuses a cell that is still on the roster. | Accepted. An offline root cannot see the roster, and a cell that runs is still asked (`TestRetiringACellInTheCharterLosesNothingAndFreesNoNumber`). While a wrongly retired cell is down, its codenames are called unknown. |
 | `TestAnotherNodeCanSettleWhatCameOfASwapThatWasGivenUp` (279) | No: a read alone is no longer said to be final. | Accepted. No read can be, while a request is on its way. |
 | `TestAReturnIsSentElsewhereOnlyAFewTimes` | No: three times, for once. | Accepted. It now counts them. |
+| the marked tests of 860, 905 and 996 | No: two pass only with a new flag, and one demands the refusal. | Accepted as limits, and not as mends. |
 | the fake store of `intake/records_test.go` | Yes. It also judges the timings that were marked as 710. | |
 | the rest, of the device, the desk, health, pledges and the shelf | Yes. | |
 
