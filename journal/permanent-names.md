@@ -28,6 +28,8 @@ A message whose page was lost was still called saved, and a document whose index
 Seed 2955 found one that needs no salvage: a device that had the history, and then withheld it, was not told of a deletion.
 Seed 2579 was the judge's fault: after a gap a device cannot know that another has sent a document again, and rightly shows the first sending as cut off.
 
+The outside record (seed 4506) found that a backup taken while a beginning claimed its codename had no key for it, so a restore undid a later voiding. A restore now ends such a beginning.
+
 ## What is still so
 
 - After a salvage that loses part of a conversation, a source whose history is withheld sees its folded messages as lost too.

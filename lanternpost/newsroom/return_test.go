@@ -300,3 +300,29 @@ func TestReturnsDoNotCountTowardsAFullFold(t *testing.T) {
 		t.Errorf("it counts %d bytes, and then %d", before, after)
 	}
 }
+
+// Its source may have gone on, and voided the codename. The memo of that is named by a key that this head does not have.
+func TestABeginningThatARestoreBringsBackUnclaimedGetsNoCodename(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	var secret lanternpost.Secret
+	release := r.holdJobs()
+	c := r.dial(secret, false)
+	must.Get(c.Send(r.ctx, "", []byte("tip")))(t)
+	box := r.awaitClaiming()
+	const method intake.SessionMethod[none, none] = "test.restore"
+	method.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
+		h, err := conversation.DecodeHead(tx.Get(conversation.HeadKey))
+		h.Era++
+		tx.Put(conversation.HeadKey, h.Encode())
+		return none{}, err
+	})
+	must.Get(method.Ask(r.ctx, r.node, box, none{}))(t)
+	release()
+	if err := c.WaitReady(r.ctx); !errors.Is(err, wick.ErrFailed) {
+		t.Errorf("the beginning gives %v", err)
+	}
+	if err := r.dial(secret, true).WaitReady(r.ctx); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return gives %v", err)
+	}
+}

@@ -93,6 +93,9 @@ func (s *Step) mend() error {
 		s.Attachment = Attachment{Session: s.world.Session, Chat: s.firstChat()}
 		s.Out.Flight = nil
 	}
+	if s.Stage == Claiming { // it has no key, and so could not find the memo of a voiding that came later
+		s.abort(reasonLost)
+	}
 	if s.Stage != Live {
 		return nil
 	}
