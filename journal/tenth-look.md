@@ -37,16 +37,16 @@ The machine was shared, with a load of 60 to 400 on 32 cores.
 | --- | --- | --- |
 | before the merge, 640dff4c | record 4102 `restore`, 4103 `cells`, 4201 `upgrade`, 4204 and 4401 `sites`, 4205 `cells-restore`, 4206 `twins`, 4302 `salvage`, 4305 `damage`, 4307 `cells-upgrade-restore`, 4308 `sick`, 4402 `lone-upgrade`, 4403 `lone-restore`; check 20060, 20088, 60001, 60002 | record 4101, 4202, 4203, 4303, 4304; check 20026, 20079 |
 | 8f45129f | record 1 `lone-restore`, 4303 `cells-chores`, 4502 `lone`, 4503 `large`, 4504 `three`, 4505 `cells`, 4507 `spool`, 4508 `chores` | record 4203, 4501, 4506; check 29685 |
-| b97d22b1 | record 4510 `cells-upgrade`, 4511 `salvage`, 4512 `twins`; check 20079, 29631, 29654, 29661, 29670, 29681, 29685, 29687, 29695, 29701, 29708, 29711, 29716, 29720, 29723, 30077 | record 4203 |
+| b97d22b1 | record 4509 `sick`, 4510 `cells-upgrade`, 4511 `salvage`, 4512 `twins`; check 20079, 29631, 29654, 29661, 29670, 29681, 29685, 29687, 29695, 29701, 29708, 29711, 29716, 29720, 29723, 30077 | record 4203 |
 
 Faults of the product:
 
 | found by | what | since |
 | --- | --- | --- |
 | reading the deleted tests | After one cell's restore a codename had two conversations, and a voiding left it opening the deleted one. | Mended. |
-| record 4506 `restore` | A backup had a beginning that was still claiming its codename, and so had no key. Its later voiding was confirmed, and the restore could not find the memo. | Open when this was written. |
+| record 4506 `restore` | A backup had a beginning that was still claiming its codename, and so had no key. Its later voiding was confirmed, and the restore could not find the memo. | Mended: such a beginning is ended. The seed does not bring that moment back, and `TestABeginningThatARestoreBringsBackUnclaimedGetsNoCodename` does. |
 | record 4203 `upgrade-restore` | A restore put back the backup's memo of editors, and let in two who had been shut out. | It had just been mended. The seed now keeps them out. |
-| the same, at b97d22b1 | A conversation with no session has `restored` when it is read, and not in a list. | Open when this was written. |
+| the same, at b97d22b1 | A conversation with no session has `restored` when it is read, and not in a list. | Open. |
 | check 20079 | After a gap, `Entry.Seq` began again at 0. | Mended. The seed holds. |
 | record 4201, which held | A converted folder offered to send again before its return was answered, and five messages were filed twice. | Mended. |
 
