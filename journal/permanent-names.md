@@ -30,6 +30,12 @@ Seed 2579 was the judge's fault: after a gap a device cannot know that another h
 
 The outside record (seed 4506) found that a backup taken while a beginning claimed its codename had no key for it, so a restore undid a later voiding. A restore now ends such a beginning.
 
+## What it costs
+
+[`newsday`](../docs/performance.md#a-good-day-newsday) waits no longer, and takes a tenth more cores in its one quiet pair, with the rest of that release's changes. Nobody has profiled why. The spool has 355,000 keys where it had 255,000.
+Its blocks a message went from 5.5 to 11 or more while reply packets rose by 3%: every beginning is now sent a welcome on its stream, and the lab counted the warm-up's 40,000 as spent on editors' messages.
+It now counts from the warm-up's end. The welcomes of the sessions that churn brings still count.
+
 ## What is still so
 
 - After a salvage that loses part of a conversation, a source whose history is withheld sees its folded messages as lost too.

@@ -338,3 +338,40 @@ This is arithmetic, at `newsday`'s activity for each session, not a measurement.
 | gateways | 2,000,000 connections: over 100 gateways at 20,000 files each, about 25 cores | **breaks second.** Losing any gateway renews every stock, 64 million blocks in a minute, and with that many it will happen often |
 | relays | 220,000 packets a second from sources and 95,000 back: 40 to 60 cores, and 200 Mbit/s into each of 150 | thirty relays carried 80,000 sessions on one core each, so 150 with two cores each would do |
 | authorities | the same as now | their work follows the relays, not the sources |
+
+## `newsday`, before permanent names
+
+40,000 sessions, 10% loss at every hop, a fifth of one layer failing, and a surge of 24,000 replies in ten seconds. The code before and after the mends was run in turn on B, with the scenario's own seed and the default pacing.
+
+| | 2100203 | 836605ee | limit |
+| --- | --- | --- | --- |
+| reply wait, median | 0.863, 0.870, 0.879 s | 0.885, 0.890, 0.885 s | |
+| reply wait, p99 | 1.83, 1.83, 1.86 s | 1.89, 1.93, 1.90 s | 1.95 |
+| the slowest reply | 5.5, 6.9, 5.6 s | 5.8, 6.1, 5.9 s | 15 |
+| blocks a message | 5.52, 5.51, 5.50 | 5.54, 5.54, 5.54 | |
+| the network's cores | 6.35, 6.49, 6.26 | 5.94, 5.93, 5.86 | 6.5 |
+| of which the intake's | 2.55, 2.59, 2.48 | 2.14, 2.14, 2.10 | |
+| an intake node's memory | 1,206, 1,310, 1,104 MiB | 1,263, 1,297, 1,250 MiB | |
+| seconds for which the host kept its processors waiting | 111, 56, 93 | 113, 65, 92 | |
+| exit | 0, 0, 0 | 0, 0, 0 | |
+
+One mend came after 836605ee (626), to backups and restores. The same comparison at 201882ef, with most of the mends, gave a p99 of 1.92, **1.99** and 1.91 s against 1.86, 1.89 and 1.84.
+Its middle pair met a busy host, and both exited 3; the newer code's slowest reply there took **20.5 s**, and the older's 6.9.
+
+Before that, the work on speed was measured in turn on B, with seeds 2707 to 2709.
+
+| | 6dc7c98 | 8560efd | limit |
+| --- | --- | --- | --- |
+| reply wait, p99 | **4.53**, 1.91, **3.08** s | 1.86, **1.98**, 1.83 s | 1.95 |
+| the slowest reply | 10.3, 8.5, **20.6** s | 5.7, 12.9, 5.4 s | 15 |
+| the network's cores | **9.39, 9.11, 9.25** | **6.75, 7.15**, 6.40 | 6.5 |
+| of which the intake's | 3.81, 3.97, 3.96 | 2.39, 2.53, 2.27 | |
+| the sources' cores | 9.36, 7.98, 8.46 | 7.22, 8.72, 8.05 | |
+| a node's writes, MB a second | 23.5, 23.4, 23.1 | **15.6, 17.5, 16.0** | 8 |
+| seconds for which the host kept its processors waiting | 1,958, 469, 1,046 | 278, 491, 380 | |
+| exit | 3, 3, 3 | 3, 3, 0 | |
+
+The network takes 0.72, **0.79** and 0.69 of its old cores, where the target on such a processor is 0.75 ([the intake](one-beat.md), [the hops](huge-pages.md)).
+**That does not show the target met.** The host was busy, and starved the old code more; only the middle pair was treated alike. On a quieter day, 6dc7c98's p99 was 1.80 to 1.86 s.
+
+An earlier run (e71ba26) stood still for ten seconds after the surge. [One sync of the whole shelf](shelf.md) is the suspect, and has gone.
