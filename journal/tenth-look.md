@@ -38,6 +38,7 @@ The machine was shared, with a load of 60 to 400 on 32 cores.
 | before the merge, 640dff4c | record 4102 `restore`, 4103 `cells`, 4201 `upgrade`, 4204 and 4401 `sites`, 4205 `cells-restore`, 4206 `twins`, 4302 `salvage`, 4305 `damage`, 4307 `cells-upgrade-restore`, 4308 `sick`, 4402 `lone-upgrade`, 4403 `lone-restore`; check 20060, 20088, 60001, 60002 | record 4101, 4202, 4203, 4303, 4304; check 20026, 20079 |
 | 8f45129f | record 1 `lone-restore`, 4303 `cells-chores`, 4502 `lone`, 4503 `large`, 4504 `three`, 4505 `cells`, 4507 `spool`, 4508 `chores` | record 4203, 4501, 4506; check 29685 |
 | b97d22b1 | record 4509 `sick`, 4510 `cells-upgrade`, 4511 `salvage`, 4512 `twins`; check 20079, 29631, 29654, 29661, 29670, 29681, 29685, 29687, 29695, 29701, 29708, 29711, 29716, 29720, 29723, 30077 | record 4203 |
+| 92186081, the last code | record 4101 `three`, 5601 `cells`, 5602 `lone`, 5603 `full`, 5604 `damage`, 5605 `cells-restore`, 5606 `lone-restore`, 5607 `spool`, 5608 `twins`, 5610 `sites`, 5611 `salvage`, 5612 `cells-chores`, 5613 `sick`, 5614 `upgrade`; check 29760, 29763, 29797, 29802, 29818, 29825, 29830, 30084, 60004, 60006 | record 4202, 4203, 4506 |
 
 Faults of the product:
 
@@ -46,13 +47,15 @@ Faults of the product:
 | reading the deleted tests | After one cell's restore a codename had two conversations, and a voiding left it opening the deleted one. | Mended. |
 | record 4506 `restore` | A backup had a beginning that was still claiming its codename, and so had no key. Its later voiding was confirmed, and the restore could not find the memo. | Mended: such a beginning is ended. The seed does not bring that moment back, and `TestABeginningThatARestoreBringsBackUnclaimedGetsNoCodename` does. |
 | record 4203 `upgrade-restore` | A restore put back the backup's memo of editors, and let in two who had been shut out. | It had just been mended. The seed now keeps them out. |
-| the same, at b97d22b1 | A conversation with no session has `restored` when it is read, and not in a list. | Open. |
+| the same, at b97d22b1 and 92186081 | A conversation with no session has `restored` when it is read, and not in a list. | Open. |
+| record 4506, at 92186081 | A restore lost an idle device's session, and another device then returned. The first still said "Connected" 100 s later, when the run ended. The desks were down twice meanwhile, and up for the last 37 s. | Open. The cause was not found. |
+| record 4202 `cells-upgrade`, at 92186081 | A converted folder returned while the archive was down. Three documents that had their receipts stayed green, and no longer showed their hashes. The desk had all three. | Open. By reading, an entry from before IDs cannot be asked about, and so counts as unconfirmed. |
 | check 20079 | After a gap, `Entry.Seq` began again at 0. | Mended. The seed holds. |
 | record 4201, which held | A converted folder offered to send again before its return was answered, and five messages were filed twice. | Mended. |
 
 Faults of the rigs, and of the machine:
 
-- 4101 was the verdict on a voiding's documents, above. In 4202 the recorder's own screen for a light source was green beside a failed message. Neither seed was run again.
+- 4101 was the verdict on a voiding's documents, above. In 4202 the recorder's own screen for a light source was green beside a failed message.
 - 4203 and 4303 each crashed the recorder once, on a source that had no ID yet.
 - In 4304 `full` the crowd took every seat before three slow sources had begun. It now waits for them, and the seed holds.
 - In 4501 `cells-restore` the recorder gave an invitation 4 s, and went on without that editor. It now waits, and the seed holds.
