@@ -7,8 +7,11 @@ import "slices"
 func (v *verdict) bySource(lines []line, mayBeginAgain bool) []line {
 	owners := map[string]string{}
 	ids := map[string]string{} // each source's latest
-	strangers := false         // some sources may leave before their welcome
+	unwelcomed := 0            // strangers, each of whom may have left one empty conversation
 	for _, l := range lines {
+		if l.Kind == knocked {
+			unwelcomed++
+		}
 		if l.Kind != named {
 			continue
 		}
@@ -21,8 +24,11 @@ func (v *verdict) bySource(lines []line, mayBeginAgain bool) []line {
 		}
 		owners[l.Text] = name
 		ids[name] = l.Text
-		strangers = strangers || transient(roleOf(name))
+		if transient(roleOf(name)) {
+			unwelcomed--
+		}
 	}
+	abandoned := map[string]bool{}
 	lines = slices.Clone(lines)
 	for i := range lines {
 		l := &lines[i]
@@ -35,7 +41,8 @@ func (v *verdict) bySource(lines []line, mayBeginAgain bool) []line {
 			v.breaks(truthful, "%s: the desk has %s, and the source is in %s", name, l.Conversation, ids[name])
 		case known:
 			l.Conversation = name
-		case strangers && l.Kind == listed && len(l.Entries) == 0:
+		case l.Kind == listed && len(l.Entries) == 0 && (abandoned[l.Conversation] || len(abandoned) < unwelcomed):
+			abandoned[l.Conversation] = true
 			l.Conversation = ""
 		}
 	}

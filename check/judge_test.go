@@ -206,3 +206,19 @@ func FuzzJudge(f *testing.F) {
 		}
 	})
 }
+
+// Two strangers begin, one is welcomed, and two desks each list two empty conversations that nobody owns.
+func TestEachStrangerWhoWasNeverWelcomedExcusesOneEmptyConversation(t *testing.T) {
+	source := &process{End: sourceEnd}
+	lines := []line{{Who: source, Kind: knocked}, {Who: source, Kind: knocked}, {Who: source, Kind: named, Conversation: "02", Text: "welcomed"}}
+	for _, id := range []string{"a", "b", "a", "b"} {
+		lines = append(lines, line{Who: &process{End: serviceEnd}, Kind: listed, Conversation: id})
+	}
+	judged := ""
+	for _, l := range newVerdict().bySource(lines, false) {
+		judged += l.Conversation
+	}
+	if judged != "bb" {
+		t.Errorf("%q are left to be judged", judged)
+	}
+}

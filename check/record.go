@@ -68,6 +68,7 @@ const (
 	opening  = "opening"  // a source is opening a session, or taking up the one in its folder
 	ready    = "ready"    // and the newsroom has its conversation
 	named    = "named"    // it has been told that editors know the conversation by the ID Text
+	knocked  = "knocked"  // a stranger is about to begin, and may leave before it is told that
 	ending   = "ending"   // it has asked for the session to end in good order
 	left     = "left"     // it has given up the session, and what that had not delivered
 	denied   = "denied"   // it was told that its codename is unknown

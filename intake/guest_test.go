@@ -143,5 +143,5 @@ func TestAStepOfTooManyRecordsSaysToSplitIt(t *testing.T) {
 	if err := put(60_000, 0); !strings.Contains(fmt.Sprint(err), "split it") {
 		t.Errorf("the step gives %v", err)
 	}
-	must.Succeed(t, put(30_000, 0))
+	must.Succeed(t, put(45_000, 0))
 }

@@ -34,10 +34,22 @@ func (f *file) renamed(by float64) bool {
 	return f.began("void", by) && len(f.named) > 0 && f.named[len(f.named)-1].View.Earlier
 }
 
-// cancelledByVoiding reports whether a document had no receipt when its source voided the codename.
+// cancelledByVoiding reports whether a voiding may have deleted a document by a time. It spares one that has arrived whole.
 func (f *file) cancelledByVoiding(tok string, by float64) bool {
-	kind, _ := kindOf(tok)
-	return kind == 'd' && f.began("void", by) && !slices.ContainsFunc(f.facts, func(a fact) bool { return a.tok == tok && a.pos < 0 && a.known < f.byOp["void"][0].T0 })
+	if kind, _ := kindOf(tok); kind != 'd' || !f.began("void", by) {
+		return false
+	}
+	if f.wiped(by) || f.renamed(by) { // a backup may have only its beginning, and the earlier release went by the receipt
+		return !f.hadReceipt(tok, f.byOp["void"][0].T0)
+	}
+	whole := func(entry Entry) bool { return entry.Tok == tok && entry.State == "verified" }
+	return !f.hadReceipt(tok, by) && !slices.ContainsFunc(f.byOp["read"], func(e *Event) bool {
+		return e.T < by && e.Thread != nil && slices.ContainsFunc(e.Thread.Entries, whole)
+	})
+}
+
+func (f *file) hadReceipt(tok string, by float64) bool {
+	return slices.ContainsFunc(f.facts, func(a fact) bool { return a.tok == tok && a.pos < 0 && a.known < by })
 }
 
 // names holds a codename to one conversation, and a deleted conversation's ID to its end.

@@ -129,3 +129,17 @@ func TestARestoreExcusesNoChoiceInACellThatItLeavesAlone(t *testing.T) {
 		}
 	}
 }
+
+// A document is on its way when its source voids the codename, at 100. An editor reads at 110.
+func TestAVoidingExcusesNoDocumentThatAnEditorSawWhole(t *testing.T) {
+	const tok = "s00d001q00001"
+	for state, excused := range map[string]bool{"unfinished": true, "verified": false} {
+		f := &file{byOp: map[string][]*Event{
+			"void": {{Kind: "source", Op: "void", T0: 100, T: 101}},
+			"read": {{Kind: "editor", Op: "read", T0: 110, T: 111, Thread: &Thread{Entries: []Entry{{Tok: tok, State: state}}}}},
+		}}
+		if f.cancelledByVoiding(tok, 200) != excused {
+			t.Errorf("the loss of a document that was %s is excused: %t", state, !excused)
+		}
+	}
+}

@@ -157,6 +157,18 @@ func TestASickNodeServesOnceTheOthersAreGone(t *testing.T) {
 	})
 }
 
+func TestASickNodeServesOnceTheOthersAreAsSick(t *testing.T) {
+	eachWorld(t, func(w *world, sick, _ *node) {
+		sick.troubles = []Kind{Service}
+		w.pass(time.Minute)
+		for _, n := range w.others(sick) {
+			n.troubles = []Kind{Service}
+		}
+		w.pass(time.Second)
+		w.expect(!sick.withdrawn, "it serves")
+	})
+}
+
 func TestANodeThatKeepsFallingSickStaysOutForLonger(t *testing.T) {
 	eachWorld(t, func(w *world, sick, _ *node) {
 		relapse := func() {
