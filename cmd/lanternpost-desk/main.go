@@ -78,7 +78,7 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := showCertificate(room.Node(), certificate); err != nil {
+	if err := errors.Join(showCertificate(room.Node(), certificate), room.Node().Register(cfg.backupMetric())); err != nil {
 		return errors.Join(err, room.Close())
 	}
 	go garbage.Bound(ctx, room.Node().LogMemory)

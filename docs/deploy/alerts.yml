@@ -155,6 +155,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found part of the bucket missing or damaged. Its log names it: restore that from a backup."
+      - alert: LanternpostBackupStale
+        # One backup holds every cell, so any desk's counts. A new newsroom has a day to make its first.
+        expr: min(lanternpost_backup_age_seconds) > 86400
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "No whole backup has been made for two days, or none yet. Run lanternpost-desk backup, and see why the daily one does not succeed."
       - alert: LanternpostRemindersFailing
         expr: lanternpost_reminder_failing == 1
         for: 30m
@@ -211,6 +218,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "In {{ $value | humanizeDuration }} browsers will refuse {{ $labels.instance }}. Renew its TLS certificate, and see in its log that it takes the new one."
+      - alert: WickTLSCertificateEnding
+        expr: wick_tls_certificate_seconds_left < 2 * 86400
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} has under two days left, or has ended. Renew it, and see in its log that it takes the new one."
       - alert: WickRootOnAServer
         expr: wick_intake_holds_root == 1
         for: 1h

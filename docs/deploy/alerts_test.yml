@@ -301,3 +301,28 @@ tests:
     promql_expr_test:
       - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickTLSCertificateEndsSoon", alertstate="firing"})'}
       - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickTLSCertificateEndsSoon", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_tls_certificate_seconds_left', values: 1000000+0x119 100000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickTLSCertificateEnding", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickTLSCertificateEnding", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - name: one desk makes a backup, makes the next six hours late, and then stops
+    interval: 5m
+    input_series:
+      - {series: 'lanternpost_backup_age_seconds{instance="desk1"}', values: 0+300x359 0+300x600}
+      - {series: 'lanternpost_backup_age_seconds{instance="desk2"}', values: Inf+0x960}
+    promql_expr_test:
+      - {eval_time: 29h, expr: 'count(ALERTS{alertname="LanternpostBackupStale", alertstate="firing"})'}
+      - {eval_time: 77h, expr: 'count(ALERTS{alertname="LanternpostBackupStale", alertstate="firing"})'}
+      - {eval_time: 79h, expr: 'count(ALERTS{alertname="LanternpostBackupStale", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - name: no backup is ever made
+    interval: 5m
+    input_series:
+      - {series: 'lanternpost_backup_age_seconds', values: Inf+0x300}
+    promql_expr_test:
+      - {eval_time: 23h, expr: 'count(ALERTS{alertname="LanternpostBackupStale", alertstate="firing"})'}
+      - {eval_time: 25h, expr: 'count(ALERTS{alertname="LanternpostBackupStale", alertstate="firing"})', exp_samples: [{value: 1}]}
