@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -132,8 +131,12 @@ func (d *Desk) invited(ctx context.Context, token string) (invitee, error) {
 	if !inv.Issued.After(suspended) {
 		return in, errRestoredInvitation
 	}
+	r, err := d.roster(ctx)
+	if err != nil {
+		return in, err
+	}
 	in.old, in.entry, err = d.holder(ctx, inv.Name)
-	if err == nil && (note.Ended || !inv.Issued.After(in.old.Changed) || d.latest().Sub(inv.Issued) > inviteLifetime) {
+	if err == nil && (note.cancelled(r) || !inv.Issued.After(in.old.Changed) || d.latest().Sub(inv.Issued) > inviteLifetime) {
 		err = errInvitation
 	}
 	return in, err
@@ -144,6 +147,7 @@ func (d *Desk) enrol(v *visit, inv invitee, passphrase, secret, code string) (er
 	if err := v.checkVersionOf(inv.old); err != nil {
 		return err
 	}
+	passphrase = plainPassphrase(passphrase)
 	if utf8.RuneCountInString(passphrase) < minPassphrase {
 		return badInput(fmt.Sprintf("The passphrase needs at least %d characters. Four or five unrelated words are easy to remember.", minPassphrase))
 	}
@@ -263,7 +267,7 @@ func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trus
 func (a *account) matchCode(code string, now time.Time) (step int64, matches bool) {
 	present := now.Unix() / codePeriod
 	for step := max(present-1, a.Step+1); step <= present+1; step++ {
-		if hotp.Validate(strings.ReplaceAll(code, " ", ""), uint64(step), a.Secret) {
+		if hotp.Validate(plainCode(code), uint64(step), a.Secret) {
 			return step, true
 		}
 	}

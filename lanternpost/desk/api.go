@@ -1,13 +1,18 @@
 package desk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
+	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/invisible"
@@ -91,13 +96,31 @@ func entryOf(e lanternpost.Entry) entryJSON {
 func withBody[T any](fn func(*visit, T) error) func(*visit) error {
 	return func(v *visit) error {
 		var body T
-		dec := json.NewDecoder(v.r.Body)
-		dec.DisallowUnknownFields()
-		if err := dec.Decode(&body); err != nil {
+		if err := readJSON(v.r.Body, &body); err != nil {
 			return badInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
 		}
 		return fn(v, body)
 	}
+}
+
+// readJSON refuses what the decoder alone would garble, or leave unread.
+func readJSON(r io.Reader, into any) error {
+	text, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	if !utf8.Valid(text) {
+		return errors.New("it is not UTF-8")
+	}
+	dec := json.NewDecoder(bytes.NewReader(settings.WithoutMark(text)))
+	dec.DisallowUnknownFields()
+	if err := dec.Decode(into); err != nil {
+		return err
+	}
+	if _, err := dec.Token(); err != io.EOF {
+		return errors.New("there is more after the first value")
+	}
+	return nil
 }
 
 func (d *Desk) apiLogin(v *visit, body struct{ Name, Passphrase, Code string }) error {

@@ -21,6 +21,11 @@ type invitationNote struct {
 // Key names the invitation in a form, and is of no use in its place.
 func (n invitationNote) Key() string { return fmt.Sprintf("%s.%d", n.Name, n.Issued.UnixMicro()) }
 
+// cancelled is also true while its maker is no administrator, who could otherwise keep a way back in.
+func (n invitationNote) cancelled(r roster) bool {
+	return n.Ended || n.By != "" && !(r.has(n.By) && r[nameOf(n.By)].Admin)
+}
+
 func (d *Desk) noteKey(inv invitation) string {
 	return fmt.Sprintf(invitationPrefix+"%x", d.cfg.Key.sign("invitation note", []byte(invitationNote{invitation: inv}.Key()))[:16])
 }
@@ -47,7 +52,7 @@ func (d *Desk) openInvitations(ctx context.Context, r roster) (open []invitation
 	entries, err := d.entries(ctx, invitationPrefix, "", unlimited)
 	for _, e := range entries {
 		n := decoded[invitationNote](e.Value)
-		if e.Key == d.noteKey(n.invitation) && !n.Ended && d.latest().Before(n.Expires) && n.Issued.After(r[n.Name].Changed) {
+		if e.Key == d.noteKey(n.invitation) && !n.cancelled(r) && d.latest().Before(n.Expires) && n.Issued.After(r[n.Name].Changed) {
 			open = append(open, n)
 		}
 	}

@@ -1,11 +1,12 @@
 package desk
 
-// Labels that differ only in case, or in how their letters are encoded, are one label. Each conversation keeps
+// Labels that differ only in case, in spaces, or in how their letters are encoded, are one label. Each conversation keeps
 // the spelling that it was given.
 
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -14,8 +15,13 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
+// plainLabel is a label as it looks. One that is pasted from a tip must not keep that tip's invisible marks.
+func plainLabel(typed string) string {
+	return strings.Join(strings.Fields(invisible.Remove(typed)), " ")
+}
+
 func labelKey(label string) string {
-	return norm.NFKC.String(caseless.String(norm.NFKC.String(invisible.Remove(label))))
+	return norm.NFKC.String(caseless.String(norm.NFKC.String(plainLabel(label))))
 }
 
 // spelling returns a label as it is among some, and whether it is.

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"html/template"
 	"net/url"
-	"strings"
 
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/landing"
@@ -108,7 +107,7 @@ func (d *Desk) peopleForm(v *visit) (err error) {
 }
 
 func (d *Desk) inviteForm(v *visit) error {
-	p := peoplePage{Name: strings.ToLower(strings.TrimSpace(v.r.PostForm.Get("name"))), Admin: v.r.PostForm.Has("admin")}
+	p := peoplePage{Name: plainName(v.r.PostForm.Get("name")), Admin: v.r.PostForm.Has("admin")}
 	path, err := d.invite(v, p.Name, p.Admin)
 	if err != nil {
 		return d.renderPeople(v, p, err)

@@ -106,6 +106,23 @@ func TestAnInvitationKeepsARoleAndCanBeCancelled(t *testing.T) {
 	ada.lack("/people", `name="cancel"`)
 }
 
+func TestWhoeverIsNoLongerAnAdministratorLeavesNoInvitationOpen(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.editor("ada", true)
+	for name, change := range map[string]string{"bo": "remove", "cy": "demote"} {
+		c.at(0)
+		leaver := c.editor(name, true)
+		_, link, _ := strings.Cut(leaver.want(200, "POST", "/people", url.Values{"name": {"spare"}, "admin": {"on"}}), "/join/")
+		token, _, _ := strings.Cut(link, "<")
+		c.at(1)
+		c.stranger().want(200, "GET", "/join/"+token, nil)
+		ada.want(200, "POST", "/people", url.Values{change: {name}})
+		c.at(0)
+		c.stranger().want(403, "POST", "/join/"+token, c.joining(), "cancelled")
+		ada.lack("/people", `name="cancel"`)
+	}
+}
+
 // A change that was given up is on its way as a write that names a version, or as a form.
 func TestNoEarlierChangeIsMadeOnceAnAccountIsSettled(t *testing.T) {
 	c := openCells(t, 2, 1)
