@@ -125,7 +125,7 @@ func (c config) checkCertificate(context.Context) (string, error) {
 		return "", fmt.Errorf("%w: %s", err, certificateRemedy)
 	}
 	found := fmt.Sprintf("it is good for %s until %s", c.host(), leaf.NotAfter.UTC().Format(time.DateOnly))
-	if advice := certfile.Advice(leaf, time.Now()); advice != "" {
+	if advice := certfile.Advice(files.Chain(), time.Now()); advice != "" {
 		found = fmt.Sprintf("it is good for %s, but %s", c.host(), advice)
 	}
 	for _, other := range c.OtherHosts { // which may be only for monitors

@@ -130,7 +130,7 @@ func (c config) archive() (newsroom.Archive, error) {
 	if c.Bucket == nil {
 		return nil, nil
 	}
-	text, err := os.ReadFile(c.Bucket.Credentials)
+	text, err := settings.ReadText(c.Bucket.Credentials)
 	keys := strings.Fields(string(text))
 	if err != nil || len(keys) != 2 {
 		return nil, errors.Join(errors.New("set the bucket's credentials to a file of two lines: the access key, then the secret key"), err)

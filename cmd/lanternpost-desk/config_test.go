@@ -1,8 +1,13 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+
+	"example.org/wick/internal/rigs/must"
 )
 
 const minimal = "intake = 'intake.toml'\nlisten = '127.0.0.1:8443'\n"
@@ -21,6 +26,27 @@ func TestConfigErrorsSayWhatToDo(t *testing.T) {
 		if err := new(config).parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want %q, got %v", text, want, err)
 		}
+	}
+}
+
+func TestCredentialsAreReadAsNotepadSavesThem(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must.Succeed(t, os.WriteFile("credentials", []byte("\ufeffuser \r\nsecret\r\n"), 0o600))
+	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.Header.Get("Authorization"), "Credential=user/") {
+			t.Errorf("it signs as %q", r.Header.Get("Authorization"))
+		}
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("X-Amz-Request-Id", "1")
+	}))
+	defer bucket.Close()
+	var c config
+	must.Succeed(t, c.parse([]byte(minimal+"[bucket]\nurl = '"+bucket.URL+"/tips'\nregion = 'here'\ncredentials = 'credentials'")))
+	must.Succeed(t, must.Get(c.archive())(t).Put(t.Context(), "minutes", 0, []byte{1}))
+
+	mail := mailSettings{Server: "localhost:587", From: "a@example.org", To: []string{"b@example.org"}, Credentials: "credentials"}
+	if m := must.Get(mail.channel())(t); m.User != "user" || m.Password != "secret" {
+		t.Errorf("it would sign in as %q, with %q", m.User, m.Password)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/mail"
-	"os"
 	"strings"
 
 	"example.org/wick/internal/base/settings"
@@ -76,16 +75,16 @@ func (s mailSettings) channel() (m remind.Mail, err error) {
 		return m, errors.New(`set to to a list of addresses, such as ["editors@example.org"]`)
 	}
 	if s.Credentials != "" {
-		text, err := os.ReadFile(s.Credentials)
+		text, err := settings.ReadText(s.Credentials)
 		lines := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' || r == '\r' }) // a password may have spaces
 		if err != nil || len(lines) != 2 {
 			return m, errors.Join(errors.New("set credentials to a file of two lines: the user, then the password"), err)
 		}
-		m.User = lines[0]
+		m.User = strings.TrimSpace(lines[0])
 		m.Password = lines[1]
 	}
 	if s.CA != "" {
-		text, err := os.ReadFile(s.CA)
+		text, err := settings.ReadText(s.CA)
 		m.Roots = x509.NewCertPool()
 		if err != nil || !m.Roots.AppendCertsFromPEM(text) {
 			return m, errors.Join(errors.New("set ca to a PEM file of certificates, or leave it out to use the system's"), err)

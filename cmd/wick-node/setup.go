@@ -71,7 +71,7 @@ func checkWeb(table *node.Web, address string) error {
 	if err := files.CheckPublic(host); err != nil {
 		return fmt.Errorf("browsers would refuse %s: %w", table.Certificate, err)
 	}
-	if advice := certfile.Advice(files.Leaf(), time.Now()); advice != "" {
+	if advice := certfile.Advice(files.Chain(), time.Now()); advice != "" {
 		fmt.Println(table.Certificate, advice)
 	}
 	return nil

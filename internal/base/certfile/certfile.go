@@ -3,6 +3,7 @@
 package certfile
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rsa"
@@ -11,10 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/base/settings"
 )
 
 const (
@@ -39,13 +43,22 @@ type Files struct {
 
 // Open reads a chain of certificates, and the key of the first.
 func Open(chain, key string, log *slog.Logger) (*Files, error) {
-	pair, err := tls.LoadX509KeyPair(chain, key)
+	pair, err := load(chain, key)
 	if err != nil {
 		return nil, err
 	}
 	f := &Files{chain: chain, key: key, log: log, warnings: rate.Sometimes{Interval: time.Hour}, current: &pair, read: time.Now()}
 	f.warn()
 	return f, nil
+}
+
+func load(chain, key string) (tls.Certificate, error) {
+	chainText, chainErr := settings.ReadText(chain)
+	keyText, keyErr := settings.ReadText(key)
+	if err := cmp.Or(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, fmt.Errorf("%w (both files must be PEM)", err)
+	}
+	return tls.X509KeyPair(chainText, keyText)
 }
 
 // Get is a [tls.Config.GetCertificate]. It keeps to the last good pair while the files are unreadable, or only one has been replaced.
@@ -58,7 +71,7 @@ func (f *Files) latest() *tls.Certificate {
 		return f.current
 	}
 	f.read = time.Now()
-	fresh, err := tls.LoadX509KeyPair(f.chain, f.key)
+	fresh, err := load(f.chain, f.key)
 	if err == nil {
 		f.current = &fresh
 	} else if !f.failing {
@@ -70,7 +83,7 @@ func (f *Files) latest() *tls.Certificate {
 }
 
 func (f *Files) warn() {
-	if advice := Advice(f.current.Leaf, time.Now()); advice != "" {
+	if advice := Advice(chainOf(f.current), time.Now()); advice != "" {
 		f.warnings.Do(func() { f.log.Warn("the TLS certificate "+advice, "file", f.chain) })
 	}
 }
@@ -78,19 +91,37 @@ func (f *Files) warn() {
 // Leaf returns the certificate that is in use.
 func (f *Files) Leaf() *x509.Certificate { return f.latest().Leaf }
 
-// SecondsLeft is for a metric.
-func (f *Files) SecondsLeft() float64 { return time.Until(f.Leaf().NotAfter).Seconds() }
+// Chain returns that certificate, and then its issuers.
+func (f *Files) Chain() []*x509.Certificate { return chainOf(f.latest()) }
 
-// Advice completes a sentence about a certificate that has ended or soon will. It is empty otherwise.
-func Advice(leaf *x509.Certificate, now time.Time) string {
-	day := leaf.NotAfter.UTC().Format(time.DateOnly)
-	switch left := leaf.NotAfter.Sub(now); {
+func chainOf(pair *tls.Certificate) []*x509.Certificate {
+	issuers, _ := x509.ParseCertificates(slices.Concat(pair.Certificate[1:]...)) // a check names one that is damaged
+	return append([]*x509.Certificate{pair.Leaf}, issuers...)
+}
+
+func firstToEnd(chain []*x509.Certificate) *x509.Certificate {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+}
+
+// SecondsLeft is for a metric. A chain is good only until the first of its certificates ends.
+func (f *Files) SecondsLeft() float64 { return time.Until(firstToEnd(f.Chain()).NotAfter).Seconds() }
+
+// Advice completes a sentence about a certificate whose chain has ended or soon will. It is empty otherwise.
+func Advice(chain []*x509.Certificate, now time.Time) string {
+	first := firstToEnd(chain)
+	advice := first.NotAfter.UTC().Format(time.DateOnly) + ": renew it"
+	switch left := first.NotAfter.Sub(now); {
 	case left < 0:
-		return "expired on " + day + ": renew it"
+		advice = "expired on " + advice
 	case left < WarnWithin:
-		return "expires on " + day + ": renew it"
+		advice = "expires on " + advice
+	default:
+		return ""
 	}
-	return ""
+	if first != chain[0] {
+		return "has an issuer whose own certificate " + advice
+	}
+	return advice
 }
 
 // CheckPublic fails unless a browser that trusts what this machine does would accept the certificate for a host.

@@ -105,3 +105,24 @@ func TestARenewalCountsOnlyOnceBothFilesAreThere(t *testing.T) {
 		t.Error("the renewal was not taken")
 	}
 }
+
+func TestAnIssuerThatEndsFirstIsWarnedOf(t *testing.T) {
+	files, log := open(t, func(d *draft) { d.issuer.NotAfter = time.Now().AddDate(0, 0, 10) })
+	if !strings.Contains(log.String(), "an issuer whose own certificate expires on") || files.SecondsLeft() > WarnWithin.Seconds() {
+		t.Errorf("%.0f s are left, and the log says %q", files.SecondsLeft(), log)
+	}
+}
+
+func TestFilesAreReadAsNotepadSavesThem(t *testing.T) {
+	chain, key := write(t, func(*draft) {})
+	for _, path := range []string{chain, key} {
+		text := string(must.Get(os.ReadFile(path))(t))
+		must.Succeed(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n")), 0o600))
+	}
+	log := slog.New(slog.DiscardHandler)
+	must.Succeed(t, must.Get(Open(chain, key, log))(t).CheckPrivate(host))
+	must.Succeed(t, os.WriteFile(key, []byte("\xff\xfe-\x00-\x00"), 0o600))
+	if _, err := Open(chain, key, log); err == nil || !strings.Contains(err.Error(), "key.pem: this is not UTF-8") {
+		t.Errorf("a key in UTF-16 gives %v", err)
+	}
+}

@@ -3,6 +3,7 @@ package settings
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"unicode"
 	"unicode/utf8"
 
@@ -12,11 +13,22 @@ import (
 // WithoutMark takes off the byte-order mark with which some editors begin UTF-8.
 func WithoutMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
 
+const notUTF8 = "this is not UTF-8 text, and may be UTF-16: save the file as UTF-8"
+
+// ReadText reads a file of keys, certificates or passwords, which a person may have saved with any editor.
+func ReadText(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if bytes.IndexByte(text, 0) >= 0 {
+		return nil, fmt.Errorf("%s: %s", path, notUTF8)
+	}
+	return WithoutMark(text), err
+}
+
 // oddity names the character or the encoding that the decoder stopped at, if that is not plain ASCII.
 // The decoder itself names only a first byte, as if that were a letter.
 func oddity(text []byte, bad *toml.DecodeError) string {
 	if bytes.IndexByte(text, 0) >= 0 {
-		return "this is not UTF-8 text, and may be UTF-16: save the file as UTF-8"
+		return notUTF8
 	}
 	line, column := bad.Position()
 	lines := bytes.Split(text, []byte("\n"))

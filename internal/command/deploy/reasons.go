@@ -90,7 +90,7 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 		notes = append(notes, "its certificate ends on "+c.Until.UTC().Format(time.DateOnly)+": renew it with the root")
 	}
 	if c, shown := s.certificates.Load(n.Identity); shown {
-		if advice := certfile.Advice(c.(*x509.Certificate), now); advice != "" {
+		if advice := certfile.Advice(c.([]*x509.Certificate), now); advice != "" {
 			notes = append(notes, "its certificate for the web "+advice)
 		}
 	}

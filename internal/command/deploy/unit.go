@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,16 +12,24 @@ import (
 
 const deskUnitFile = "lanternpost-desk.service"
 
+// closedFolders are those that the unit hides from a desk, and the one that install.sh overwrites.
+var closedFolders = []string{"/home", "/root", "/run/user", "/tmp", "/var/tmp", "/etc/wick"}
+
 // deskUnit returns the desk's unit, with leave to write in each of the folders that hosts.toml has put elsewhere.
-// Under the unit all else is read-only. That includes /etc/wick, which install.sh overwrites.
+// Under the unit all else is read-only.
 func deskUnit(folders ...any) ([]byte, error) {
 	shipped, err := deployfiles.Files.ReadFile(deskUnitFile)
 	more := ""
 	for _, setting := range folders {
 		folder, _ := setting.(string)
-		folder = path.Clean(folder)
-		if path.IsAbs(folder) && !strings.HasPrefix(folder+"/", "/var/lib/wick/") && !strings.HasPrefix(folder+"/", "/etc/wick/") {
-			more += " " + strconv.Quote(strings.ReplaceAll(folder, "%", "%%"))
+		under := func(top string) bool { return strings.HasPrefix(path.Clean(folder)+"/", top+"/") }
+		switch {
+		case folder == "" || under("/var/lib/wick"):
+		case !path.IsAbs(folder) || slices.ContainsFunc(closedFolders, under):
+			return nil, fmt.Errorf("a desk's service could not write in %q: give a whole path, such as one under /var/lib/wick or /srv, and none under %s",
+				folder, strings.Join(closedFolders, ", "))
+		default:
+			more += " " + strconv.Quote(strings.ReplaceAll(path.Clean(folder), "%", "%%"))
 		}
 	}
 	lines := strings.Split(string(shipped), "\n")

@@ -118,7 +118,7 @@ func MakeIdentity(path string) error {
 
 // LoadIdentity reads what SaveIdentity wrote.
 func LoadIdentity(path string) (*link.Identity, error) {
-	text, err := os.ReadFile(path)
+	text, err := settings.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no identity at %s; make one with `wick-node keygen %[1]s`", path)
 	}

@@ -63,11 +63,11 @@ func Dialer(dial link.DialFunc) link.DialFunc {
 	}
 }
 
-// CertificateOf returns the ordinary certificate behind a connection that [Dialer] has made, or nil.
-func CertificateOf(conn net.Conn) *x509.Certificate {
+// ChainOf returns the ordinary certificates behind a connection that [Dialer] has made, or nil.
+func ChainOf(conn net.Conn) []*x509.Certificate {
 	if w, is := conn.(*webSocket); is {
 		if outer, is := w.Conn.(*tls.Conn); is {
-			return outer.ConnectionState().PeerCertificates[0]
+			return outer.ConnectionState().PeerCertificates
 		}
 	}
 	return nil

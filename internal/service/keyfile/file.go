@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -42,14 +41,14 @@ type contents struct {
 
 // Load reads either kind of file.
 func Load(path string) (*Keys, error) {
-	text, err := os.ReadFile(path)
+	text, err := settings.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no service key at %s; copy it from another node, or for a new service run `wick keygen --service %[1]s`", path)
 	}
 	if err != nil {
 		return nil, err
 	}
-	k, err := parse(string(settings.WithoutMark(text)))
+	k, err := parse(string(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
