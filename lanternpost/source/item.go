@@ -129,6 +129,8 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 	case e.Standing == lanternpost.Arrived:
 		item.State = l.Say("Received in full by the newsroom")
 		item.Receipt = d.Hash.String()
+	case e.Standing == lanternpost.Unconfirmed && arrived:
+		item.Receipt = d.Hash.String()
 	case e.Standing == lanternpost.Failed:
 		item.State = l.Say("Did not arrive whole: send it again")
 	case item.Tone != Waiting:
