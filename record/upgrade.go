@@ -52,8 +52,8 @@ func (p *person) nameLight() {
 // upgrade follows docs/upgrades.md. Any node or source that a fault restarts meanwhile has the new release too.
 func (s *storm) upgrade(r *rand.Rand) {
 	e := Event{Kind: "fault", Op: "upgrade", Node: names(s.desks), T0: now()}
-	earlier.Store(nil)
 	s.listCells()
+	earlier.Store(nil)
 	for _, n := range s.nodes {
 		within(90, func() bool { return s.hit("stop", []*node{n}, 0, s.halt(syscall.SIGTERM, []*node{n})) })
 	}

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/remind"
 )
@@ -50,7 +51,12 @@ func (c checkCmd) Run(ctx context.Context) error {
 	list.try("file", func(context.Context) (string, error) {
 		return "it and the intake's can be read", node.CheckAddresses(cfg.Listen)
 	})
-	list.try("keys", func(context.Context) (string, error) { return intake.CheckKey(cfg.node) })
+	list.try("keys", func(context.Context) (string, error) {
+		if err := keyfile.RequireList(cfg.node.Key, time.Now()); err != nil {
+			return "", err
+		}
+		return intake.CheckKey(cfg.node)
+	})
 	list.try("node", func(context.Context) (string, error) { return intake.CheckStart(cfg.node) })
 	if c.Offline {
 		list.tryFiles(cfg)

@@ -3,11 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/service/keyfile"
 )
 
 type keyCells struct {
@@ -35,12 +33,4 @@ func (c *keyCells) Run() error {
 	}
 	fmt.Println("Give the nodes their new file, and restart them one at a time. The first to start publishes the list.")
 	return nil
-}
-
-// noteMissingList tells the operator if the node's key file has no list of cells.
-func (s *service) noteMissingList(w io.Writer) {
-	keys, err := keyfile.Load(s.cfg.Key)
-	if err == nil && !keys.Charter.Cells.IsList() {
-		fmt.Fprintln(w, "This key file does not list the cells. Until one does, a mistyped codename waits: see \"The list of cells\" in docs/keys.md.")
-	}
 }

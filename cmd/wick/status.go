@@ -49,7 +49,6 @@ func (c *clusterStatus) printOnly(ctx context.Context, w io.Writer, counts func(
 		return err
 	}
 	states := s.inspectAll(ctx)
-	defer s.noteMissingList(w)
 	for _, state := range states {
 		state.keepOnly(counts)
 	}

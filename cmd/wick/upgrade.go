@@ -49,7 +49,6 @@ func (c *clusterFinishUpgrade) Run(ctx context.Context) error {
 	if u.paused {
 		fmt.Println("The nodes now convert it, and serve again once `wick cluster status` succeeds.")
 	}
-	s.noteMissingList(os.Stdout)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -75,7 +76,7 @@ func (f *folder) certifyDesks(root string) error {
 		}
 		desk.Service = hex.EncodeToString(keys.Charter.Address[:])
 	}
-	return nil
+	return keyfile.RequireList(f.path(serviceFile), time.Now())
 }
 
 // signDesks has the root certify the desks, and no longer those that have left this folder's list.

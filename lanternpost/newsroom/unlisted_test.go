@@ -1,0 +1,30 @@
+package newsroom_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// It could tell no source that its codename is unknown.
+func TestNoDeskTakesSourcesOnKeysThatDoNotListTheCells(t *testing.T) {
+	dir := t.TempDir()
+	root := filepath.Join(dir, "root.key")
+	nodes := filepath.Join(dir, "service.key")
+	must.Succeed(t, os.WriteFile(root, []byte(strings.Repeat("07", 32)), 0o600)) // as an earlier release wrote it
+	must.Succeed(t, intake.Certify(root, nodes, intake.Order{Add: []intake.Identity{{1}}}))
+	for _, key := range []string{root, nodes} {
+		_, err := newsroom.Open(t.Context(), newsroom.Config{Intake: intake.Config{Key: key}})
+		if err == nil || !strings.Contains(err.Error(), "wick key cells") {
+			t.Errorf("%s gives %v", key, err)
+		}
+	}
+	must.Succeed(t, keyfile.RequireList(nodes, time.Now().AddDate(2, 0, 0))) // its certificates have run out
+}
