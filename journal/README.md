@@ -86,6 +86,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
 - [folding](folding.md): history goes to the bucket, and not to a store on each node, which wrote six times its size; ended conversations share keys.
+- [used-secrets](used-secrets.md): a beginning that may not be fresh asks the cells that answer; waiting for all would stop newcomers.
+- [knocking-after-a-restore](knocking-after-a-restore.md): knocks queued behind a whole new stock, so a lost session looked connected.
 - [listed-cells](listed-cells.md): the root signs the list of cells, since no cluster could infer it after a restore; keys with no list give no "unknown".
 - [permanent-names](permanent-names.md): a conversation has a random ID and one box of records, so no return copies and no salvage guesses.
 - [device](device.md): a source keeps one folder and asks by ID what the newsroom has; what a shard tells; the simulation of both ends.

@@ -18,8 +18,9 @@ Nor does a source guess any longer, after two minutes, that a cell which is off 
 | take it as cell 0 alone | Wrong for a service of several, and no file shows which kind a service is: a cell's key file may be older than the next cell. |
 | go on reading the register | It keeps the mechanism, and 213 with it. |
 | let `wick network init` or `join` sign a first list | A folder knows only its own cell and its guests. A list with a cell missing is worse than none. |
-| refuse to start | The upgrade would wait for the root, and stop all for the sake of mistyped codenames. |
-| serve, and say that the list is incomplete | Built. Nothing is called unknown until the operator has named the cells, once. |
+| serve, and say that the list is incomplete | Built first, and still so for other services. But a newsroom whose operator missed the step kept a mistyped or deleted codename waiting with no word. |
+| have `finish-upgrade` refuse | It comes when the service is already paused, and the root may be in a safe. A restored backup, or a new cell on old keys, never runs it. |
+| have a desk refuse to start | Built. `wick network init` and `lanternpost-desk check` refuse first, while the earlier release still serves. Keys whose certificates have run out are let through: no source can come, and their root may be lost. |
 
 A node that holds the root could have listed its own cell, which would have spared the simple way one command. But two that start together sign lists of which neither has the other, and a card signed from the untouched root drops both.
 

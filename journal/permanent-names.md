@@ -40,7 +40,7 @@ It now counts from the warm-up's end. The welcomes of the sessions that churn br
 
 - After a salvage that loses part of a conversation, a source whose history is withheld sees its folded messages as lost too.
 - A codename that is deleted, begun again, and then voided or withheld, opens its first history after a restore from before the deletion. Only a memo under the lookup key would mend it.
-- A program that calls `lanternpost.Open` with a used secret and no `Return`, while that secret's cell is down, gets a second conversation. Package `source` cannot do that.
+- A program that calls `lanternpost.Open` with a used secret and no `Return`, while that secret's cell is down, gets a [second conversation](used-secrets.md). Package `source` cannot do that.
 - A salvage that takes back a head, its spare and the copy of its restriction together, to the same earlier state, cannot be noticed.
 - A message from before level 5 is told from another text under its `id` by a CRC-32 alone.
 - A converted conversation's ID is its lookup key, so a voiding must change it.

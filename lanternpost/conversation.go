@@ -22,9 +22,14 @@ type Config struct {
 	Wick   wick.Config
 	Secret Secret
 	// Return asks for the conversation that the newsroom already has under the secret, and ends its old session.
-	// It matters only if Dir is empty. Leave it false only for a secret that has just been drawn, and never for one that
-	// a person has typed. A beginning asks only its own cell, and returns if that has the secret's conversation.
+	// It matters only if Dir is empty. Without it a conversation begins, unless a cell that answers has the secret's.
+	// So set it for any secret that a person has typed: only a return waits for a cell that is down.
 	Return bool
+	// Fresh says that the secret has just been drawn, so a beginning need ask no other cell.
+	//
+	// It saves the newsroom a call to each, and the source up to 2 s when one has just gone down. Off because a used secret
+	// could then get a second conversation. See journal/used-secrets.md.
+	Fresh  bool
 	Events Events
 }
 

@@ -126,3 +126,24 @@ func TestAnOldFolderRepeatsNoDenial(t *testing.T) {
 		t.Error("it has another conversation")
 	}
 }
+
+// The program does not ask to return, and comes to another cell, as when its own is closed or full.
+func TestAUsedSecretGetsItsConversationFromAnotherCell(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	first := r.BeginIn(0)
+	first.Say("tip")
+	must.Succeed(t, first.WaitSent(ctx))
+
+	second := r.Open(lanternpost.Config{Secret: first.Config.Secret, Wick: wick.Config{Cell: new(wick.Cell(1))}})
+	second.Say("more")
+	must.Succeed(t, second.WaitReady(ctx))
+	must.Succeed(t, second.WaitSent(ctx))
+	if history := must.Get(second.History(ctx))(t); second.ID != first.ID || len(history) != 2 {
+		t.Errorf("it has conversation %v for %v, with %v", second.ID, first.ID, history)
+	}
+
+	r.Stop(0)
+	r.BeginIn(1) // a cell that is down holds up no newcomer
+}

@@ -136,7 +136,7 @@ func serveCrowd(ctx context.Context) error {
 	var c crowd
 	for number := o.First; number <= o.Last; number++ {
 		s := source{crowd: &c, size: o.Size, leaves: o.LeaveEvery > 0 && number%o.LeaveEvery == 0}
-		cfg := lanternpost.Config{Wick: wick.Config{Network: network, Proxy: wick.NoProxy, Dir: filepath.Join(o.Dir, fmt.Sprint(number))}}
+		cfg := lanternpost.Config{Fresh: true, Wick: wick.Config{Network: network, Proxy: wick.NoProxy, Dir: filepath.Join(o.Dir, fmt.Sprint(number))}}
 		rand.Read(cfg.Secret[:])
 		time.AfterFunc(time.Duration(number-o.First)*o.OpenEvery, func() {
 			if err := s.run(ctx, address, cfg, released); err != nil {

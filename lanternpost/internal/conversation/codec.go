@@ -213,7 +213,7 @@ func (a *Attachment) fields(c *codec) {
 	numbers(c, &a.Chat)
 	numbers(c, &a.Replay, &a.Replayed, &a.Fresh, &a.Told, &a.Bearing.Answered)
 	numbers(c, &a.Welcome, &a.Bearing.Taken, &a.Bearing.Given)
-	c.flags(&a.Owed, &a.Unavailable, &a.Withheld)
+	c.flags(&a.Owed, &a.Unavailable, &a.Withheld, &a.Search)
 	c.blob(&a.Notices)
 	list(c, &a.Uploads, func(u *Upload) {
 		numbers(c, &u.Stream)

@@ -29,7 +29,7 @@ func Begin(v *VisitStep, w World) *Step {
 	s.Stage = Claiming
 	s.Lookup = v.Lookup
 	s.Era = w.Era
-	s.Attachment = Attachment{Session: w.Session, Chat: v.Chat}
+	s.Attachment = Attachment{Session: w.Session, Chat: v.Chat, Search: v.search}
 	if v.saved != nil {
 		s.tx.Delete(VisitKey)
 	}

@@ -135,6 +135,8 @@ type Attachment struct {
 	Unavailable bool `json:",omitempty"`
 	// Withheld says that the session was sent no history. One that has itself chosen [format.NoHistory] has had it all.
 	Withheld bool `json:",omitempty"`
+	// Search is as in [format.Hello].
+	Search bool `json:",omitempty"`
 	// Notices are frames that wait for the welcome, or for room.
 	Notices []byte   `json:",omitempty"`
 	Uploads []Upload `json:",omitempty"`

@@ -23,6 +23,7 @@ type VisitStep struct {
 	// Begins says that the source has asked for a new conversation. The caller is to give the visit to [Begin], and
 	// not to finish it.
 	Begins bool
+	search bool // as in its hello
 
 	tx     Tx
 	status wick.Status
@@ -120,6 +121,7 @@ func (v *VisitStep) greet() error {
 		v.Known = hello.Known
 	}
 	v.Begins = !hello.Return
+	v.search = hello.Search
 	v.Lookup = hello.LookupKey()
 	return v.tx.Release(v.Chat, used)
 }

@@ -31,7 +31,7 @@ func (d *Device) Leave(next Route) {
 	}
 }
 
-// Greet returns the first frames of a session, which has opened at a place. hello has only the proof.
+// Greet returns the first frames of a session, which has opened at a place. It completes the hello.
 func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	if !d.Next.Return {
 		d.Stage = Beginning

@@ -128,7 +128,7 @@ func (r *reader) frame(kind byte) Frame {
 }
 
 func (h Hello) appendBody(b []byte) []byte {
-	b = append(b, cmp.Or(h.Version, Version), bit(h.Return))
+	b = append(b, cmp.Or(h.Version, Version), bit(h.Return)|bit(h.Search)<<1)
 	b = order.AppendUint16(append(b, h.Proof[:]...), h.Revocations)
 	return append(b, h.Known[:]...)
 }
@@ -141,7 +141,9 @@ func (r *reader) hello() Hello {
 		r.rest = nil
 		return h
 	}
-	return Hello{h.Version, r.bit(), Proof(r.take(len(Proof{}))), r.uint16(), [16]byte(r.take(16))}
+	purpose := r.byte()
+	r.require(purpose <= 2)
+	return Hello{h.Version, purpose == 1, purpose == 2, Proof(r.take(len(Proof{}))), r.uint16(), [16]byte(r.take(16))}
 }
 
 func (e Entry) appendBody(b []byte) []byte {

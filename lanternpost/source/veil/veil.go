@@ -96,7 +96,7 @@ func (r *Route) Open(ctx context.Context, t Terms, v Visit) (*lanternpost.Conver
 	} else if v.Fast {
 		cfg.Pacing = wick.Fast
 	}
-	return lanternpost.Open(ctx, t.Address, lanternpost.Config{Wick: cfg, Secret: t.Secret, Return: v.Return})
+	return lanternpost.Open(ctx, t.Address, lanternpost.Config{Wick: cfg, Secret: t.Secret, Return: v.Return, Fresh: !v.Return})
 }
 
 // HangUp closes the connections that constant pacing has kept. Call it because of what the person does, and never the newsroom.
