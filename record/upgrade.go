@@ -92,7 +92,7 @@ func (s *storm) upgrade(r *rand.Rand) {
 // listCells has the root sign its first list of cells, and gives that to every desk.
 func (s *storm) listCells() {
 	key := filepath.Join(s.dir, "cell0", "service.key")
-	args := []string{"wick", "key", "cells", filepath.Join(s.dir, "root.key"), key}
+	args := []string{filepath.Join(s.dir, "bin", "wick"), "key", "cells", filepath.Join(s.dir, "root.key"), key}
 	for cell := range s.cells {
 		args = append(args, "--add", fmt.Sprint(cell))
 	}

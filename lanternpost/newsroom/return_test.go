@@ -201,7 +201,7 @@ func TestALateClaimLeavesNoPointerToAVoidConversation(t *testing.T) {
 	c := r.tip(secret)
 	must.Succeed(t, c.Void(r.ctx))
 	testnet.Eventually(t, "the head forgets its codename", func() bool { return must.Get(r.savedHead(r.ctx, boxOf(c)))(t).Lookup == lanternpost.ID{} })
-	must.Succeed(t, r.claim(r.ctx, boxOf(c), secret.ID()))
+	must.Succeed(t, r.claim(r.ctx, boxOf(c), secret.ID(), false))
 	if p := must.Get(r.pointer(r.ctx, secret.ID()))(t); p.exists() {
 		t.Errorf("the codename has a pointer to %v", p.Box)
 	}

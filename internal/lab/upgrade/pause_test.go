@@ -64,6 +64,7 @@ func TestPause(t *testing.T) {
 		t.Fatalf("%v: %s", err, said)
 	}
 	s.addOpenSessions(*sessions)
+	must.Get(s.run(this, "wick", "key", "cells", s.desks[0].intake.Key, "--add", "0"))(t)
 	for _, d := range s.desks {
 		d.start(this)
 	}
