@@ -83,7 +83,7 @@ func readOld(records Map) (h oldHead, log []OldEntry, err error) {
 // Convert returns the records that take the place of old ones, which may be none. tries are those of reconnections that were
 // given up, and may have the only copy of a reply. placeOf tells where a session was.
 //
-// Nothing that it converts goes again by itself. The next session is a return, whose history says what has arrived.
+// Nothing that it converts goes again by itself, unless a voiding waits. The next session is a return, whose history says what has arrived.
 func Convert(old Map, left Leftovers, tries []Map, placeOf func(session [16]byte) Place) (Map, error) {
 	h, log, err := readOld(old)
 	if err != nil {

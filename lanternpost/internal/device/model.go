@@ -6,7 +6,8 @@
 //  1. An entry is saved only once the newsroom has both welcomed the session and acknowledged the entry, or has said so.
 //  2. An entry that the newsroom lacks goes again by itself only if it was never shown as saved, and the conversation
 //     is the one that it was written for. If the device knew of no conversation, nothing must have left before.
-//  3. Otherwise the person decides. What they send again is a new entry, which refers to the old.
+//  3. Otherwise the person decides. What they send again is a new entry, which refers to the old. Whoever has asked
+//     for a voiding has decided: the messages that were then saved or on their way go before it.
 //
 // No entry ever leaves the log, or changes its position. This file has all that is stored.
 package device

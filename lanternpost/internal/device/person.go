@@ -61,6 +61,10 @@ func (d *Device) say(m Moment, e Entry, text []byte, replaced *Entry) (Entry, er
 	if err := d.admit(); err != nil {
 		return e, err
 	}
+	return d.queue(m, e, text, replaced)
+}
+
+func (d *Device) queue(m Moment, e Entry, text []byte, replaced *Entry) (Entry, error) {
 	if d.Weight[format.Message]+format.Weight(text) > format.MaxChat || d.Spans >= format.MaxSpans {
 		return e, ErrFull
 	}

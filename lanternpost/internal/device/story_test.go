@@ -297,3 +297,52 @@ func TestNumbersGoOnFromTheNewsroomsAcrossAGap(t *testing.T) {
 		t.Errorf("they are %v", got)
 	}
 }
+
+// wantWritten compares the messages and voidings that this session has written.
+func (k *tale) wantWritten(want ...string) {
+	k.t.Helper()
+	var got []string
+	for _, f := range k.written {
+		if e, ok := f.(format.Entry); ok {
+			got = append(got, string(e.Body))
+		} else if f == (format.Choice{Option: format.Void}) {
+			got = append(got, "void")
+		}
+	}
+	if !slices.Equal(got, want) {
+		k.t.Errorf("it writes %q, and not %q", got, want)
+	}
+}
+
+// The voiding erases the only copy.
+func TestAVoidingThatOutlastsItsSessionStillGoesAfterItsMessages(t *testing.T) {
+	voiding := func() *tale {
+		k := begin(t)
+		k.comeBack(verified(k.say("known to be lost")), welcome)
+		k.say("saved")
+		k.hear()
+		k.saved = 1
+		k.say("last words")
+		k.Choose(format.Void, 0)
+		k.hear()
+		return k
+	}
+	k := voiding()
+	for range 2 {
+		k.comeBack(format.Restored{Era: 2}, welcome)
+		k.wantWritten("last words", "saved", "void")
+	}
+	k = voiding()
+	k.comeBack(format.Welcome{Conversation: [16]byte{2}})
+	k.wantWritten("last words", "void")
+
+	old := Map{
+		oldHeadKey:             []byte(`{"Entries":2,"Choices":{"2":9}}`),
+		keyAt(oldLogPrefix, 0): []byte(`{"Text":"YQ=="}`),
+		keyAt(oldLogPrefix, 1): []byte(`{"Seq":1,"Text":"Yg=="}`),
+	}
+	records := must.Get(Convert(old, Leftovers{Unsent: []OldEntry{{Text: []byte("left alone")}}}, nil, nil))(t)
+	k = &tale{Device: must.Get(Load(records, [32]byte{}))(t), t: t}
+	k.comeBack(format.Entry{ID: format.LegacyID(format.Message, 0, []byte("a")), Kind: format.Message, Body: []byte("a")}, welcome)
+	k.wantWritten("b", "void")
+}

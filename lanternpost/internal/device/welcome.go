@@ -13,12 +13,14 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 	known := d.Conversation != ConversationID{}
 	changed := known && d.Conversation != w.Conversation
 	if d.Stage == Returning {
+		expected := d.expectedBeforeVoiding(changed)
 		if changed || !known && d.Early {
 			d.Held = d.Entries
 		}
 		d.judge(w.Withheld, changed)
 		d.noteReplacements()
 		d.takeUpMessages(w)
+		d.sayAgain(m, expected)
 		d.Count[format.Document] = max(d.Count[format.Document], int(w.Documents))
 		d.takeUpDocuments(m)
 		// A restore may have undone a choice, which then goes again.
@@ -122,6 +124,32 @@ func (d *Device) takeUpMessages(w format.Welcome) {
 			}
 			d.Outbox.Waiting++
 			d.weigh(e.Kind, d.Body(position))
+		}
+	}
+}
+
+// expectedBeforeVoiding returns the messages that were saved or on their way when the person asked for a voiding that is
+// still to go. That erases the folder, so they cannot wait for the person. What editors have deleted is left out.
+func (d *Device) expectedBeforeVoiding(changed bool) (positions []int) {
+	if !d.Choices[format.Void].Wanted {
+		return nil
+	}
+	justConverted := d.Converted && d.Conversation == ConversationID{}
+	for position := range d.Entries {
+		e := d.Entry(position)
+		onItsWay := justConverted && !d.Absent.Has(position)
+		if e.Kind == format.Message && !(changed && e.Saved) && (onItsWay || !d.Standing(e).Missing()) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// sayAgain sends those of some messages that are missing.
+func (d *Device) sayAgain(m Moment, positions []int) {
+	for _, position := range positions {
+		if old := d.Entry(position); d.wanting(old) {
+			d.queue(m, Entry{}, d.Body(position), &old) // one that no longer fits stays missing
 		}
 	}
 }
