@@ -2,6 +2,8 @@ package wick
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 
@@ -65,6 +67,12 @@ var (
 	// file gives. The file is stale, or something on the way answers in the gateways' place.
 	ErrNetworkFile = errors.New("the network file does not match the network that answers: " +
 		"get the latest from where you got this one, and if it is the same, try from another network")
+	// ErrCertificateDate means that a gateway's web certificate has run out, or has yet to begin, by this computer's clock.
+	ErrCertificateDate = errors.New("a gateway's web certificate is out of date: " +
+		"check this computer's date, and if that is right, wait for the network's operators to renew the certificate")
+	// ErrCertificate means that a gateway's web certificate is refused for any other reason.
+	ErrCertificate = errors.New("a gateway's web certificate is not trusted: " +
+		"something on this network may be reading secure connections, so try another")
 	// ErrClock means that this computer's clock is too far from the network's.
 	ErrClock = errors.New("this computer's clock is too far from the network's: " +
 		"set its date, time and time zone")
@@ -93,6 +101,8 @@ var (
 
 // diagnoseLink names the trouble behind the failure of a link to a gateway.
 func diagnoseLink(err error) error {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	invalid, _ := errors.AsType[x509.CertificateInvalidError](err)
 	switch {
 	case err == nil, errors.Is(err, context.Canceled):
 		return nil
@@ -106,6 +116,10 @@ func diagnoseLink(err error) error {
 		return ErrClock
 	case errors.Is(err, link.ErrWrongPeer), errors.Is(err, directory.ErrForged), errors.Is(err, port.ErrNoWeb):
 		return ErrNetworkFile
+	case invalid.Reason == x509.Expired:
+		return ErrCertificateDate
+	case untrusted:
+		return ErrCertificate
 	case errors.Is(err, sockets.ErrRefused):
 		return ErrPortRefused
 	case errors.Is(err, port.ErrNoDirectory):

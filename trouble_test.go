@@ -2,11 +2,19 @@ package wick_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"io"
+	"log"
 	"net"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -31,6 +39,24 @@ func editNetwork(cfg *wick.Config) *wick.Network {
 	return &network
 }
 
+// certifiedUntil has a source dial a web server whose certificate nobody has signed.
+func certifiedUntil(t *testing.T, end time.Time) func(*wick.Config) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{NotAfter: end}
+	certificate := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))(t)
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}}
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return func(cfg *wick.Config) {
+		cfg.Web = true
+		for i := range editNetwork(cfg).Gateways {
+			cfg.Network.Gateways[i].Web = "wss://" + server.Listener.Addr().String() + "/"
+		}
+	}
+}
+
 func TestEachKindOfTroubleIsNamed(t *testing.T) {
 	t.Parallel()
 	s := testservice.New(t, testnet.Options{Relays: 1}, intake.Config{}) // its intake node never starts
@@ -48,6 +74,8 @@ func TestEachKindOfTroubleIsNamed(t *testing.T) {
 		{"no intake node", s.Address, func(*wick.Config) {}, wick.ErrServiceDown},
 		{"unknown address", wick.Address{9}, func(*wick.Config) {}, wick.ErrUnknownService},
 		{"refused port", s.Address, refuse, wick.ErrPortRefused},
+		{"expired certificate", s.Address, certifiedUntil(t, time.Now().Add(-time.Hour)), wick.ErrCertificateDate},
+		{"untrusted certificate", s.Address, certifiedUntil(t, time.Now().Add(time.Hour)), wick.ErrCertificate},
 		{"no proxy there", s.Address, func(cfg *wick.Config) { cfg.Proxy = closedPort(t) }, wick.ErrProxy},
 		{"proxy with no way out", s.Address, func(cfg *wick.Config) {
 			refuse(cfg)

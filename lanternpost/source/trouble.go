@@ -42,6 +42,14 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 		advice:  words.New("Your copy of Lanternpost may be out of date: get the latest. If you have it, something here is answering in the network's place: try from somewhere else."),
 		details: words.New("Replace network.toml with the latest, and start Lanternpost again."),
 	},
+	wick.ErrCertificateDate: {
+		title:  words.New("The network's web certificate is out of date"),
+		advice: words.New("Check this computer's date. If it is right, only the network's operators can mend this, so try later."),
+	},
+	wick.ErrCertificate: {
+		title:  words.New("The network's web certificate is not trusted"),
+		advice: words.New("Something here may be reading secure connections: try from somewhere else. If it is the same everywhere, the network's operators must mend it."),
+	},
 	wick.ErrClock: {
 		title:  words.New("This computer's clock is wrong"),
 		advice: words.New("It is too far from the network's. Set the date, the time and the time zone."),
@@ -85,6 +93,9 @@ func troubled(l *words.Language, trouble error) Connection {
 		return Connection{Tone: Waiting, Title: l.Say("Not connected"), Advice: l.Say("Lanternpost keeps trying."), Details: trouble.Error()}
 	}
 	c := Connection{Tone: Waiting, Title: said.title.In(l), Advice: said.advice.In(l), Slow: trouble == wick.ErrSlowLink}
+	if inBrowser && trouble == wick.ErrUnreachable { // a browser does not say why a WebSocket has failed
+		c.Advice += " " + l.Say("If it is the same everywhere, the network may be down, or its web certificate out of date. Try later.")
+	}
 	if !inBrowser || c.Slow { // which is as true of Tor Browser
 		c.Details = said.details.In(l)
 	}

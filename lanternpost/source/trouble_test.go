@@ -14,7 +14,7 @@ import (
 func TestEachKindOfTroubleHasItsOwnWords(t *testing.T) {
 	titles := map[string]bool{connection(words.English, wick.Status{}, nil).Title: true}
 	for _, trouble := range []error{
-		wick.ErrProxy, wick.ErrProxyBlocked, wick.ErrUnreachable, wick.ErrPortRefused, wick.ErrNetworkFile,
+		wick.ErrProxy, wick.ErrProxyBlocked, wick.ErrUnreachable, wick.ErrPortRefused, wick.ErrNetworkFile, wick.ErrCertificate, wick.ErrCertificateDate,
 		wick.ErrClock, wick.ErrNetworkDown, wick.ErrUnknownService, wick.ErrServiceDown, wick.ErrBusy,
 		wick.ErrOutdated, wick.ErrServiceOutdated,
 	} {

@@ -58,6 +58,7 @@ func (s *Screens) keepTyped(f Form) {
 		}
 		if f.Has("text") && stored {
 			st.Draft = f.Get("text")
+			st.Unchosen = f.Get("file") != "" // a button that must act at once brings only the names
 		}
 	})
 }
