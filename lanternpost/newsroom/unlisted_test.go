@@ -18,7 +18,9 @@ func TestNoDeskTakesSourcesOnKeysThatDoNotListTheCells(t *testing.T) {
 	dir := t.TempDir()
 	root := filepath.Join(dir, "root.key")
 	nodes := filepath.Join(dir, "service.key")
-	must.Succeed(t, os.WriteFile(root, []byte(strings.Repeat("07", 32)), 0o600)) // as an earlier release wrote it
+	must.Get(intake.NewKey(root))(t)
+	secret, _, _ := strings.Cut(string(must.Get(os.ReadFile(root))(t)), "\n")
+	must.Succeed(t, os.WriteFile(root, []byte(secret), 0o600)) // as an earlier release wrote it
 	must.Succeed(t, intake.Certify(root, nodes, intake.Order{Add: []intake.Identity{{1}}}))
 	for _, key := range []string{root, nodes} {
 		_, err := newsroom.Open(t.Context(), newsroom.Config{Intake: intake.Config{Key: key}})
