@@ -1,6 +1,9 @@
 package sphinx
 
-import "bytes"
+import (
+	"bytes"
+	"sync"
+)
 
 // A Block lets its holder send one reply to the source that made it, without
 // learning where the source is.
@@ -35,26 +38,33 @@ func NewBlocks(specs []BlockSpec) ([]Block, error) {
 
 // NewBlocksWithStubs is [NewBlocks], and also returns each block's [Stub].
 func NewBlocksWithStubs(specs []BlockSpec) ([]Block, []Stub, error) {
-	drafts := make([]*draft, len(specs))
 	for i := range specs {
 		if err := specs[i].Path.check(); err != nil {
 			return nil, nil, err
 		}
-		drafts[i] = new(draft)
+	}
+	blocks := make([]Block, len(specs))
+	stubs := make([]Stub, len(specs))
+	drafts := make([]*draft, len(specs))
+	for i := range specs {
+		drafts[i] = blankDrafts.Get().(*draft)
 		drafts[i].init(&specs[i].Path, &specs[i].Seed)
 	}
 	exchange(drafts)
-	blocks := make([]Block, len(specs))
-	stubs := make([]Stub, len(specs))
 	for i, d := range drafts {
 		s := &specs[i]
 		b := &blocks[i]
 		s.Path[0].Ref.append(b[:0])
 		stubs[i] = d.wrap(b.header(), KindReply, s.To[:], s.Label[:])
 		*b.inner() = d.inner
+		*d = draft{}
+		blankDrafts.Put(d)
 	}
 	return blocks, stubs, nil
 }
+
+// blankDrafts are pooled, since a draft is five times the size of its block.
+var blankDrafts = sync.Pool{New: func() any { return new(draft) }}
 
 // A Stub is the start of the MAC with which a reply reaches its gateway. Only the block's maker can
 // foresee it. So the maker can name the reply to a gateway that has lost the key to its header.

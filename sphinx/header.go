@@ -60,7 +60,9 @@ func exchange(drafts []*draft) {
 				d.point = e.Public
 			}
 			d.hops[i].derive(&e.Public, &e.Shared)
-			e.Blind(&d.hops[i].blind)
+			if i < relays {
+				e.Blind(&d.hops[i].blind)
+			}
 		}
 	}
 }

@@ -20,27 +20,32 @@ type Exchange struct {
 }
 
 // Start sets the secret to an X25519 private key.
-func (e *Exchange) Start(scalar *[32]byte) {
-	e.eighth = *oneEighth
-	e.Blind(scalar)
-}
+func (e *Exchange) Start(scalar *[32]byte) { setEighth(&e.eighth, scalar) }
 
 // Blind multiplies the secret by an X25519 private key.
 func (e *Exchange) Blind(scalar *[32]byte) {
 	var s edwards25519.Scalar
-	_, _ = s.SetBytesWithClamping(scalar[:]) // the size is right
+	setEighth(&s, scalar)
+	for range 3 {
+		s.Add(&s, &s)
+	}
 	e.eighth.Multiply(&e.eighth, &s)
 }
 
-var (
-	oneHalf   = inverse(2)
-	oneEighth = inverse(8)
-)
-
-func inverse(n byte) *edwards25519.Scalar {
-	s, _ := new(edwards25519.Scalar).SetCanonicalBytes((&[32]byte{n})[:])
-	return s.Invert(s)
+// setEighth sets s to an eighth of the clamped key. That is below the group's order, so it needs no reduction.
+func setEighth(s *edwards25519.Scalar, key *[32]byte) {
+	var b [32]byte
+	for i := range len(b) - 1 {
+		b[i] = key[i]>>3 | key[i+1]<<5
+	}
+	b[31] = (key[31]&127 | 64) >> 3
+	_, _ = s.SetCanonicalBytes(b[:]) // it is below 2^252
 }
+
+var oneHalf = func() *edwards25519.Scalar {
+	two, _ := new(edwards25519.Scalar).SetCanonicalBytes((&[32]byte{2})[:])
+	return two.Invert(two)
+}()
 
 // A multiple is one multiplication of a known point.
 type multiple struct {

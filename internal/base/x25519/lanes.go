@@ -182,8 +182,11 @@ func (e *engine) comb(us []fraction, multiples []multiple) {
 		t := m.base.laneTable()
 		for row := range rows {
 			s.rows[row][lane] = &t[row]
-			for pass := range passes {
-				s.digits[pass][row][lane] = m.digits[pass][row]
+		}
+		for pass := range passes {
+			to := &s.digits[pass]
+			for row, digit := range &m.digits[pass] {
+				to[row][lane] = digit
 			}
 		}
 	}
