@@ -15,8 +15,9 @@ type Proof [32]byte
 
 // Earlier returns the proof that was in use so many revocations before p.
 func (p Proof) Earlier(revocations int) Proof {
+	label := append(make([]byte, 0, sha256.BlockSize), "lanternpost 1 earlier "...)
 	for range revocations {
-		p = sha256.Sum256(append([]byte("lanternpost 1 earlier "), p[:]...))
+		p = sha256.Sum256(append(label, p[:]...))
 	}
 	return p
 }
