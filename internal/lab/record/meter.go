@@ -33,8 +33,9 @@ type Sample struct {
 	Issued            int `json:"issued,omitempty"` // blocks that sources made
 
 	// The most for any one session.
-	HeldMax            int `json:"held_max,omitempty"`
-	CredentialBytesMax int `json:"credential_bytes_max,omitempty"`
+	HeldMax            int   `json:"held_max,omitempty"`
+	CredentialBytesMax int   `json:"credential_bytes_max,omitempty"`
+	LagMax             int64 `json:"lag_max,omitempty"` // microseconds that a source's timer waited for a processor
 }
 
 // A Meter gathers one process's counts, and writes a Sample each second.
@@ -56,6 +57,7 @@ func (m *Meter) Add(s Sample) {
 	c.DroppedByFault += s.DroppedByFault
 	c.DroppedByOverload += s.DroppedByOverload
 	c.Issued += s.Issued
+	c.LagMax = max(c.LagMax, s.LagMax)
 	c.HeldMax = max(c.HeldMax, s.HeldMax)
 	c.CredentialBytesMax = max(c.CredentialBytesMax, s.CredentialBytesMax)
 }

@@ -283,6 +283,37 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWarmUpsBlocksAreLeftOutOfAMessagesCost(t *testing.T) {
+	var s story
+	s.deliver("editor", 0, 0, 30)
+	for block, spent := range map[string]float64{"welcome": -0.001, "first": 0, "repair in the drain": 29} {
+		s.add(record.Spent, spent, record.Event{Block: block, Purpose: record.Data})
+	}
+	if b := s.judge(t).Blocks; b.PerMessage != 2 || b.Spent != 3 {
+		t.Errorf("%v blocks a message, of %d spent", b.PerMessage, b.Spent)
+	}
+}
+
+func TestTheControlsAreShownBesideTheRest(t *testing.T) {
+	var s story
+	s.deliver("editor", 0, 1, 8)
+	s.deliver("source", 0, 1, 6)
+	for i := range s {
+		s[i].Session = "s16"
+	}
+	s = append(s, soundStory()...)
+	s.add(record.Sampled, -2, record.Event{Node: "source-0", Sample: &record.Sample{Span: 1e6, LagMax: 9e6}})
+	s.add(record.Sampled, 2, record.Event{Node: "source-0", Sample: &record.Sample{Span: 1e6, LagMax: 5e5}})
+	r := s.judge(t)
+	got := r.Sources
+	if got.Control != (Group{Spread{7, 7, 7, 1}, Spread{5, 5, 5, 1}}) || got.Shared != (Group{Spread{2, 3, 3, 3}, Spread{2, 2, 2, 1}}) || got.LagMax != 0.5 {
+		t.Errorf("%+v", got)
+	}
+	if r.ReplyWait.Count != 4 {
+		t.Errorf("the headline is over %d messages, and not those of both groups", r.ReplyWait.Count)
+	}
+}
+
 func TestEveryFigureCanBeLimited(t *testing.T) {
 	var sets []string
 	for key := range scenario.Figures {

@@ -42,6 +42,10 @@ type Session struct {
 	Messages []Message // of both sides, in order of time
 }
 
+// IsControl reports whether a session's source shares nothing with the others in its process. One
+// in 17 is: that is a prime, so that they are spread over the processes and the districts.
+func IsControl(session int) bool { return session%17 == 16 }
+
 // A Message is a chat message or a document.
 type Message struct {
 	At      time.Duration
