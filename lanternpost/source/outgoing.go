@@ -3,6 +3,7 @@ package source
 // This file holds back what a source cannot have meant to send, whichever face it was typed in.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -72,6 +73,14 @@ func (c *Client) checkOutgoing(text string) error {
 		return ErrRevealing
 	}
 	return nil
+}
+
+// checkDocument also holds back the file in which a source has noted its codename, if that is near the start and not compressed.
+func (c *Client) checkDocument(d *Document, name string) error {
+	const searched = 64 << 10
+	start := make([]byte, min(d.Size, searched))
+	n, _ := d.content.ReadAt(start, 0) // sending it meets any failure again
+	return cmp.Or(c.checkOutgoing(name), c.checkOutgoing(strings.ToValidUTF8(string(start[:n]), "")))
 }
 
 var tagSalt = rand.Text()

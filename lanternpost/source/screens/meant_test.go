@@ -12,6 +12,7 @@ import (
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
 )
 
 func hidden(page, name string) string {
@@ -123,5 +124,15 @@ func TestAChoiceOfSafetyStandsUntilItIsCleared(t *testing.T) {
 	v.want(v.press("find", "address", address), ticked...)
 	if page := v.press("show", "offered", "no-history"); !strings.Contains(page, ticked[0]) || strings.Contains(page, ticked[1]) {
 		t.Errorf("with one box cleared:\n%s", page)
+	}
+}
+
+// A browser may send a page to its maker to translate it, or what is typed to spell it and to guess the next word.
+func TestEveryScreenShutsOutTheBrowsersServices(t *testing.T) {
+	root := regexp.MustCompile(`<html[^>]*>`).FindString(render("gone", content{Language: words.English}))
+	for _, want := range []string{`translate="no"`, `spellcheck="false"`, `writingsuggestions="false"`} {
+		if !strings.Contains(root, want) {
+			t.Errorf("%s lacks %s", root, want)
+		}
 	}
 }

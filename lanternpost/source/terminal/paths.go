@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"example.org/wick/lanternpost/words"
 )
 
 // fileNames reads the name of one file, exactly as it is, or else of several, as a terminal writes those that are dragged into it.
@@ -18,6 +20,28 @@ func fileNames(typed string) (names []string) {
 		names = append(names, localPath(word))
 	}
 	return names
+}
+
+var errPath error = words.New("That has the path of a file on this computer, which could name you, so it was not sent. To send the file, type /send and a space before its path.")
+
+// showsPath reports whether a line has nothing but whole paths, as when files are dragged in, or has one in the home folder.
+// It asks no file system, since a path in a message may be that of an employer's server.
+func showsPath(typed string) bool {
+	home, _ := os.UserHomeDir()
+	home = filepath.Clean(home) + string(filepath.Separator)
+	all := shellWords(strings.TrimPrefix(typed, "& "))
+	paths := 0
+	for _, word := range all {
+		name := localPath(word)
+		switch {
+		case !filepath.IsAbs(name) || strings.HasPrefix(word, "~"):
+		case strings.HasPrefix(filepath.Clean(name), home):
+			return true
+		default:
+			paths++
+		}
+	}
+	return paths > 0 && paths == len(all)
 }
 
 func unquote(name string) string { return strings.Trim(name, ` "'`) }

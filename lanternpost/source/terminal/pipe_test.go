@@ -3,6 +3,8 @@ package terminal
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -115,6 +117,34 @@ func TestAPipeSendsNothingThatWasNotMeant(t *testing.T) {
 	})
 	if strings.Join(got, "|") != "postponed|"+marked {
 		t.Errorf("the newsroom has %+q", got)
+	}
+}
+
+func TestNeitherAFilesPathNorANoteOfTheCodenameGoesOut(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	s := newScript(t)
+	note := filepath.Join(home, "my note.txt")
+	elsewhere := filepath.Join(t.TempDir(), "board minutes.txt")
+	must.Succeed(t, os.WriteFile(note, []byte("For the paper:\r\n"+strings.ReplaceAll(s.codename, " ", "\r\n")), 0o600))
+	must.Succeed(t, os.WriteFile(elsewhere, []byte("minutes"), 0o600))
+	for typed, want := range map[string]error{
+		"'" + elsewhere + "' ":                           errPath,
+		"file://" + strings.ReplaceAll(note, " ", "%20"): errPath,
+		`\send "` + note + `"`:                           errPath,
+		"\u200f/send \u202a" + note + "\nyes":            source.ErrRevealing,
+	} {
+		if _, err := s.run(Options{}, s.codename+"\n"+typed+"\n"); !errors.Is(err, want) {
+			t.Errorf("%q ended with %v, and not %v", typed, err, want)
+		}
+	}
+	if sent := must.Get(s.r.Rooms[0].History(t.Context(), s.id))(t); len(sent) > 0 {
+		t.Errorf("the newsroom has %d entries, the first %q", len(sent), sent[0].Text)
+	}
+	for _, message := range []string{"They left /etc/passwd open.", "and / or", ".", "~", "pipe_test.go", "It is in ~/secret on their server."} {
+		if showsPath(message) {
+			t.Errorf("%q would be held back", message)
+		}
 	}
 }
 
