@@ -89,6 +89,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [used-secrets](used-secrets.md): a beginning that may not be fresh asks the cells that answer; waiting for all would stop newcomers.
 - [knocking-after-a-restore](knocking-after-a-restore.md): knocks queued behind a whole new stock, so a lost session looked connected.
 - [listed-cells](listed-cells.md): the root signs the list of cells, since no cluster could infer it after a restore; keys with no list give no "unknown".
+- [decisions](decisions.md): a voiding is sealed under a ratchet, so that an earlier backup can find it by its codename, and a seized server cannot.
 - [permanent-names](permanent-names.md): a conversation has a random ID and one box of records, so no return copies and no salvage guesses.
 - [device](device.md): a source keeps one folder and asks by ID what the newsroom has; what a shard tells; the simulation of both ends.
 - [one-newsroom](one-newsroom.md): over many cells there is no directory, twins are parted afterwards, and accounts merge; a page of a million takes 14 ms.

@@ -30,6 +30,12 @@ Seed 2579 was the judge's fault: after a gap a device cannot know that another h
 
 The outside record (seed 4506) found that a backup taken while a beginning claimed its codename had no key for it, so a restore undid a later voiding. A restore now ends such a beginning.
 
+It also found (seed 4203) that a row of a list lacked `restored`, if its conversation had no session. Such a conversation learns of a restore in its first step, and a list takes none.
+Stepping them all after a restore would unpack and write up to a million, and stepping each row would make a list wait for commits and for other nodes. So the rule is now one function of the head and the era,
+which a step and every other reader of a head both call (`ReadHead`).
+
+A choice now binds a codename's earlier conversations too: see [decisions](decisions.md).
+
 ## What it costs
 
 [`newsday`](../docs/performance.md#a-good-day-newsday) waits no longer, and takes a tenth more cores in its one quiet pair, with the rest of that release's changes. Nobody has profiled why. The spool has 355,000 keys where it had 255,000.
@@ -39,7 +45,6 @@ It now counts from the warm-up's end. The welcomes of the sessions that churn br
 ## What is still so
 
 - After a salvage that loses part of a conversation, a source whose history is withheld sees its folded messages as lost too.
-- A codename that is deleted, begun again, and then voided or withheld, opens its first history after a restore from before the deletion. Only a memo under the lookup key would mend it.
 - A program that calls `lanternpost.Open` with a used secret and no `Return`, while that secret's cell is down, gets a [second conversation](used-secrets.md). Package `source` cannot do that.
 - A salvage that takes back a head, its spare and the copy of its restriction together, to the same earlier state, cannot be noticed.
 - A message from before level 5 is told from another text under its `id` by a CRC-32 alone.

@@ -117,6 +117,10 @@ func (b buckets) Get(ctx context.Context, name string, n int) ([]byte, error) {
 
 func (b buckets) Delete(ctx context.Context, name string) error { return b.of(name).Delete(ctx, name) }
 
+func (b buckets) Numbers(ctx context.Context, name string) ([]int, error) {
+	return b.of(name).Numbers(ctx, name)
+}
+
 func (buckets) Parts(context.Context) iter.Seq2[newsroom.Part, error] {
 	return func(yield func(newsroom.Part, error) bool) { yield(newsroom.Part{}, errors.ErrUnsupported) }
 }

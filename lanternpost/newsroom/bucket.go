@@ -114,6 +114,19 @@ func (b *Bucket) Delete(ctx context.Context, name string) error {
 	return ctx.Err()
 }
 
+// Numbers implements Archive.
+func (b *Bucket) Numbers(ctx context.Context, name string) (numbers []int, err error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/"}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		if p, ok := parsePart(object.Key); ok {
+			numbers = append(numbers, p.Number)
+		}
+	}
+	return numbers, ctx.Err()
+}
+
 // Parts implements Archive.
 func (b *Bucket) Parts(ctx context.Context) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {

@@ -75,7 +75,13 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 	if c == conversation.ChoreMove {
 		return n.moveSpooled(ctx, box, name)
 	}
-	if c == conversation.ChoreMemo {
+	decision, isMemo := c.Memo()
+	if decision != nil {
+		if err := n.recordDecision(ctx, *decision); err != nil {
+			return err
+		}
+	}
+	if isMemo {
 		return n.put(ctx, name, 0, nil)
 	}
 	spool, err := wick.ParseSessionID(string(c))

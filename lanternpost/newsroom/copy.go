@@ -457,6 +457,12 @@ func (a impatient) Delete(ctx context.Context, name string) error {
 	return a.Archive.Delete(ctx, name)
 }
 
+func (a impatient) Numbers(ctx context.Context, name string) ([]int, error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	return a.Archive.Numbers(ctx, name)
+}
+
 func (a impatient) Parts(ctx context.Context) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)

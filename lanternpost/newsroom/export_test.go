@@ -1,5 +1,7 @@
 package newsroom
 
+import "example.org/wick/lanternpost/internal/conversation"
+
 // HasChecked reports that Watch has noted its cluster, by which a restored one knows that it is not new.
 func (n *Newsroom) HasChecked() bool {
 	checked, err := n.node.Get(n.ctx, checkedKey)
@@ -8,3 +10,15 @@ func (n *Newsroom) HasChecked() bool {
 
 // HasCompared reports that the other cells have been shown all that the last restore brought back.
 func (n *Newsroom) HasCompared() bool { return !n.uncompared.Load() }
+
+// Ratchets returns the cell's.
+func (n *Newsroom) Ratchets() conversation.Ratchets {
+	rs, _, _ := n.ratchets(n.ctx)
+	return rs
+}
+
+// TurnWithOldRatchet turns the ratchets as if another cell had shown one that is a week behind.
+func (n *Newsroom) TurnWithOldRatchet(name string) (conversation.Ratchet, error) {
+	old := conversation.Ratchet{Period: conversation.PeriodOf(n.clock().Add(-7 * day))}
+	return old, n.turnRatchets(n.ctx, []conversation.Ratchets{{name: old}})
+}

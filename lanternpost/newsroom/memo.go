@@ -5,6 +5,7 @@ package newsroom
 //
 // A source's choice leaves an empty one. Its name follows from the conversation's key, and so says nothing of a codename,
 // and nothing at all once the conversation is deleted. It outlives that, since a restore brings the conversation back.
+// The choice also leaves a decision, for any earlier conversation of its codename: see decision.go.
 
 import (
 	"cmp"
@@ -82,6 +83,13 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 			return err
 		}
 	}
+	late, err := n.lateDecisions(ctx)
+	for _, decisions := range late {
+		err = cmp.Or(n.heedDecisions(ctx, decisions), err)
+	}
+	if err != nil {
+		return err
+	}
 	names, err := n.listMemos(ctx)
 	if err != nil || len(names) == 0 {
 		return err
@@ -116,19 +124,26 @@ func (n *Newsroom) listMemos(ctx context.Context) (map[string]bool, error) {
 
 // heedBeforeReturn heeds the memos of a conversation that a source is about to return to, if they may still wait.
 // An archive with no mark may be gone for good, and so keeps no source waiting.
-func (n *Newsroom) heedBeforeReturn(ctx context.Context, box wick.SessionID) error {
+func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer) error {
 	wait, err := n.MemosWait(ctx)
 	if !wait {
 		return err
 	}
-	err = n.heedChoices(ctx, box, func(name string) (bool, error) {
+	err = n.heedChoices(ctx, p.Box, func(name string) (bool, error) {
 		_, found, err := n.findMemo(ctx, name)
 		return found, err
 	})
 	if errors.Is(err, ErrOtherArchive) {
 		return nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	late, err := n.lateDecisions(ctx)
+	if err != nil && !errors.Is(err, ErrOtherArchive) {
+		return err
+	}
+	return n.heedDecisions(ctx, late[p.Name])
 }
 
 // heedChoices makes again the choices of a conversation's source that have left a memo.

@@ -6,12 +6,14 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
@@ -40,7 +42,7 @@ func tipAndBackUp(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, r
 	watch(t, r.Rooms[0])
 	probeOnce(t, r.Rooms[0])
 	for range count {
-		s := r.Begin()
+		s := r.BeginIn(0)
 		s.Say("tip")
 		must.Succeed(t, s.WaitSent(t.Context()))
 		sources = append(sources, s)
@@ -273,5 +275,28 @@ func TestARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *tes
 	watch(t, r.Rooms[0])
 	if err := back.WaitReady(testservice.Context(t)); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("once that cell is retired, it gives %v", err)
+	}
+}
+
+func TestARowTellsOfARestoreAsItsConversationDoes(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	s := r.Begin()
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	must.Succeed(t, s.Session().Update(ctx, func(tx *wick.Tx) error {
+		tx.Abort("gone")
+		return nil
+	}))
+	testnet.Eventually(t, "the session is over", func() bool { return must.Get(r.Rooms[0].Look(ctx, s.ID))(t).Over })
+	_, restore := tipAndBackUp(t, r, 0)
+	restore()
+
+	room := r.Rooms[0]
+	testnet.Eventually(t, "it is listed", func() bool { return room.Catalogue().Card(s.ID) != nil })
+	row := must.Get(room.Summary(ctx, room.Catalogue().Card(s.ID)))(t)
+	if v := must.Get(room.Look(ctx, s.ID))(t); row.Restored.IsZero() || !reflect.DeepEqual(*row, v.Summary) {
+		t.Errorf("the row is %+v, and the conversation %+v", *row, v.Summary)
 	}
 }

@@ -105,6 +105,7 @@ func (n *Newsroom) hidden(box wick.SessionID, h *head) bool {
 // checkEraOnce mends what a salvage has done and heeds the memos, unless that has been done in this era.
 // It goes on until it has succeeded or ctx ends.
 func (n *Newsroom) checkEraOnce(ctx context.Context) {
+	defer n.late.forget()
 	mended := false
 	for pause := minRetry; ; pause = min(2*pause, maxRetry) {
 		checked, err := n.node.Get(ctx, checkedKey)

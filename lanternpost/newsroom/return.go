@@ -56,7 +56,7 @@ func (n *Newsroom) admit(ctx context.Context, session wick.SessionID) error {
 	} else if rest > 0 {
 		return callRefuse.tell(ctx, n, session, none{})
 	}
-	if err := errors.Join(n.heedBeforeReturn(ctx, p.Box), n.partBeforeReturn(ctx, h)); err != nil {
+	if err := errors.Join(n.heedBeforeReturn(ctx, p.Pointer), n.partBeforeReturn(ctx, h)); err != nil {
 		return err
 	}
 	if answered := v.Behind == h.Session && v.Probe == 0; !h.Over && !answered {

@@ -52,8 +52,9 @@ func (s *Step) Discharge(done Errand) {
 		return
 	}
 	s.tx.Delete(ChoreTable + done.Name)
+	_, isMemo := done.Chore.Memo()
 	for _, option := range Options {
-		if done.Chore == ChoreMemo && s.Stage == Live && done.Name == s.Key.MemoKey(option).MemoName() {
+		if isMemo && s.Stage == Live && done.Name == s.Key.MemoKey(option).MemoName() {
 			s.notify(format.Choice{Option: option})
 		}
 	}

@@ -14,6 +14,6 @@
 //	send.go     writing replies, and a returning source's history
 //	log.go      the entries, in pages; fold.go moves old ones out, and blur.go takes their time of day
 //	editors.go  who may see it and who has read it; change.go, how they file it
-//	chore.go    what the archive still has to do
+//	chore.go    what the archive still has to do; decision.go, choices that outlast their conversation
 //	mend.go     making the records agree after a restore or a salvage
 package conversation

@@ -134,6 +134,15 @@ func (h *Head) Rest(now time.Time) time.Duration {
 // choose takes a source's choice. Neither can be undone, even by a restore: each leaves a memo in the archive.
 // The source is told when it has.
 func (s *Step) choose(c format.Choice) {
+	chore := ChoreMemo
+	if !s.HasChosen(c.Option) && s.Leads(s.Lookup) {
+		chore = Decision{s.Lookup, c.Option, s.world.Now()}.chore()
+	}
+	s.apply(c, chore)
+}
+
+// apply makes a choice, and owes its chore, unless the same choice still owes one.
+func (s *Step) apply(c format.Choice, chore Chore) {
 	fresh := !s.HasChosen(c.Option)
 	switch {
 	case fresh && c.Option == format.NoHistory:
@@ -151,7 +160,9 @@ func (s *Step) choose(c format.Choice) {
 		return
 	}
 	s.needKey()
-	s.Owe(Errand{s.Key.MemoKey(c.Option).MemoName(), ChoreMemo})
+	if name := s.Key.MemoKey(c.Option).MemoName(); s.tx.Get(ChoreTable+name) == nil {
+		s.Owe(Errand{name, chore})
+	}
 }
 
 // unseenAfter returns the replies after the last that a source was shown. If that is not known, they are
@@ -181,7 +192,7 @@ func (s *Step) ChooseAgain(option format.Option) error {
 		s.abort(reasonVoid)
 		s.Fresh = s.Out.Saved
 	}
-	s.choose(format.Choice{Option: option})
+	s.apply(format.Choice{Option: option}, ChoreMemo)
 	return nil
 }
 

@@ -112,7 +112,8 @@ func (s *Step) mend() error {
 		s.restrict([]string{Salvaged})
 		s.saveRestriction()
 	}
-	s.noteRestore()
+	s.noteRestore(s.world)
+	s.notify(s.restoredFrame())
 	if note == "" && (behind || !sound || !inStep) {
 		note = noteHarmed
 	}
@@ -124,15 +125,24 @@ func (s *Step) mend() error {
 	return nil
 }
 
-// noteRestore has both ends told that whatever followed the conversation's present end may be lost.
-func (s *Step) noteRestore() {
-	at := s.world.Restored
+// noteRestore says that whatever followed the conversation's present end may be lost.
+func (h *Head) noteRestore(w World) {
+	at := w.Restored
 	if at.IsZero() {
-		at = s.world.Now()
+		at = w.Now()
 	}
-	s.Restored = DayOf(at)
-	s.RestoredAt = s.Entries
-	s.notify(s.restoredFrame())
+	h.Restored = DayOf(at)
+	h.RestoredAt = h.Entries
+}
+
+// ReadHead is [DecodeHead], for whoever shows a head without taking a step. A conversation that has no session takes
+// none until it is wanted, so its head is given the word of a restore that its first step will save.
+func ReadHead(stored []byte, w World) (Head, error) {
+	h, err := DecodeHead(stored)
+	if err == nil && h.Stage == Live && h.Era != w.Era {
+		h.noteRestore(w)
+	}
+	return h, err
 }
 
 // mendHead replaces a head that is missing or behind its spare, and returns the note that says so.

@@ -13,7 +13,7 @@ package conversation
 //	chore/<name>           a Chore
 //
 // A session keeps two records of its own, until it is over: own/visit, a Visit, and own/ask, what its source has asked.
-// A Pointer, in a shared entry, leads from a codename to a box.
+// A Pointer, in a shared entry, leads from a codename to a box. One more entry has the Ratchets.
 
 import (
 	"fmt"
@@ -254,9 +254,25 @@ type Chore string
 const (
 	// ChoreMove takes the parts that are in the box.
 	ChoreMove Chore = "move"
-	// ChoreMemo puts an empty memo under the name.
+	// ChoreMemo puts an empty memo under the name. It may be followed by a Decision, which is recorded first.
 	ChoreMemo Chore = "memo"
 )
+
+// A Decision is a choice that holds for every conversation that a codename had begun by some time: see decision.go.
+type Decision struct {
+	Lookup lanternpost.ID
+	Option format.Option
+	Time   time.Time
+}
+
+// Ratchets seal decisions. Each has a random name.
+type Ratchets map[string]Ratchet
+
+// A Ratchet has the key of one period, from which every later period's follows, and no earlier one's.
+type Ratchet struct {
+	Period int
+	Key    format.DocumentKey
+}
 
 // A Visit is a session that has no conversation.
 type Visit struct {
