@@ -16,10 +16,12 @@ func (n *Node) loopBack() {
 	}
 }
 
+// rouseOwing gives a pass to every session that waits for an answer or for blocks. A new view may have lost the paths
+// of its replies, or made some of its stock usable again.
 func (n *Node) rouseOwing() {
 	for sh := range n.owned() {
 		for _, r := range sh.all() {
-			if r.owing.Load() {
+			if r.owing.Load() || r.starved.Load() {
 				r.driver.Kick()
 			}
 		}

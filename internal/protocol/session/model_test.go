@@ -64,7 +64,24 @@ var (
 	}}
 	noRelayLeft    = fault{60 * time.Second, func(w *world) { w.Crash(1, []int{w.Relays - 1}, time.Second, 26*time.Second) }}
 	intakesRestart = fault{110 * time.Second, func(w *world) { w.restartIntake(8 * time.Second) }}
+	siteLost       = fault{125 * time.Second, func(w *world) { w.loseSite(40 * time.Second) }}
 )
+
+// loseSite silences one site of three, with an intake node that may be the session's. The view shows it 3 s later.
+func (w *world) loseSite(outage time.Duration) {
+	const noticed = 3 * time.Second
+	if w.Rand.IntN(3) == 0 {
+		w.crashIntake(noticed + 500*time.Millisecond)
+	}
+	w.After(noticed, func() { w.NodeRuns++ })
+	w.CrashSite(w.Rand.IntN(3), noticed, outage)
+}
+
+func threeSites() conditions {
+	c := gentle()
+	c.Sites = 3
+	return c
+}
 
 func models() map[string]model {
 	tight := lossy()
@@ -75,6 +92,7 @@ func models() map[string]model {
 		"newsday-dense": {conditions: lossy(), sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
 		"worst-minute":  {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
 		"blackout":      {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
+		"site-lost":     {conditions: threeSites(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{siteLost}},
 		"last-relay":    {conditions: lossy(), sessions: 4000, bursts: 10, faults: []fault{oneRelayLeft, noRelayLeft}},
 		"sixteen":       {conditions: tight, sessions: 8000, bursts: 30, surged: 0.05},
 		"crowded":       {conditions: lossy(), sessions: 2000, bursts: 30},

@@ -78,6 +78,7 @@ func (a absences) doubted() (below Number) {
 type renewal struct {
 	below Number
 	at    time.Time
+	total bool // most likely none of them works
 }
 
 // planRenewal decides when the gateways that are absent call for a new stock. If they come back first, none does.
@@ -89,11 +90,11 @@ func (s *Supplier) planRenewal(now time.Time) {
 	chance := s.absent.chance(s.stale, s.net)
 	switch {
 	case chance < hopeless || s.blocks.Stranded(s.stale): // most likely nothing works: replace it all now
-		s.renewal = renewal{s.blocks.Next(), earliest}
+		s.renewal = renewal{below: s.blocks.Next(), at: earliest, total: true}
 	case chance > 1-gatewaysLost: // too few are absent to matter
 		s.renewal = renewal{}
 	case s.renewal.at.IsZero(): // every source sees the same, so each draws its own time
-		s.renewal = renewal{s.absent.doubted(), s.within(earliest, gatewaySpread)}
+		s.renewal = renewal{below: s.absent.doubted(), at: s.within(earliest, gatewaySpread)}
 	default:
 		s.renewal.below = max(s.renewal.below, s.absent.doubted())
 	}
@@ -108,11 +109,17 @@ func (s *Supplier) AwaitStragglers(now time.Time) {
 }
 
 // Renew has all the blocks issued so far replaced.
-func (s *Supplier) Renew() { s.writeOff(s.blocks.Next()) }
+func (s *Supplier) Renew() {
+	s.renewal = renewal{below: s.blocks.Next(), total: true}
+	s.renew()
+}
 
-// writeOff stops counting the blocks below a number, since an outage may have killed them.
-func (s *Supplier) writeOff(below Number) {
-	s.stale = max(s.stale, below)
+// renew stops counting the renewal's blocks, since an outage may have killed them.
+func (s *Supplier) renew() {
+	s.stale = max(s.stale, s.renewal.below)
+	if s.renewal.total {
+		s.void = s.stale
+		s.Setback()
+	}
 	s.renewal = renewal{}
-	s.Setback()
 }

@@ -74,6 +74,17 @@ func (s *Stock) appraise(net Network) {
 	s.since = float32(unseenRelaysSurviving(s.basis, net))
 }
 
+// Struck reports whether most paths have been lost since the last Review.
+func (s *Stock) Struck(net Network) bool {
+	return s.reviewed != nil && s.reviewed != net && Survival(s.reviewed, net) < LikelyLost
+}
+
+// Backdate has a stock that was just inherited count its blocks as made in an earlier view.
+func (s *Stock) Backdate(then Network) {
+	s.basis = then
+	s.reviewed = then
+}
+
 // rebase multiplies that figure into each block, and starts it again from 1. Fresh blocks can then join them.
 func (s *Stock) rebase(net Network) {
 	if net == s.basis && net == s.reviewed {

@@ -36,6 +36,7 @@ type View struct {
 	Era     uint32       // the service's
 
 	nodes         [Tiers][]sphinx.Ref
+	sites         int
 	epoch         uint8
 	began, expiry time.Time
 	loss          float64
@@ -50,7 +51,12 @@ func (v *View) Expiry() time.Time                      { return v.expiry }
 func (v *View) Loss() float64                          { return v.loss }
 func (v *View) Hold() time.Duration                    { return v.hold }
 func (v *View) Digest() uint32                         { return v.digest }
-func (*View) Spreads([3]sphinx.NodeID) bool            { return true }
+
+// Spreads refuses a path with all its relays in one site.
+func (v *View) Spreads(relays [3]sphinx.NodeID) bool {
+	site := func(layer int) int { return Place(sphinx.Ref{Node: relays[layer]}) % v.sites }
+	return v.sites == 0 || site(0) != site(1) || site(1) != site(2)
+}
 
 func (v *View) Accepts(ref sphinx.Ref) bool {
 	if ref.Node>>8 == Tiers {
@@ -69,7 +75,7 @@ func (w *World) survey() *View {
 	epoch := w.Now.Sub(Genesis) / w.KeyLifetime
 	began := Genesis.Add(epoch * w.KeyLifetime)
 	v := &View{
-		epoch: uint8(epoch), began: began, expiry: began.Add(2 * w.KeyLifetime), loss: w.ListedLoss, hold: w.Hold,
+		epoch: uint8(epoch), began: began, expiry: began.Add(2 * w.KeyLifetime), loss: w.ListedLoss, hold: w.Hold, sites: w.Sites,
 	}
 	if w.ServiceAway == 0 {
 		v.Era = 1 + w.Restores
@@ -96,6 +102,9 @@ func (w *World) Publish() {
 		return
 	}
 	w.View = w.survey()
+	if w.OnView != nil {
+		w.OnView()
+	}
 	w.TellSource()
 	w.intake.Flush()
 }
@@ -116,10 +125,18 @@ func (w *World) RotateKeys() {
 
 // Crash stops some nodes of a tier, which leave the view after noticed, and return after outage.
 func (w *World) Crash(tier int, places []int, noticed, outage time.Duration) {
-	places = slices.DeleteFunc(slices.Clone(places), func(i int) bool { return w.nodes[tier][i].down })
+	var nodes []*node
+	for _, place := range places {
+		nodes = append(nodes, &w.nodes[tier][place])
+	}
+	w.crash(nodes, noticed, outage)
+}
+
+func (w *World) crash(nodes []*node, noticed, outage time.Duration) {
+	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.down })
 	each := func(f func(*node)) {
-		for _, i := range places {
-			f(&w.nodes[tier][i])
+		for _, n := range nodes {
+			f(n)
 		}
 	}
 	each(func(n *node) { n.down = true })
@@ -131,6 +148,17 @@ func (w *World) Crash(tier int, places []int, noticed, outage time.Duration) {
 		each(func(n *node) { *n = node{generation: n.generation + 1} })
 		w.Publish()
 	})
+}
+
+// CrashSite is Crash for all the relays and gateways of one site.
+func (w *World) CrashSite(site int, noticed, outage time.Duration) {
+	var all []*node
+	for _, nodes := range w.nodes {
+		for place := site; place < len(nodes); place += w.Sites {
+			all = append(all, &nodes[place])
+		}
+	}
+	w.crash(all, noticed, outage)
 }
 
 // Down reports whether a node has crashed, and is not back yet.

@@ -29,6 +29,7 @@ import (
 // Conditions are the settings of a network.
 type Conditions struct {
 	Relays, Gateways int           // relays in each layer
+	Sites            int           // from 2 to 9, or 0 for none; each tier's nodes are dealt to them in turn
 	Hold             time.Duration // the mean at each relay
 	KeyLifetime      time.Duration
 	Loss             float64       // at each of four hops
@@ -82,6 +83,7 @@ type World struct {
 	Uplink, Bottleneck *Link                           // before the relays, and after them
 	Filter             func(reply bool) bool           // drops a packet, if it returns false
 	Bias               func(*sphinx.Path)              // changes each path that the source's port draws
+	OnView             func()                          // is called before the ends are told of a new view
 	OnTrip             func(Trip)                      // sees every packet that sets out, cover too
 	AtGateway          func(block int, deliver func()) // may delay a reply's delivery, or drop it
 

@@ -1,0 +1,80 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"example.org/wick/internal/protocol/stream"
+)
+
+// A hurried refill would cost each source some twenty packets and eighty blocks in these seconds.
+func TestALostSiteIsNoStorm(t *testing.T) {
+	t.Parallel()
+	const sources = 200
+	var first tally
+	stock := 0
+	for seed := range uint64(sources) {
+		w := newWorld(t, seed, threeSites()).open()
+		w.run(time.Minute)
+		w.tally = tally{}
+		w.loseSite(time.Hour)
+		w.run(13 * time.Second)
+		first.add(w.tally)
+		w.run(4 * time.Minute)
+		stock += w.source.Stock()
+	}
+	if first.slots > 2*sources || first.issued > 16*sources || stock < 54*sources {
+		t.Errorf("%d sources sent %d packets and %d blocks at first, and have %d in stock", sources, first.slots, first.issued, stock)
+	}
+}
+
+// Every surviving block is lost, so only the source's grace period bounds the wait.
+func TestAQuietSourceHurriesIfItsSlotsAreTooFew(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		w := newWorld(t, seed, threeSites()).open()
+		w.run(time.Minute)
+		w.loseSite(time.Hour)
+		w.run(3 * time.Second)
+		w.tally = tally{}
+		spared := w.source.Stock() / 3
+		w.run(33 * time.Second)
+		answered := w.tally.commits > 0
+		w.require(answered || w.tally.forward+spared >= 8, "%d supplies have left, and the survivors stand in for %d", w.tally.forward, spared)
+	}
+}
+
+func TestAnOwnerThatInheritsAfterALostSiteSendsAsManyCopiesAsAnother(t *testing.T) {
+	copies := func(inherits bool) int {
+		w := newWorld(t, 1, threeSites()).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		w.Filter = func(bool) bool { return false }
+		w.CrashSite(0, time.Second, time.Hour)
+		if inherits {
+			w.crashIntake(2 * time.Second)
+		}
+		w.run(3 * time.Second)
+		w.tally = tally{}
+		w.say(stream.Intake, id, 100)
+		w.run(3 * time.Second)
+		return w.tally.spent[ForData]
+	}
+	if kept, inherited := copies(false), copies(true); kept < 18 || inherited != kept {
+		t.Errorf("a message took %d blocks, and %d of a stock that was inherited", kept, inherited)
+	}
+}
+
+// The source does not hurry, so what is left must not go a pair at a time.
+func TestAStockThatTheViewHasThinnedKeepsNoReserve(t *testing.T) {
+	w := newWorld(t, 1, gentle()).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.Crash(0, w.Rand.Perm(w.Relays)[:w.Relays*3/4], 0, time.Hour)
+	w.run(time.Second)
+	w.tally = tally{}
+	w.say(stream.Intake, id, 100)
+	w.run(time.Second)
+	w.require(w.intake.Stock() == w.config.Capacity/floorShare, "a message took %d blocks, and left %d", w.tally.spent[ForData], w.intake.Stock())
+}

@@ -1,0 +1,62 @@
+package supply
+
+// When relays are lost, every source's stock runs low at the same moment, and few of them have a reply waiting.
+// If all hurried, those few would queue behind the rest. But an intake that still has some working blocks can call
+// for more: any reply that arrives starts a conversation, and a conversation is supplied at once.
+//
+// So for a quiet source the blocks that survive stand in for a part of its first aid, and earn it a grace period. It
+// refills in place of cover meanwhile, and hurries only if its slots have been too few.
+
+import "time"
+
+const (
+	// blocksPerSupply surviving blocks are about as likely to get one reply through as one supply is to arrive, if half of
+	// them end at a gateway that is gone. Whether they do must not show, so every source counts alike.
+	blocksPerSupply = 3
+	// A quiet source gives first aid to a stock with less than one part in thinShare of its target.
+	thinShare = 2
+	// With less than one part in bareShare of its stock working, the intake may take all of it for [hopeless].
+	bareShare = 8
+	// longestGrace is the grace period of a source that lacks almost none of its first aid.
+	longestGrace = 28 * time.Second
+)
+
+// A grace is the time for which a quiet source with a dry stock does not hurry.
+type grace struct {
+	from  time.Time // when the stock ran dry; zero if it is not
+	until time.Time // zero if there is none now
+}
+
+// survivors returns how many blocks a quiet source can count on to tell it of a waiting reply.
+func (s *Supplier) survivors(c Conditions) int {
+	if !c.quiet() || s.doubt.raised {
+		return 0
+	}
+	_, held := s.blocks.Count(s.void, MaxNumber)
+	if held < s.target()/bareShare {
+		return 0
+	}
+	return held
+}
+
+// spared returns how many supplies of first aid the survivors stand in for.
+func (s *Supplier) spared(c Conditions) int { return s.survivors(c) / blocksPerSupply }
+
+// planGrace works out the grace period. It grows with each survivor and each supply, so those most at risk hurry first.
+func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
+	s.grace.until = time.Time{}
+	switch {
+	case !dry:
+		s.grace.from = time.Time{}
+	case s.grace.from.IsZero():
+		s.grace.from = now
+	}
+	if !earned {
+		return
+	}
+	given := float64(s.survivors(c))/blocksPerSupply + float64(s.doubt.sent)
+	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * float64(longestGrace)))
+	if until.After(now) {
+		s.grace.until = until
+	}
+}
