@@ -278,7 +278,7 @@ func (k *keeper) publish(now time.Time, t *turn) {
 // editionDue returns when to publish a view, and whether that would be more than a beacon.
 func (k *keeper) editionDue(pulse time.Time, view *directory.View) (due time.Time, news bool) {
 	if k.published == nil {
-		return pulse, true
+		return pulse, false // the other gateways have published it already, and keep no gap after it
 	}
 	if alike(k.published, view) {
 		k.differsFrom = time.Time{}

@@ -60,6 +60,8 @@ type judge struct {
 	crowded   time.Time // when most nodes last were not
 	calmUntil time.Time
 	voting    bool
+
+	firstReturn time.Time // of the nodes that wait for their companions; see returns.go
 }
 
 // A subject is one node of the roster, as the judge knows it.
@@ -69,6 +71,8 @@ type subject struct {
 	descriptor *directory.Descriptor
 	ended      map[directory.Generation]time.Time
 	seen       directory.Entry // in the last View, but without a strike that is only upheld
+	assessed   directory.Entry // what the judge last said
+	left       time.Time       // the View; zero unless its return may wait for companions
 
 	report  directory.Report // of an intake node; of any other, its domain
 	reports *rate.Limiter    // of changes to it
@@ -217,8 +221,10 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		if e.Status == directory.Working && e.Strikes >= s.strikes {
 			s.serving = false
 		}
+		s.noteDeparture(now, e.Status)
 		s.seen = e
 	}
+	j.hurryReturns()
 	j.detector.see(v)
 }
 
@@ -322,6 +328,7 @@ func (j *judge) assessments(now time.Time) []directory.Entry {
 		}
 		entries[i] = s.assessment(now)
 	}
+	j.holdReturns(now, entries)
 	return entries
 }
 

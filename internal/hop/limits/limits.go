@@ -54,6 +54,8 @@ const (
 	PauseAfter = 4 * HeartbeatEvery
 	// CrashAfter is how long after its link breaks a node is given up, provided that others are still heard.
 	CrashAfter = 200 * time.Millisecond
+	// CompanionsWithin is the longest that a node which returns waits for those that left with it. A cut-off node dials again within half of that.
+	CompanionsWithin = 3 * time.Second
 	// FirstProbation doubles with each strike, up to Probation.
 	FirstProbation = 5 * time.Second
 	Probation      = 24 * time.Hour
