@@ -46,6 +46,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
 - [network-review](network-review.md): reading the network as an enemy found twelve faults, none in the packets and most in what a peer or a clock can do.
 - [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
+- [coming-back](coming-back.md): a lost site leaves in one edition and now returns in one step, and a source prepares its handshake while its gateway is away.
 - [sites](sites.md): spreading gateways and paths over sites, and why not one relay from each.
 - [websocket](websocket.md): the whole link runs inside, and the gateway's one loop reads it, so every limit holds.
 - [ping](ping.md): measured loss and delay match the arithmetic.
