@@ -46,6 +46,10 @@ A restore with no memo suspends every account, and those levels wrote no memos, 
 
 I first gave the engine a public API in `intake`. No test outside that package could then kill it between two commits, and no other service needs it. It is now `internal/service/rewrite`, and reaches the node in its context.
 
+**A second reader found two faults, on the real programs.** A level 1 folder that was not mounted passed for one whose parts had all been rewritten, so its documents could never be read. The step now fails for any verified part that is in neither form,
+until the operator says that it is lost. And a conversation with no key was given a random one, so a backup that was converted later got another, and missed the memo of a voiding.
+That key now follows from the box's ID. The lookup key would also cover a return between the backup and the upgrade, but would stay in a void conversation as a test for its codename. Such a key is no secret, so the first fold draws another to seal with.
+
 ## What was measured
 
 The pauses are in [docs/upgrades.md](../docs/upgrades.md#upgrade-a-newsroom-to-level-5). In memory a packed conversation takes 15 µs (`BenchmarkPackedConversations`), or 14 s of the 56 s

@@ -16,9 +16,9 @@ func converting(ctx context.Context, archive Archive) context.Context {
 	switch a := archive.(type) {
 	case nil:
 	case Folder:
-		old = &migrate.Archive{Put: a.Put, Folder: string(a)}
+		old = &migrate.Archive{Put: a.Put, Get: a.Get, Folder: string(a)}
 	case *Bucket:
-		old = &migrate.Archive{Put: a.Put, Object: a.object}
+		old = &migrate.Archive{Put: a.Put, Get: a.Get, Object: a.object}
 	default:
 		old = new(migrate.Archive)
 	}

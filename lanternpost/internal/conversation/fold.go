@@ -115,6 +115,9 @@ func (s *Step) Gather() (Gathering, error) {
 	s.needKey()
 	if !s.hasGathered() { // saved before any segment is, so that deleting knows to look for some
 		s.Seals = []Seal{{Key: s.Key}}
+		if s.Key == NamingKey(s.world.Box) {
+			s.Seals[0].Key = Key(format.NewDocumentKey())
+		}
 		s.dirty = true
 	}
 	index := len(s.Segments)

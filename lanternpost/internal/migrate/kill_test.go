@@ -30,12 +30,12 @@ func (d *dying) Commit(revision int64, changes []store.Change) error {
 	return err
 }
 
-// outcome leaves out the keys that a conversion draws. What they hide has been read with them.
+// outcome leaves out the key that a conversion draws, with which the times have been read. The key that names
+// memos must come out the same each time, or a backup would not find them.
 func outcome(t *testing.T, m *rewrite.Memory) map[rewrite.ID]*box {
 	boxes := boxesIn(t, m)
 	for id, b := range boxes {
 		b.checkSound(t, id)
-		b.Head.Key = conversation.Key{}
 		b.Head.Clock = conversation.ClockKey{}
 	}
 	return boxes

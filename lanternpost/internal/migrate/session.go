@@ -9,7 +9,6 @@ import (
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
@@ -64,7 +63,7 @@ func (s *session) convert() (err error) {
 	}
 	h.Head = s.current(*h)
 	if h.Key == (conversation.Key{}) {
-		h.Key = conversation.Key(format.NewDocumentKey())
+		h.Key = conversation.NamingKey(s.ID)
 	}
 	s.save()
 	return nil

@@ -6,11 +6,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/fstest"
 
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
@@ -209,6 +212,38 @@ func TestAFolderOfLevelOneIsRewritten(t *testing.T) {
 	left := must.Get(os.ReadDir(archive.Folder))(t)
 	if len(put) != len(parts) || len(parts) < 5 || len(left) > 0 {
 		t.Errorf("of %d parts, %d were put and %d are left", len(parts), len(put), len(left))
+	}
+}
+
+func TestALevelOneConversionWaitsForAFolderThatIsNotMounted(t *testing.T) {
+	t.Parallel()
+	w := fixture.Open(t, fixture.Level1)
+	var put atomic.Int64
+	in := func(folder string) rewrite.Conversion {
+		return Conversion(t.Context(), &Archive{
+			Folder: folder,
+			Get:    func(context.Context, string, int) ([]byte, error) { return nil, fs.ErrNotExist },
+			Put: func(context.Context, string, int, []byte) error {
+				put.Add(1)
+				return nil
+			},
+		})
+	}
+	parts := must.Get(filepath.Glob(w.Path("tips", "*", "*")))(t)
+	waived := t.TempDir()
+	must.Succeed(t, os.CopyFS(waived, fstest.MapFS{"accept-loss/0": {}}))
+	for cell := range fixture.Cells {
+		must.Succeed(t, in(waived).Convert(cellOn(spoolOf(1, backedUp(t, w, cell)))))
+		m := spoolOf(1, backedUp(t, w, cell))
+		if err := in(t.TempDir()).Convert(cellOn(m)); err != nil {
+			if !strings.Contains(err.Error(), "is mounted") {
+				t.Errorf("the operator is told: %v", err)
+			}
+			must.Succeed(t, in(w.Path("tips")).Convert(cellOn(m)))
+		}
+	}
+	if int(put.Load()) != len(parts) {
+		t.Errorf("%d of %d parts were rewritten", put.Load(), len(parts))
 	}
 }
 

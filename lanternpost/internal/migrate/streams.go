@@ -132,7 +132,7 @@ func (s *session) remember(option format.Option) {
 		s.openPage()
 	}
 	if s.head.Key == (conversation.Key{}) {
-		s.head.Key = conversation.Key(format.NewDocumentKey())
+		s.head.Key = conversation.NamingKey(s.ID)
 	}
 	if s.hasArchive {
 		s.owe(s.head.Key.MemoKey(option).MemoName(), conversation.ChoreMemo)
