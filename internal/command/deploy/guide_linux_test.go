@@ -53,8 +53,10 @@ type manual struct {
 	blocks map[string][]string // the rest, by their headings, until they have been run
 }
 
-func readManual(t *testing.T) manual {
-	text := renamed(string(must.Get(os.ReadFile("../../../docs/deploy.md"))(t)))
+func readManual(t *testing.T) manual { return readCommands(t, "../../../docs/deploy.md") }
+
+func readCommands(t *testing.T, page string) manual {
+	text := renamed(string(must.Get(os.ReadFile(page))(t)))
 	m := manual{blocks: map[string][]string{}}
 	for _, section := range strings.Split(text, "\n## ") {
 		heading, _, _ := strings.Cut(section, "\n")
@@ -107,20 +109,28 @@ func TestTheGuide(t *testing.T) {
 		return
 	}
 	t.Parallel()
+	followApart(t, buildCheckout(t, "../../.."))
+}
+
+// buildCheckout returns a folder with what the guide needs of a checkout: its programs, and its files for deploying.
+func buildCheckout(t *testing.T, source string) string {
 	if out, err := exec.Command("unshare", "--mount", "--net", "--pid", "--fork", "ip", "link", "add", "probe", "type", "veth").CombinedOutput(); err != nil {
 		t.Skipf("it needs root, namespaces and iproute2: %v %s", err, out)
 	}
 	checkout := t.TempDir()
 	dist := filepath.Join(checkout, "dist", "linux-"+runtime.GOARCH)
-	shell(t, "../../..", fmt.Sprintf(`
+	shell(t, source, fmt.Sprintf(`
 		go build -o %[2]s/ ./cmd/wick ./cmd/wick-node ./cmd/lanternpost-desk ./cmd/lanternpost-page
 		GOOS=js GOARCH=wasm GOFLAGS=-trimpath go build -o %[2]s/lanternpost.wasm ./cmd/lanternpost-wasm
 		cp "$(go env GOROOT)/lib/wasm/wasm_exec.js" %[2]s/
 		[ -e %[1]s/dist/linux-amd64 ] || ln -s %[2]s %[1]s/dist/linux-amd64
 		mkdir %[1]s/docs
 		cp -r docs/deploy %[1]s/docs/`, checkout, dist))
+	return checkout
+}
 
-	out, err := child.RunApart(t.Context(), []string{checkoutVariable + "=" + checkout}, child.Self(), "-test.run=^TestTheGuide$", "-test.v", "-test.timeout=20m")
+func followApart(t *testing.T, checkout string) {
+	out, err := child.RunApart(t.Context(), []string{checkoutVariable + "=" + checkout}, child.Self(), "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=20m")
 	t.Logf("%s", out)
 	must.Succeed(t, err)
 }

@@ -1,0 +1,72 @@
+package deploy_test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/fixture"
+	"example.org/wick/internal/rigs/must"
+)
+
+// TestUpgradeByTheGuide sets a tip line up by the earlier release's guide, and follows docs/upgrades.md: forward, back and forward.
+func TestUpgradeByTheGuide(t *testing.T) {
+	if checkout := os.Getenv(checkoutVariable); checkout != "" {
+		followUpgrade(t, checkout)
+		return
+	}
+	t.Parallel()
+	if exec.Command("git", "cat-file", "-e", fixture.Level4).Run() != nil {
+		t.Skip("this copy has no history that holds", fixture.Level4)
+	}
+	checkout := buildCheckout(t, "../../..")
+	source := t.TempDir()
+	shell(t, "../../..", "git archive "+fixture.Level4+" | tar -x -C "+source)
+	earlier := buildCheckout(t, source)
+	shell(t, source, "cp docs/deploy.md "+earlier+"/docs/ && go build -o "+earlier+"/ ./cmd/lanternpost")
+	must.Succeed(t, os.Symlink(earlier, checkout+"/earlier"))
+	followApart(t, checkout)
+}
+
+// earlierSource sends a document with the earlier release's program, which is in the present folder.
+const earlierSource = `
+	printf 'the minutes' >~/minutes.txt
+	: >~/said
+	{
+		echo
+		timeout 60 sh -c "until grep -q -E '^    [a-z -]+$' ~/said; do sleep 0.1; done"
+		printf '%s\n' '' "$(grep -E '^    [a-z -]+$' ~/said)" "/send $HOME/minutes.txt" yes
+	} | LC_ALL=C timeout 120 ./lanternpost chat --slow-link --network ~/tipline/network.toml \
+		"$(lanternpost-desk address ~/tipline/machines/desk1.*/etc/desk.toml)" >~/said`
+
+func followUpgrade(t *testing.T, checkout string) {
+	earlier := checkout + "/earlier"
+	steps := readCommands(t, "../../../docs/upgrades.md").blocks["Upgrade a newsroom to level 5"]
+	makeInternet(t)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(shell(t, "/run/machines", "tail -n 8 desk*/log"))
+		}
+	})
+	wantSaid := func(said, want string) {
+		t.Helper()
+		if !strings.Contains(said, want) {
+			t.Errorf("%q is not in:\n%s", want, said)
+		}
+	}
+	shell(t, earlier, readCommands(t, earlier+"/docs/deploy.md").steps)
+	shell(t, earlier, earlierSource)
+
+	wantSaid(do(t, "! "+checkout+"/dist/linux-amd64/wick network init"), "wick key cells")
+	wantSaid(shell(t, checkout, steps[0]), "IS PAUSED")
+
+	do(t, "rm -r dist; mv dist.earlier dist; wick network init; sh install.sh")
+	openDocuments(t, "desk2", 1)
+
+	t.Log(shell(t, checkout, "set -x\n"+steps[0]+steps[1]))
+	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 1)
+	openDocuments(t, "desk3", 2)
+	wantSaid(do(t, "sh install.sh desk1.example.org"), "needs no restart")
+}
