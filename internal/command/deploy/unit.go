@@ -21,15 +21,19 @@ func deskUnit(folders ...any) ([]byte, error) {
 	shipped, err := deployfiles.Files.ReadFile(deskUnitFile)
 	more := ""
 	for _, setting := range folders {
-		folder, _ := setting.(string)
-		under := func(top string) bool { return strings.HasPrefix(path.Clean(folder)+"/", top+"/") }
+		given, _ := setting.(string)
+		folder := path.Clean(given)
+		if !path.IsAbs(folder) {
+			folder = path.Join("/etc/wick", folder) // as the desk reads it
+		}
+		under := func(top string) bool { return strings.HasPrefix(folder+"/", top+"/") }
 		switch {
-		case folder == "" || under("/var/lib/wick"):
-		case !path.IsAbs(folder) || slices.ContainsFunc(closedFolders, under):
+		case given == "" || under("/var/lib/wick"):
+		case slices.ContainsFunc(closedFolders, under):
 			return nil, fmt.Errorf("a desk's service could not write in %q: give a whole path, such as one under /var/lib/wick or /srv, and none under %s",
-				folder, strings.Join(closedFolders, ", "))
+				given, strings.Join(closedFolders, ", "))
 		default:
-			more += " " + strconv.Quote(strings.ReplaceAll(path.Clean(folder), "%", "%%"))
+			more += " " + strconv.Quote(strings.ReplaceAll(folder, "%", "%%"))
 		}
 	}
 	lines := strings.Split(string(shipped), "\n")

@@ -22,5 +22,5 @@ func TestAFolderThatTheUnitHidesIsRefused(t *testing.T) {
 			t.Errorf("%s gives %v", folder, err)
 		}
 	}
-	must.Get(deskUnit("/homes/tips"))(t)
+	must.Get(deskUnit("/homes/tips", "../spool"))(t)
 }
