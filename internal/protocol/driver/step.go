@@ -120,4 +120,7 @@ func (tx *Tx) commit() {
 	s.unsavedSize += tx.size + tx.beside
 	s.confirm = s.confirm || tx.confirm
 	s.onSaved = append(s.onSaved, tx.onSaved...)
+	if tx.confirm {
+		closeAndForget(&s.hurry)
+	}
 }

@@ -42,7 +42,8 @@ type Signs struct {
 	Peers    []string      // the addresses of the cell's other voters
 	Sync     time.Duration // the quickest of its log's last few syncs
 	Wait     time.Duration // how long the tick waited for a processor
-	Troubles []Trouble     // all that the Machine cannot find for itself
+	Leading  bool
+	Troubles []Trouble // all that the Machine cannot find for itself
 }
 
 // Vitals are what two nodes tell each other in a call.
@@ -51,19 +52,21 @@ type Vitals struct {
 	Troubles Set           // with those that it is resting from
 	Delay    time.Duration // that it adds to a commit by itself
 	Hears    []string      // the nodes that it knows to be running
+	Farthest time.Duration `json:",omitempty"` // see distance
 }
 
 // A Machine is one node's judgement of itself. It is not safe for concurrent use.
 type Machine struct {
-	address string
-	peers   peers
-	delay   delay
+	address  string
+	peers    peers
+	delay    delay
+	distance distance
 
 	found   []Trouble // by the Machine itself
 	current Set       // those, and the others of the last tick
 
 	// These cost the node only the lead.
-	slowNow, unlinked spell
+	slowNow, unlinked, offCentre spell
 
 	worse   [kinds]spell // another node is spared a trouble of that kind
 	resting [kinds]int   // ticks for which that kind still counts against the node
@@ -96,6 +99,8 @@ func (m *Machine) Tick(signs Signs) {
 			m.weigh(kind)
 		}
 	}
+	m.distance.tick(&m.peers, m.against().handicap() > 0)
+	m.offCentre.tick(signs.Leading && m.moreCentral() != "", offersWithin)
 }
 
 // weigh makes one kind of trouble count against the node, from when it has long been worse off for it until it has rested.
@@ -139,7 +144,7 @@ func (m *Machine) own() Set { return m.current | m.held() }
 
 // Vitals returns what to tell the other nodes.
 func (m *Machine) Vitals() Vitals {
-	return Vitals{Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running()}
+	return Vitals{Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest}
 }
 
 // Withdrawn reports whether the node is to have no shards. That is never so of the one that is best off.
@@ -147,8 +152,8 @@ func (m *Machine) Withdrawn() bool {
 	return m.held() != 0 && m.peers.anyRunning(func(theirs Set) bool { return theirs.burden() < m.own().burden() })
 }
 
-// Heir returns the node that is to have the lead if this one has it now, or nothing.
-func (m *Machine) Heir() (address string) {
+// against returns the kinds that count against the node as a leader.
+func (m *Machine) against() Set {
 	against := m.held()
 	if m.unlinked.on {
 		against |= Link.set()
@@ -156,12 +161,20 @@ func (m *Machine) Heir() (address string) {
 	if m.slowNow.on {
 		against |= SlowDisk.set()
 	}
+	return against
+}
+
+// Heir returns the node that is to have the lead if this one has it now, or nothing.
+func (m *Machine) Heir() (address string) {
 	best, found := m.peers.best()
 	shared := best.Troubles & m.current
-	if !found || best.Troubles.handicap() >= (against|shared).handicap() {
-		return ""
+	switch {
+	case found && best.Troubles.handicap() < (m.against()|shared).handicap():
+		return best.Address
+	case m.offCentre.on:
+		return m.moreCentral()
 	}
-	return best.Address
+	return ""
 }
 
 // Verdict adds what the Machine knows to the troubles that the node has now.

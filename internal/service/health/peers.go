@@ -24,6 +24,7 @@ type peer struct {
 	// untold says that it answers, and has no vitals to give: it is starting, or of an earlier release.
 	untold bool
 	broken spell
+	trips  []time.Duration // of the latest calls to it
 }
 
 func (p *peer) runs() bool { return p.answered > 0 || p.called > 0 }

@@ -48,6 +48,7 @@ type world struct {
 	leader  *node
 	moves   int // of the lead
 	now     int
+	trips   map[[2]*node]time.Duration
 	flights []flight
 }
 
@@ -97,7 +98,7 @@ func (w *world) pass(d time.Duration) {
 }
 
 func (w *world) tick(n *node) {
-	signs := Signs{Sync: n.sync + time.Duration(w.dice.Int64N(int64(n.sync/4))), Wait: n.wait, Troubles: n.seen()}
+	signs := Signs{Sync: n.sync + time.Duration(w.dice.Int64N(int64(n.sync/4))), Wait: n.wait, Leading: w.leader == n, Troubles: n.seen()}
 	for _, other := range w.others(n) {
 		signs.Peers = append(signs.Peers, other.address)
 	}
@@ -126,7 +127,11 @@ func (w *world) call(from, to *node) {
 		}
 		to.Called(vitals)
 		answer := to.Vitals()
-		w.flights = append(w.flights, flight{w.now, func() { from.Answered(answer) }})
+		w.flights = append(w.flights, flight{w.now, func() {
+			from.Answered(answer)
+			load := time.Duration(w.dice.Int64N(int64(50 * time.Millisecond)))
+			from.Timed(to.address, w.trips[[2]*node{from, to}]+load)
+		}})
 	}})
 }
 

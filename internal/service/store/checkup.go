@@ -126,7 +126,7 @@ func (s *Store) keepChecking() {
 
 // tick returns the node that should lead in place of this one, if any.
 func (s *Store) tick(peers []string, wait time.Duration) (heir string) {
-	signs := health.Signs{Peers: peers, Sync: s.replica.SyncTime(), Wait: wait, Troubles: s.troubles()}
+	signs := health.Signs{Peers: peers, Sync: s.replica.SyncTime(), Wait: wait, Leading: s.replica.Leading(), Troubles: s.troubles()}
 	var withdrawn bool
 	var verdict health.Verdict
 	s.checkup.with(func(m *health.Machine) {
@@ -151,11 +151,16 @@ func (s *Store) exchangeVitals(address string) {
 	defer cancel()
 	var ours health.Vitals
 	c.with(func(m *health.Machine) { ours = m.Vitals() })
+	began := time.Now()
 	theirs, err := vitalsMethod.Ask(ctx, s.replica.Peers().Apart(address), ours)
 	if _, declined := errors.AsType[*peer.Error](err); declined {
 		c.with(func(m *health.Machine) { m.Declined(address) })
 	} else if err == nil && theirs.Address == address {
-		c.with(func(m *health.Machine) { m.Answered(theirs) })
+		took := time.Since(began)
+		c.with(func(m *health.Machine) {
+			m.Answered(theirs)
+			m.Timed(address, took)
+		})
 	}
 }
 
@@ -166,5 +171,5 @@ func (s *Store) passLead(heir string) {
 		s.cfg.Log.Warn("could not pass the lead to a node that is better off", "to", heir, "why", err)
 		return
 	}
-	s.cfg.Log.Warn("passed the lead to a node that is better off", "to", heir, "sync", s.replica.SyncTime().Round(time.Millisecond).String())
+	s.cfg.Log.Warn("passed the lead to a node that is better off, or more central", "to", heir, "sync", s.replica.SyncTime().Round(time.Millisecond).String())
 }

@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 	"crypto/rand"
-	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,27 +15,21 @@ import (
 const (
 	// beatEvery is how often an idle node commits anyway, to show that it lives.
 	beatEvery = 200 * time.Millisecond
-	// giveUpAfter is how long a group is retried. Safety does not depend on it.
-	// It is long because, when the whole cluster stalls, nobody takes the shards
-	// over, and to drop and reload them all would only add to the load.
-	giveUpAfter = 30 * time.Second
 	// maxUnreported is how many saved groups may wait for their callbacks.
 	maxUnreported = 64
 )
-
-var errFenced = errors.New("the others took this node for dead")
 
 // A tenure is one unbroken stretch in which a node may own shards.
 //
 // It is a key in the table, the fence, which every group checks and rewrites. That
 // one write does three jobs. The others see the node alive by it. They end the
-// tenure by deleting it, after which no group can succeed. And it makes a group
-// safe to send again when its outcome is unknown: a second copy finds the
-// fence's version already advanced, and does nothing.
+// tenure by deleting it, after which no group can succeed. And each version of the
+// fence admits exactly one group, so groups are saved once and in order, however
+// often and in whatever order they are sent. model/fence.pml checks that.
 type tenure struct {
 	store   *Store
 	name    string       // the node's address, a slash, and a random word
-	version int64        // of the fence
+	version int64        // of the fence, once every group that has been formed is saved
 	saved   atomic.Int64 // counts groups
 	wake    chan struct{}
 
@@ -68,23 +62,21 @@ func (t *tenure) fence() []byte { return []byte(fenceSpace + t.name) }
 // and then calls done from another goroutine. It does not wait, and does not
 // keep the changes. With no changes it still checks the fence.
 //
-// A nil error means that a majority has synced the changes, and that this node
-// owned the shard when they were saved. After ErrLost, every later commit fails
-// too. After ErrFull or ErrTooLarge nothing was saved, and the shard goes on.
+// If Commit itself fails, nothing is saved and done is not called. After ErrFull or ErrTooLarge the shard goes on.
+//
+// Given nil, done learns that a majority has synced the changes, and that this node owned the shard when they were
+// saved. Its only other outcome is ErrLost, and then no later commit is saved unless this one was.
 // Calls of done share one goroutine, so they must be brief.
-func (sh *Shard) Commit(changes []Change, done func(error)) {
+func (sh *Shard) Commit(changes []Change, done func(error)) error {
 	s := sh.tenure.store
-	err := s.replica.Room(changes)
-	if err == nil {
-		c := commit{ops: make([]replica.Op, len(changes)), size: replica.Size(changes), done: done}
-		for i, change := range changes {
-			c.ops[i] = s.replica.Seal(change)
-		}
-		err = sh.tenure.enqueue(sh, c)
+	if err := s.replica.Room(changes); err != nil {
+		return err
 	}
-	if err != nil {
-		go done(err)
+	c := commit{ops: make([]replica.Op, len(changes)), size: replica.Size(changes), done: done}
+	for i, change := range changes {
+		c.ops[i] = s.replica.Seal(change)
 	}
+	return sh.tenure.enqueue(sh, c)
 }
 
 // enqueue adds c to the next group, on behalf of sh unless that is nil.
@@ -97,7 +89,9 @@ func (t *tenure) enqueue(sh *Shard, c commit) error {
 	c.shard = sh
 	c.asked = time.Now()
 	t.queue = append(t.queue, c)
-	signal(t.wake)
+	if len(t.queue) == 1 {
+		signal(t.wake)
+	}
 	return nil
 }
 
@@ -110,108 +104,103 @@ func (t *tenure) do(ops ...replica.Op) error {
 	return <-result
 }
 
-// run saves groups, one at a time, until one fails. It then calls lost, and
-// fails every commit that is left.
-func (t *tenure) run(ctx context.Context, lost func()) (err error) {
+// run saves groups until one fails. It then calls lost, and fails every commit that is left.
+func (t *tenure) run(ctx context.Context, lost func()) error {
 	// Callers are told on another goroutine, so that the next group need not wait for them.
 	saved := make(chan []commit, maxUnreported)
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
-		for group := range saved {
-			for _, c := range group {
+		for commits := range saved {
+			for _, c := range commits {
 				t.store.commitWait.Observe(time.Since(c.asked).Seconds())
 				c.done(nil)
 			}
 		}
 	})
-
-	var group []commit
-	for backlog := false; ; {
-		if !backlog {
-			select {
-			case <-t.wake:
-			case <-time.After(beatEvery):
-			case <-ctx.Done():
-			}
-		}
-		began := time.Now()
-		next := replica.NextBeat(began)
-		group, backlog = t.nextGroup()
-		err = t.save(ctx, group)
-		if err != nil {
-			break
-		}
-		t.saved.Add(1)
-		t.store.pulse.Store(&began)
-		saved <- group
-		if !backlog {
-			time.Sleep(time.Until(next))
-		}
-	}
+	w := window{tenure: t, saved: saved, latest: time.Now().Add(-beatEvery)}
+	err := w.run(ctx)
 
 	// The tenure is over. Report the groups that were saved before failing the rest, to keep the order.
 	lost()
+	var left []commit
+	for _, g := range w.groups {
+		left = append(left, g.commits...)
+	}
 	t.mu.Lock()
-	group = append(group, t.queue...)
+	left = append(left, t.queue...)
 	t.queue = nil
 	t.ended = true
 	t.mu.Unlock()
 	close(saved)
 	reporter.Wait()
-	for _, c := range group {
+	for _, c := range left {
 		c.done(ErrLost)
 	}
 	return err
 }
 
-// nextGroup takes commits off the queue until they fill a group, and reports whether any are left.
-func (t *tenure) nextGroup() (group []commit, backlog bool) {
+// A group is one write. It never changes, since any copy that has been sent may be the one that is saved.
+type group struct {
+	commits  []commit
+	version  int64 // that the fence must have
+	ops      []replica.Op
+	progress *Progress
+	formed   time.Time
+	full     bool // it has left commits in the queue
+}
+
+func (t *tenure) hasCommits() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.queue) > 0
+}
+
+// take takes commits off the queue until they fill a group, and reports whether any are left.
+func (t *tenure) take() (commits []commit, more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := 0
 	for size := 0; n < len(t.queue) && size < replica.MaxGroup; n++ {
 		size += t.queue[n].size
 	}
-	group = t.queue[:n:n]
+	commits = t.queue[:n:n]
 	t.queue = append([]commit(nil), t.queue[n:]...)
-	return group, len(t.queue) > 0
+	return commits, len(t.queue) > 0
 }
 
-// save writes a group, provided that the fence still stands and is at the version that this tenure last wrote.
-func (t *tenure) save(ctx context.Context, group []commit) error {
-	ops := []replica.Op{putOp(t.fence(), t.store.condition())}
-	for _, c := range group {
-		ops = append(ops, c.ops...)
+// nextGroup forms the group for the fence's next version.
+func (t *tenure) nextGroup() *group {
+	g := &group{version: t.version, formed: time.Now()}
+	g.commits, g.full = t.take()
+	g.ops = []replica.Op{putOp(t.fence(), t.store.condition())}
+	for _, c := range g.commits {
+		g.ops = append(g.ops, c.ops...)
 	}
-	progress := t.next(group)
-	if progress != nil {
-		ops = append(ops, progress.op())
+	g.progress = t.next(g.commits)
+	if g.progress != nil {
+		g.ops = append(g.ops, g.progress.op())
 	}
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
-	defer cancel()
-	var fence replica.Count
-	err := t.store.replica.Persist(ctx, func(ctx context.Context) (err error) {
-		fence, err = t.store.replica.WriteIf(ctx, t.fence(), t.version, ops)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	// The write may have been tried several times. If any one try was saved, the fence has moved on by exactly
-	// one. Otherwise the others have deleted it.
 	t.version++
-	if fence.Writes != t.version {
-		return errFenced
+	return g
+}
+
+// movesShards reports whether the group may change the table of owners.
+func (g *group) movesShards() bool {
+	return slices.ContainsFunc(g.commits, func(c commit) bool { return c.shard == nil })
+}
+
+// noteSaved takes a group that has been saved, and a revision that has it, at which its shards had no later owner.
+func (t *tenure) noteSaved(g *group, revision int64) {
+	if g.progress != nil {
+		t.store.progress.Store(g.progress)
 	}
-	if progress != nil {
-		t.store.progress.Store(progress)
-	}
-	for _, c := range group {
+	for _, c := range g.commits {
 		if c.shard != nil {
-			c.shard.ownedAt(fence.Revision)
+			c.shard.ownedAt(revision)
 		}
 	}
-	return nil
+	t.saved.Add(1)
+	t.store.pulse.Store(new(g.formed))
 }
 
 func putOp(key, value []byte) replica.Op { return replica.Op{Key: key, Value: value} }

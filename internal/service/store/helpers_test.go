@@ -91,11 +91,10 @@ func (c *counters) call(sh *Shard, refusal string) ([]byte, error) {
 	if refusal != "" {
 		return nil, errors.New(refusal)
 	}
-	saved := make(chan error, 1)
 	c.mu.Lock()
 	c.counts[sh]++
 	count := []byte(strconv.Itoa(c.counts[sh]))
-	sh.Commit([]Change{{Key: fmt.Sprint("count/", sh.Index), Value: count}}, func(err error) { saved <- err })
+	saved := startSaving(sh, Change{Key: fmt.Sprint("count/", sh.Index), Value: count})
 	c.mu.Unlock()
 	return count, <-saved
 }
@@ -200,11 +199,15 @@ func (n *testNode) anyShard(t testing.TB) (sh *Shard) {
 	return sh
 }
 
-func save(sh *Shard, changes ...Change) error {
+func startSaving(sh *Shard, changes ...Change) <-chan error {
 	saved := make(chan error, 1)
-	sh.Commit(changes, func(err error) { saved <- err })
-	return <-saved
+	if err := sh.Commit(changes, func(err error) { saved <- err }); err != nil {
+		saved <- err
+	}
+	return saved
 }
+
+func save(sh *Shard, changes ...Change) error { return <-startSaving(sh, changes...) }
 
 func countAll(t testing.TB, l *ledger, via *testNode) {
 	t.Helper()

@@ -217,34 +217,6 @@ func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
 	}
 }
 
-func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
-	t.Parallel()
-	ctx := patient(t)
-	s, err := Open(ctx, lone(t))
-	must.Succeed(t, err)
-	defer s.Close()
-	first, err := s.beginTenure(ctx)
-	must.Succeed(t, err)
-	again := &tenure{store: s, name: first.name, version: first.version}
-	late := &tenure{store: s, name: first.name, version: first.version}
-	put := func(value string) []commit {
-		c := commit{}
-		c.ops = append(c.ops, s.replica.Seal(Change{Key: "k", Value: []byte(value)}))
-		return []commit{c}
-	}
-	must.Succeed(t, first.save(ctx, put("one")))
-	must.Succeed(t, again.save(ctx, put("one")))
-	must.Succeed(t, first.save(ctx, put("two")))
-	late.save(ctx, put("one"))
-	must.Succeed(t, s.replica.Write(ctx, deleteOp(first.fence())))
-	if err := first.save(ctx, put("three")); err != errFenced {
-		t.Errorf("a group behind a fallen fence: %v", err)
-	}
-	if e, _ := s.Get(ctx, "k"); string(e.Value) != "two" {
-		t.Errorf("k = %q", e.Value)
-	}
-}
-
 // The keeper is held up in Own, and so cannot have noticed.
 func TestAShardIsLostBeforeAReadSaysThatTheStoreHasStopped(t *testing.T) {
 	t.Parallel()

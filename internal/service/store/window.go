@@ -1,0 +1,146 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/service/store/replica"
+)
+
+const (
+	// maxInFlight lets a group leave on every beat between the most distant desks, and bounds what is sent again.
+	maxInFlight = 6
+	// resendGap separates groups that are sent again, so that they keep their order on the way.
+	resendGap = 5 * time.Millisecond
+	// giveUpAfter is how long a group is retried. Safety does not depend on it.
+	// It is long because, when the whole cluster stalls, nobody takes the shards
+	// over, and to drop and reload them all would only add to the load.
+	giveUpAfter = 30 * time.Second
+)
+
+var (
+	errFenced     = errors.New("the others took this node for dead")
+	errNoMajority = errors.New("no majority of the cluster answered")
+)
+
+// A window is a tenure's groups that are not yet known to be saved. A group is sent without waiting for
+// the one before, so a commit takes one round trip between the nodes.
+//
+// Answers are read in order. If the oldest group was lost or overtaken, the fence has refused all
+// that followed it, so the whole window is sent again.
+type window struct {
+	tenure *tenure
+	saved  chan<- []commit
+
+	groups   []*group        // the oldest first
+	answers  []<-chan answer // to as many of them as are in flight
+	latest   time.Time       // when a group was last formed
+	backlog  bool            // that group was full
+	sentAt   time.Time
+	patience time.Duration // see [replica.Replica.Try]
+	tries    sync.WaitGroup
+}
+
+// An answer is the fence as it stood after one try at saving a group.
+type answer struct {
+	fence    replica.Count
+	patience time.Duration
+	err      error
+}
+
+// run returns once no further group can be saved.
+func (w *window) run(ctx context.Context) error {
+	defer w.tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		if err := w.tenure.store.replica.Ended(ctx); err != nil {
+			return err
+		}
+		timer.Stop()
+		if at, ok := w.nextSend(); ok {
+			timer.Reset(time.Until(at))
+		}
+		var oldest <-chan answer
+		if len(w.answers) > 0 {
+			oldest = w.answers[0]
+		}
+		select {
+		case <-timer.C:
+			w.send(ctx)
+		case a := <-oldest:
+			if err := w.settle(a); err != nil {
+				return err
+			}
+		case <-w.tenure.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// nextSend returns when to send a group, unless an answer must come first.
+func (w *window) nextSend() (at time.Time, ok bool) {
+	n := len(w.groups)
+	switch {
+	case len(w.answers) < n:
+		return w.sentAt.Add(resendGap), true
+	case n == maxInFlight:
+		return at, false
+	case n > 0 && w.groups[n-1].movesShards():
+		// An answer may give a later group's revision, and a shard must not be read at one that its next owner has written in.
+		return at, false
+	case n == 0 && w.backlog:
+		return w.latest, true
+	case w.tenure.hasCommits():
+		return replica.NextBeat(w.latest), true
+	}
+	return w.latest.Add(beatEvery), n == 0
+}
+
+// send makes one try at saving the first group that is not in flight, or else a new one.
+func (w *window) send(ctx context.Context) {
+	t := w.tenure
+	if len(w.answers) == len(w.groups) {
+		g := t.nextGroup()
+		w.groups = append(w.groups, g)
+		w.latest = g.formed
+		w.backlog = g.full
+	}
+	g := w.groups[len(w.answers)]
+	answered := make(chan answer, 1)
+	w.answers = append(w.answers, answered)
+	w.sentAt = time.Now()
+	a := answer{patience: w.patience}
+	w.tries.Go(func() {
+		a.patience, a.err = t.store.replica.Try(ctx, a.patience, func(ctx context.Context) (err error) {
+			a.fence, err = t.store.replica.WriteIf(ctx, t.fence(), g.version, g.ops)
+			return err
+		})
+		answered <- a
+	})
+}
+
+// settle takes an answer to the oldest group.
+func (w *window) settle(a answer) error {
+	g := w.groups[0]
+	w.patience = a.patience
+	switch {
+	case a.err == nil && a.fence.Writes == 0:
+		return errFenced
+	case a.err == nil && a.fence.Writes > g.version: // only a copy of this group can have moved the fence past that
+		w.tenure.noteSaved(g, a.fence.Revision)
+		w.groups = slices.Delete(w.groups, 0, 1)
+		w.answers = w.answers[1:]
+		w.saved <- g.commits
+	case time.Since(g.formed) > giveUpAfter:
+		return errNoMajority
+	default:
+		w.answers = nil
+	}
+	return nil
+}
