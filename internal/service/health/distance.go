@@ -9,6 +9,8 @@ import (
 const (
 	// tripsKept are the latest calls to a node, of which the quickest gives the distance. The rest is load.
 	tripsKept = 50
+	// farFrom is a longer round trip than any within one city.
+	farFrom = 10 * time.Millisecond
 	// A node is more central only if it saves leastGain, and a gainShare'th of a commit's time. So noise moves nothing.
 	leastGain = 10 * time.Millisecond
 	gainShare = 10
@@ -25,6 +27,11 @@ func (m *Machine) Timed(address string, roundTrip time.Duration) {
 	if p := m.peers.at(address); p != nil {
 		p.trips = append(p.trips[max(0, len(p.trips)+1-tripsKept):], roundTrip)
 	}
+}
+
+// Distant reports whether some other node is far away.
+func (m *Machine) Distant() bool {
+	return slices.ContainsFunc(m.peers.all, func(p *peer) bool { return len(p.trips) == tripsKept && slices.Min(p.trips) >= farFrom })
 }
 
 // A distance is a node's offer to lead.

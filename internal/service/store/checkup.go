@@ -131,6 +131,7 @@ func (s *Store) tick(peers []string, wait time.Duration) (heir string) {
 	var verdict health.Verdict
 	s.checkup.with(func(m *health.Machine) {
 		m.Tick(signs)
+		s.replica.SetDistant(m.Distant())
 		heir = m.Heir()
 		withdrawn = m.Withdrawn()
 		verdict = m.Verdict(signs.Troubles)

@@ -129,7 +129,7 @@ func (s *Store) drain(o *outbox, address string) {
 		case <-s.ctx.Done():
 			return
 		}
-		next := replica.NextBeat(time.Now().Add(sendAhead)).Add(-sendAhead)
+		next := s.replica.NextBeat(time.Now().Add(sendAhead)).Add(-sendAhead)
 		o.mu.Lock()
 		batch := o.batch
 		o.batch = make([]byte, 0, len(batch)*5/4)

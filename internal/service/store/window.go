@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxInFlight lets a group leave on every beat between the most distant desks, and bounds what is sent again.
-	maxInFlight = 6
+	// maxInFlight lets a group leave on every beat between desks that are 80 ms apart, and bounds what is sent again.
+	maxInFlight = 10
 	// resendGap separates groups that are sent again, so that they keep their order on the way.
 	resendGap = 5 * time.Millisecond
 	// giveUpAfter is how long a group is retried. Safety does not depend on it.
@@ -97,7 +97,7 @@ func (w *window) nextSend() (at time.Time, ok bool) {
 	case n == 0 && w.backlog:
 		return w.latest, true
 	case w.tenure.hasCommits():
-		return replica.NextBeat(w.latest), true
+		return w.tenure.store.replica.NextBeat(w.latest), true
 	}
 	return w.latest.Add(beatEvery), n == 0
 }

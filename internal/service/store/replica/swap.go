@@ -107,7 +107,7 @@ func (s *Replica) groupSwaps() {
 				return
 			}
 		}
-		next := NextBeat(time.Now())
+		next := s.NextBeat(time.Now())
 		var group []*swap
 		group, first = s.gatherSwaps(first)
 		s.saveSwaps(group)
