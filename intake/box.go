@@ -156,9 +156,9 @@ func (sh *shard) vacate(box wick.SessionID) error {
 	if holder != nil {
 		return ErrAttached
 	}
-	sh.loading.Lock() // a load that is under way either finishes first, or sees the reservation
+	sh.loading.of(box).Lock() // a load that is under way either finishes first, or sees the reservation
 	r, _ := sh.find(box)
-	sh.loading.Unlock()
+	sh.loading.of(box).Unlock()
 	if r != nil && !r.isTomb() {
 		return ErrAttached
 	}

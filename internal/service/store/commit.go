@@ -32,6 +32,7 @@ type tenure struct {
 	version int64        // of the fence, once every group that has been formed is saved
 	saved   atomic.Int64 // counts groups
 	wake    chan struct{}
+	ready   func() bool // see Handler
 
 	mu    sync.Mutex
 	queue []commit
@@ -52,7 +53,7 @@ func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
 	return t, s.replica.Persist(ctx, func(ctx context.Context) error {
 		// A new name for each try, or a late copy could raise a fence that had fallen.
 		t.name = s.cfg.Address + "/" + rand.Text()[:watermark.TenureSize]
-		return s.replica.Write(ctx, append(s.forgetOldCounts(), putOp(t.fence(), s.condition()))...)
+		return s.replica.Write(ctx, append(s.forgetOldCounts(), putOp(t.fence(), s.condition(false)))...)
 	})
 }
 
@@ -172,7 +173,7 @@ func (t *tenure) take() (commits []commit, more bool) {
 func (t *tenure) nextGroup() *group {
 	g := &group{version: t.version, formed: time.Now()}
 	g.commits, g.full = t.take()
-	g.ops = []replica.Op{putOp(t.fence(), t.store.condition())}
+	g.ops = []replica.Op{putOp(t.fence(), t.store.condition(t.ready == nil || t.ready()))}
 	for _, c := range g.commits {
 		g.ops = append(g.ops, c.ops...)
 	}

@@ -50,9 +50,10 @@ func create(t testing.TB, n int) []Config {
 // intake keeps its sessions. Each call adds one, and answers once that is saved.
 // So no answer may ever be given twice: that would be a lost write, or two owners.
 type counters struct {
-	mu      sync.Mutex
-	counts  map[*Shard]int
-	packets atomic.Int64
+	mu                    sync.Mutex
+	counts                map[*Shard]int
+	packets               atomic.Int64
+	slowToCatchUp, behind atomic.Bool
 }
 
 // A countRequest is for one shard. With a Refusal, it fails with that.
@@ -73,7 +74,11 @@ func (c *counters) handler(s *Store) Handler {
 	countMethod.Serve(s.cfg.Methods, func(_ context.Context, request countRequest) ([]byte, error) {
 		return c.call(s.routes.Load().owned(request.Shard), request.Refusal)
 	})
-	return Handler{Own: c.own, Packet: func(*Shard, []byte) { c.packets.Add(1) }}
+	return Handler{
+		Own: c.own, Packet: func(*Shard, []byte) { c.packets.Add(1) },
+		Returned: func(time.Duration) { c.behind.Store(c.slowToCatchUp.Load()) },
+		Ready:    func() bool { return !c.behind.Load() },
+	}
 }
 
 func (c *counters) own(sh *Shard) {

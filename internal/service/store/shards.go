@@ -42,13 +42,17 @@ const (
 // ShardOf returns the shard of the session with the given ID.
 func ShardOf(id []byte) int { return protocol.ShardOf(id) }
 
-// A Handler serves the shards that this node owns. Own and Packet must be brief.
+// A Handler serves the shards that this node owns. Its functions must be brief.
 type Handler struct {
 	// Own announces a shard, before any packet or call for it. Whatever was in
 	// memory for an earlier Shard with that index is stale.
 	Own func(*Shard)
 	// Packet receives what was given to Send, and must not keep it.
 	Packet func(sh *Shard, packet []byte)
+	// Returned, if set, is told that this node is back, and for how long the others may have taken it for dead.
+	Returned func(away time.Duration)
+	// Ready, if set, reports whether this node could load a shard quickly. Until then it gets only those that have no owner.
+	Ready func() bool
 }
 
 // A Shard is this node's ownership of one shard, from when it was gained until
@@ -108,6 +112,10 @@ func (s *Store) Serve(ctx context.Context, h Handler) error {
 	for ctx.Err() == nil {
 		t, err := s.beginTenure(ctx)
 		if err == nil {
+			if pulse := s.Pulse(); h.Returned != nil && !pulse.IsZero() {
+				h.Returned(time.Since(pulse))
+			}
+			t.ready = h.Ready
 			k := &keeper{tenure: t, handler: h, gatherUntil: gatherUntil, fences: map[string]*fence{}}
 			err = k.serve(ctx)
 		}
@@ -155,6 +163,7 @@ type table struct {
 	revision  int64
 	fences    map[string]int64 // each live tenure's revision
 	withdrawn map[string]bool  // those of them that have
+	unready   map[string]bool  // see Handler
 	owners    [Shards]string   // empty if the shard is free
 	revisions [Shards]int64
 }
@@ -242,10 +251,11 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 
 func (s *Store) readTable() (*table, error) {
 	kvs, revision, err := s.replica.Table()
-	tab := &table{revision: revision, fences: map[string]int64{}, withdrawn: map[string]bool{}}
+	tab := &table{revision: revision, fences: map[string]int64{}, withdrawn: map[string]bool{}, unready: map[string]bool{}}
 	for _, kv := range kvs { // the fences sort first
 		if name, ok := strings.CutPrefix(kv.Key, fenceSpace); ok {
 			tab.fences[name] = kv.Revision
+			tab.unready[name] = isUnready(kv.Value)
 			if isWithdrawn(kv.Value) {
 				tab.withdrawn[name] = true
 			}
@@ -344,9 +354,9 @@ func (k *keeper) handOver(tab *table) []replica.Op {
 	if load[k.tenure.name] == 0 || !tab.settled() || time.Now().Before(k.nextHandOver) {
 		return nil
 	}
-	// Moving a shard helps only if the two differ by two or more, and the heir is saving and can be called.
+	// Moving a shard helps only if the two differ by two or more, and the heir is ready, is saving and can be called.
 	heir := lightest(load)
-	if load[k.tenure.name] < load[heir]+2 || k.fences[heir].rounds > 1 || k.fences[heir].missed {
+	if load[k.tenure.name] < load[heir]+2 || tab.unready[heir] || k.fences[heir].rounds > 1 || k.fences[heir].missed {
 		return nil
 	}
 	k.nextHandOver = time.Now().Add(handOverEvery)

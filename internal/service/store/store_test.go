@@ -187,6 +187,27 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 	}
 }
 
+func TestANodeThatReturnsIsHandedNoShardUntilItIsReady(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	var c cutter
+	c.hook(&configs[0])
+	nodes := start(t, configs...)
+	sh := nodes[0].anyShard(t)
+	nodes[0].slowToCatchUp.Store(true)
+	c.Cut.Store(true)
+	eventually(t, "a takeover", func() bool { return len(nodes[1].shards())+len(nodes[2].shards()) == Shards })
+	c.Cut.Store(false)
+	eventually(t, "its return", func() bool { return sh.ctx.Err() != nil && nodes[0].behind.Load() })
+	eventually(t, "it to be heard", func() bool { return !nodes[1].replica.Gone(configs[0].Address) })
+	time.Sleep(3 * handOverEvery)
+	if owned := nodes[0].shards(); len(owned) > 0 {
+		t.Errorf("it has %d shards", len(owned))
+	}
+	nodes[0].behind.Store(false)
+	nodes[0].anyShard(t)
+}
+
 func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
 	tab := &table{fences: map[string]int64{"a": 1, "b": 1, "back": 1}}
 	keepers := map[string]*keeper{}

@@ -9,13 +9,19 @@ import "example.org/wick/internal/service/store/replica"
 // a node sets them all, which is the worst.
 const withdrawnFlag = 0x80
 
-// condition returns the value of this node's fence.
-func (s *Store) condition() []byte {
+// condition returns the value of this node's fence. A second byte says that it is not ready: see [Handler].
+func (s *Store) condition(ready bool) []byte {
+	condition := []byte{0}
 	if s.checkup.withdrawn.Load() {
-		return []byte{0xff}
+		condition[0] = 0xff
 	}
-	return []byte{0}
+	if !ready {
+		condition = append(condition, 1)
+	}
+	return condition
 }
+
+func isUnready(condition []byte) bool { return len(condition) > 1 && condition[1] == 1 }
 
 func isWithdrawn(condition []byte) bool { return len(condition) > 0 && condition[0]&withdrawnFlag != 0 }
 

@@ -205,6 +205,27 @@ func TestANodeThatWasAwayCatchesUp(t *testing.T) {
 	cell[1].want(t, 3, "q...") // sent as it stopped
 }
 
+func TestANodeThatWasOnlyCutOffCatchesUp(t *testing.T) {
+	cell := newCell(t, 2)
+	cell[1].catchUpWithAll(t.Context())
+	cell[0].put(1, "abc")
+	cutAt := clock.Load()
+	cell[1].away.Store(true)
+	cell[0].put(1, "A")
+	cell[0].put(2, "wxyz")
+	cell[1].away.Store(false)
+	cell[0].put(1, "...d") // so the row looks new
+
+	cell[1].Missed(time.Duration(clock.Load()-cutAt) * time.Second)
+	before := cell[1].CaughtUp()
+	cell[1].catchUpWithAll(t.Context())
+	cell[1].want(t, 1, "Abcd")
+	cell[1].want(t, 2, "wxyz")
+	if before || !cell[1].CaughtUp() {
+		t.Errorf("caught up: %v, and then %v", before, cell[1].CaughtUp())
+	}
+}
+
 // A node takes changes from the moment that it opens, and runs only once it has a view.
 func TestAChangeThatComesBeforeANodeRunsHidesNoEarlierOne(t *testing.T) {
 	cell := newCell(t, 2)
