@@ -19,7 +19,25 @@ With five nodes, the witness asks both of the others.
 B may deal with A again only once it has told C. So if A was only cut off, and C dies before A returns, then A and B wait for C, where before they served. No design avoids this: it is the same write that C could not rule out.
 
 Hence when to ask. After a few seconds, a cut that moves from one node to the next would stop the cell, which it does not today. So C asks after a minute, or at once when B is being stopped, which costs nothing: B could not have started at all.
-A crash within that minute still waits. So do a stop before A has even been missed, which takes up to 2 s, and a power cut of both survivors. The marked test is of the first, and stands.
+
+Two more cases cost nothing, and were added later:
+
+- **A's machine refuses connections.** A has then stopped, and its own start would wait for C, pledge or no pledge. So the two pledge as soon as they miss it. They release each other while they answer A's first call, or a quick third fault would find a pledge that is no longer needed.
+- **B is stopped before A has been missed,** which takes up to 2 s. B now waits until it has heard each node again, or misses it. That adds up to 0.1 s to every stop.
+
+## What is left, and why
+
+| | why no rule can serve |
+| --- | --- |
+| B crashes before it has pledged. | C holds and hears just what it would if A and B had committed a write, and B's disk had then gone back. |
+| B and C are down at once. | The same, since either disk may be from before the pledge. |
+| B's disk is empty. | C has every write, but B's vote is gone, and a new member needs a majority to add it. Forcing that through would be a third way past the guard. It may be possible, and was not tried. |
+| A returns after C has died. | C may only be cut off, and would go on vouching for a log that lacks what A and B commit. |
+
+The first and the last trade against each other, and the minute is where. Pledging at once for a silent A would close the first, but a fault in the network that moves from one desk to the next would then stop the cell.
+One cause behind two cuts seems likelier than a crash in the very minute in which another site is lost. That is a judgement, and not a measurement.
+
+The marked test killed B as soon as B and C served all shards. It now first waits, within its same ten seconds, for C to be a witness.
 
 ## The model
 

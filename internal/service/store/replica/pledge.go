@@ -8,7 +8,8 @@ package replica
 // may then start on its testimony, provided that it takes the pledge up again.
 //
 // A pledge ends only once the witness has been told. So if the witness dies and the absent nodes return, the cluster waits
-// where it could have served. That is why pledges are asked for only after a long absence, or when a node is being stopped.
+// where it could have served. That is why pledges are asked for only after a long absence, or where they cost nothing: when a node is
+// being stopped, or when the absent ones have stopped, and so could not start without the witness in any case.
 //
 // All of this is in memory, where no old disk can bring it back. model/pledge.pml checks it.
 
@@ -21,11 +22,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/peer"
 )
 
@@ -37,6 +40,8 @@ const (
 
 	// pledgePatience covers a change of leader and a write.
 	pledgePatience = 3 * time.Second
+	// greetPatience is well within the time for which a starting node waits for a report.
+	greetPatience = pollTimeout / 2
 )
 
 var errNobodyAbsent = errors.New("the nodes that answer are not a bare majority")
@@ -61,6 +66,7 @@ type pledge struct {
 type pledges struct {
 	gathering sync.Mutex
 	testimony atomic.Pointer[testimony] // nil unless this node is a witness, or is asking to be
+	stopped   sync.Map                  // has as keys the addresses at which a machine answers, and nothing listens
 
 	mu    sync.RWMutex       // is read-locked until raft has taken a message, so none can follow a pledge
 	given map[string]*pledge // by the witness's address
@@ -125,7 +131,10 @@ func (p *pledges) end(witness string, told *pledge) {
 
 func (s *Replica) servePledges(mux *peer.Mux) {
 	pledgeMethod.Serve(mux, whenRunning(s, s.pledge))
-	leavingMethod.Serve(mux, whenRunning(s, func(ctx context.Context, _ peer.None) (peer.None, error) { return peer.None{}, s.gatherPledges(ctx) }))
+	leavingMethod.Serve(mux, whenRunning(s, func(ctx context.Context, _ peer.None) (peer.None, error) {
+		s.awaitRoll()
+		return peer.None{}, s.gatherPledges(ctx)
+	}))
 	testimonyMethod.Serve(mux, func(context.Context, peer.None) (testimony, error) { return s.testify(), nil })
 	releaseMethod.Serve(mux, func(context.Context, peer.None) (peer.None, error) {
 		s.pledges.testimony.Store(nil)
@@ -231,17 +240,45 @@ func (s *Replica) membersMayChange() bool {
 	return err != nil || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal })
 }
 
-// keepWitnessing asks for pledges once the nodes have long been a bare majority.
+// keepWitnessing asks for pledges once the nodes have long been a bare majority, or the rest have stopped.
 func (s *Replica) keepWitnessing() {
 	const every = 2 * signEvery
 	for bare := time.Duration(0); s.sleep(s.ctx, every) == nil; {
-		bare += every
-		if !bareMajority(s.roll(votersOf(s.members()))) {
+		present, absent := s.roll(votersOf(s.members()))
+		if !bareMajority(present, absent) {
 			bare = 0
+			continue
 		}
-		if bare >= s.cfg.absentAfter && s.gatherPledges(s.ctx) != nil {
-			s.sleep(s.ctx, pledgePatience)
+		bare += every
+		due := bare >= s.cfg.absentAfter || !slices.ContainsFunc(absent, s.mayRun)
+		if due && s.gatherPledges(s.ctx) != nil {
+			s.sleep(s.ctx, min(bare, pledgePatience))
 		}
+	}
+}
+
+func (s *Replica) mayRun(m member) bool {
+	_, stopped := s.pledges.stopped.Load(m.Address)
+	return !stopped
+}
+
+// noteStarted ends the pledges against a node that had stopped, so that none is left by the time that it serves.
+func (s *Replica) noteStarted(address string) {
+	if _, was := s.pledges.stopped.LoadAndDelete(address); !was {
+		return
+	}
+	against := s.pledges.all()
+	maps.DeleteFunc(against, func(_ string, p *pledge) bool { return !slices.Contains(addressesOf(p.absent), address) })
+	s.release(against, greetPatience)
+}
+
+// noteDialled takes the outcome of a call to another node.
+func (s *Replica) noteDialled(address string, err error) {
+	_, answered := errors.AsType[*peer.Error](err)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		s.pledges.stopped.Store(address, true)
+	} else if err == nil || answered {
+		s.noteStarted(address)
 	}
 }
 
@@ -250,11 +287,12 @@ func (s *Replica) findWitness() {
 	if !s.serving() {
 		return
 	}
+	s.awaitRoll()
 	present, absent := s.roll(votersOf(s.members()))
 	if !bareMajority(present, absent) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, pledgePatience)
+	ctx, cancel := context.WithTimeout(s.ctx, limits.DeadAfter+pledgePatience)
 	defer cancel()
 	if _, err := leavingMethod.Ask(ctx, s.peers.Apart(present[0].Address), peer.None{}); err != nil {
 		s.cfg.Log.Warn("this node may not start again until those that are away are back", "away", addressesOf(absent), "why", err)
@@ -270,18 +308,23 @@ func (s *Replica) dueForRelease() map[string]*pledge {
 
 func (s *Replica) keepReleasing() {
 	for s.sleep(s.ctx, signEvery) == nil {
-		var asking sync.WaitGroup
-		for witness, p := range s.dueForRelease() {
-			asking.Go(func() {
-				ctx, cancel := context.WithTimeout(s.ctx, pledgePatience)
-				defer cancel()
-				if _, err := releaseMethod.Ask(ctx, s.peers.Apart(witness), peer.None{}); err == nil {
-					s.pledges.end(witness, p)
-				}
-			})
-		}
-		asking.Wait()
+		s.release(s.dueForRelease(), pledgePatience)
 	}
+}
+
+// release ends each of some pledges whose witness takes the call.
+func (s *Replica) release(due map[string]*pledge, patience time.Duration) {
+	var asking sync.WaitGroup
+	for witness, p := range due {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(s.ctx, patience)
+			defer cancel()
+			if _, err := releaseMethod.Ask(ctx, s.peers.Apart(witness), peer.None{}); err == nil {
+				s.pledges.end(witness, p)
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // awaitedWitness says what a node with no leader waits for, if that is to be released.

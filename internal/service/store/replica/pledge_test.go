@@ -81,6 +81,27 @@ func TestANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *te
 	}
 }
 
+func TestANodeMayBeRestartedTheMomentAfterAnotherIsCutOff(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := startFaulty(t, configs)
+	saveTip(t, nodes[0].testNode)
+	nodes[2].Cut.Store(true)
+	nodes[1].halt()
+	expectTip(t, start(t, configs[1])...)
+}
+
+func TestANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	crash(nodes[2])
+	eventually(t, "two witnesses", func() bool { return nodes[0].testify().Complete && nodes[1].testify().Complete })
+	back := start(t, configs[2])[0]
+	crash(nodes[0])
+	saveTip(t, back)
+}
+
 // Were the two to commit, the witness would later vouch for a log that lacks their write.
 func TestNothingCommitsWithoutAWitnessUntilThatHasBeenTold(t *testing.T) {
 	t.Parallel()

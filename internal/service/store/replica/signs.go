@@ -58,6 +58,27 @@ func (s *Replica) hears(m member) bool {
 	return s.signs.roll.hears(m.Address)
 }
 
+// awaitRoll returns once each other node has been heard again, or is missed. One may have gone a moment ago.
+func (s *Replica) awaitRoll() {
+	g := s.signs
+	g.mu.Lock()
+	since := g.roll.ticks
+	g.mu.Unlock()
+	for s.sleep(s.ctx, signEvery/5) == nil && !g.settledSince(since) {
+	}
+}
+
+func (g *signs) settledSince(tick int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for address, a := range g.roll.others {
+		if a.quiet >= g.roll.ticks-tick && g.roll.hears(address) {
+			return false
+		}
+	}
+	return true
+}
+
 func (g *signs) patience() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -145,6 +166,7 @@ func (s *Replica) keepListening(ctx context.Context, address string) {
 // listenTo takes one node's signs until the connection fails.
 func (s *Replica) listenTo(ctx context.Context, address string) {
 	body, err := s.peers.Follow(ctx, address, signsStream)
+	s.noteDialled(address, err)
 	if err != nil {
 		return
 	}
