@@ -62,7 +62,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [quick-takeover](quick-takeover.md): signs of life that touch no disk tell gone from slow; a takeover takes 0.5 s, and loading must give way to commits.
 - [sick-desks](sick-desks.md): a node withdraws for a trouble that another is spared, and is judged by its own syncs and not by its commits; one verdict feeds every check.
-- [distant-desks](distant-desks.md): a confirmation waits for up to four cycles of groups; a central leader would save a third, and the aim needs groups that overlap. Reckoned only.
+- [distant-desks](distant-desks.md): several groups in flight, a central leader, a second write for a session and a quicker beat take a confirmation from 0.9 s to under 0.4.
 - [overload](overload.md): a limit from cores and memory keeps p99 at 2.1 s with twice as many offered; slow commits close the line only after 30 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
 - [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; under overload a burst queued behind its own commits.

@@ -14,7 +14,7 @@ restarts them all, which is just when a takeover is needed.
 What is there instead (c66590d) is one key for each node's *tenure*. Each group compares its version and
 rewrites it. That one write is the heartbeat, the fence, and the mark: a group whose answer was lost is
 sent again, and a second copy finds the version advanced. So a change of leader costs a retry, and no
-shard. The price is one group in flight for each node, and that a node loses all its shards or none.
+shard. The price was one group in flight for each node ([no longer](distant-desks.md)), and is that a node loses all its shards or none.
 
 With the comparison taken out, the three tests of it fail: the paused owner, the isolated one, and the
 group sent twice.
