@@ -15,8 +15,11 @@ const (
 	// slowAfter rides out a compaction, or the writing of a large file.
 	slowAfter = 2 * time.Second
 
-	// A process that waits leastStall for a processor at each tick is hardly running. A shorter wait is only load.
+	// A process that waits leastStall for a processor at stalls of its last stallTicks is hardly running. The ticks between
+	// may be on time, since they fall in the moments in which it does run. A shorter wait is only load.
 	leastStall = 400 * time.Millisecond
+	stalls     = 3
+	stallTicks = 12
 
 	// A disk that takes tooSlow for tooSlowAfter is trouble even if no other is quicker: saving a reply then takes seconds.
 	tooSlow      = 250 * time.Millisecond
@@ -24,7 +27,7 @@ const (
 )
 
 type delay struct {
-	waits [3]time.Duration // of the last ticks
+	waits [stallTicks]time.Duration // the latest first
 	own   time.Duration
 
 	// These are as of the last tick at which it was slow.
@@ -38,14 +41,16 @@ type delay struct {
 
 // tick reports whether the node is slower than the others at this moment.
 func (d *delay) tick(signs Signs, others []time.Duration, majority int) (slower bool) {
-	d.waits = [...]time.Duration{signs.Wait, d.waits[0], d.waits[1]}
-	waits := slices.Sorted(slices.Values(d.waits[:]))
+	copy(d.waits[1:], d.waits[:])
+	d.waits[0] = signs.Wait
 	// A sync seems to last until its thread has a processor again.
-	disk := max(signs.Sync-2*waits[1], 0)
-	stalled := waits[0] >= leastStall
+	usualWait := slices.Sorted(slices.Values(d.waits[:3]))[1]
+	disk := max(signs.Sync-2*usualWait, 0)
+	stall := slices.Sorted(slices.Values(d.waits[:]))[stallTicks-stalls]
+	stalled := stall >= leastStall
 	d.own = disk
 	if stalled {
-		d.own = waits[0]
+		d.own = stall
 	}
 
 	all := append(others, d.own)

@@ -29,6 +29,24 @@ func TestASickNodeWithdrawsOnceAndComesBackOnceCured(t *testing.T) {
 	}
 }
 
+func TestANodeThatHardlyRunsIsSickThoughSomeTicksAreOnTime(t *testing.T) {
+	for every := 2; every <= 4; every++ {
+		t.Run(fmt.Sprint("a stall in ", every), func(t *testing.T) {
+			eachWorld(t, func(w *world, sick, _ *node) {
+				for tick := range 300 {
+					sick.wait = 0
+					if tick%every == 0 {
+						sick.wait = 800 * time.Millisecond
+					}
+					w.pass(TickEvery)
+					w.expect(tick < 20 || sick.has(Stalled), "it says that it is stalled")
+				}
+				w.expectWithdrawn(sick)
+			})
+		})
+	}
+}
+
 func TestASlowLeaderPassesTheLeadBeforeItsShards(t *testing.T) {
 	eachWorld(t, func(w *world, sick, _ *node) {
 		sick.sync = 200 * time.Millisecond
