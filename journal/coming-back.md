@@ -15,7 +15,7 @@ We had assumed that a site's loss took several editions, each sent whole and ver
 | sound nodes evicted or charged | 0 | 0 |
 
 A gateway then takes 0.7 s to reach 6,700 links, by its own limit. Of the 2.08 s, all but 0.4 is the wait for four heartbeats. A shorter wait would evict a node that only stalls, and that kills its blocks, so it stays.
-Nothing queues for a node that has left, since its links are closed. The lab's cut drops packets in its hooks, so no run here shows what the kernel still holds when a real one heals.
+The lab's cut drops packets in its hooks, so no run here shows what the kernel still holds when a real one heals.
 
 **Healing was the costly half.** The nodes came back over seconds, and each opinion had 165 nodes tally again, which slowed the rest. Under that load two gateways also published different views.
 
@@ -30,6 +30,12 @@ Nothing queues for a node that has left, since its links are closed. The lab's c
 An authority repeats its last word on a returning node until all that left within 2 s of it are back, or for 3 s. Nobody waits whose tier has lost half, and no intake node does.
 So the most that a node gains by staying away is to keep its companions out for 3 s more, for all sources alike.
 `TestASiteThatWasCutOffReturnsInOneView` has a third of the network wake over 1.5 s, and holds it to one view.
+In the same run again, at abbb1e75, all 55 relays and gateways were signed 1.6 s after the healing, and published in **one** edition at 2.36 s. The desk followed in a second, at 4.1 s.
+
+### What waited for a link
+
+A node that is cut off keeps its old view, and so kept 32 packets for each neighbour, for as long as the cut lasted. They left when it healed, even for a generation that had since ended.
+They now wait for 5 s at most, and the view is asked again before they leave.
 
 ## First links after every gateway has restarted
 

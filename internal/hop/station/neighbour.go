@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/base/when"
@@ -21,6 +22,9 @@ const (
 	// maxWaiting is how many packets wait for a link that is being dialled, so
 	// that a relay that has just entered the view loses none.
 	maxWaiting = 32
+	// maxWait covers a handshake with a gateway to which all its sources have just turned. Packets that
+	// have waited longer were sent into a partition, and their senders have long since sent others.
+	maxWait = 5 * time.Second
 
 	// redialPause is short, because the view soon drops a node that is really down.
 	redialPause = 200 * time.Millisecond
@@ -48,6 +52,7 @@ type outlink struct {
 	conn    *link.Conn     // nil while down
 	marked  bool           // it carries watermarks
 	waiting []*node.Packet // for the link to come up
+	since   time.Time      // when the first of those came
 }
 
 // connect keeps a link to every node of the next tier that the view lists, and
@@ -102,6 +107,18 @@ func (o *outlink) dial(ctx context.Context) {
 
 func (o *outlink) close() {
 	o.cancel()
+	o.dropWaiting()
+}
+
+// dropStale drops the waiting packets if the link has been down for too long.
+func (o *outlink) dropStale() {
+	if len(o.waiting) == 0 || time.Since(o.since) > maxWait {
+		o.dropWaiting()
+		o.since = time.Now()
+	}
+}
+
+func (o *outlink) dropWaiting() {
 	o.station.node.Counters.Dropped[node.DropNeighbour].Add(int64(len(o.waiting)))
 	o.waiting = nil
 }
@@ -110,7 +127,10 @@ func (o *outlink) Opened(c *link.Conn) {
 	o.conn = c
 	o.station.linked.Add(1)
 	o.awaitRecord()
-	o.send(o.waiting)
+	o.dropStale()
+	current := slices.DeleteFunc(o.waiting, func(p *node.Packet) bool { return !o.station.view.Forwards(p.To) })
+	o.station.node.Counters.Dropped[node.DropRoute].Add(int64(len(o.waiting) - len(current)))
+	o.send(current)
 	o.waiting = nil
 }
 
@@ -124,17 +144,22 @@ func (o *outlink) Closed(why error) {
 // Carry is for the Mixer.
 func (s *Station) Carry(to sphinx.NodeID, packets []*node.Packet) {
 	o := s.outlinks[to]
-	if o != nil && o.conn != nil {
+	switch {
+	case o == nil:
+		s.node.Counters.Dropped[node.DropRoute].Add(int64(len(packets)))
+	case o.conn == nil:
+		o.wait(packets)
+	default:
 		o.send(packets)
-		return
 	}
+}
+
+func (o *outlink) wait(packets []*node.Packet) {
+	o.dropStale()
 	for _, p := range packets {
-		switch {
-		case o == nil:
-			s.node.Counters.Drop(node.DropRoute)
-		case len(o.waiting) == maxWaiting:
-			s.node.Counters.Drop(node.DropNeighbour)
-		default:
+		if len(o.waiting) == maxWaiting {
+			o.station.node.Counters.Drop(node.DropNeighbour)
+		} else {
 			o.waiting = append(o.waiting, new(*p))
 		}
 	}
