@@ -251,6 +251,24 @@ func TestReturnToAnEmptyLayerIsUrgent(t *testing.T) {
 	}
 }
 
+func TestGatewaysThatReturnOneByOneAreEachPublishedAtOnce(t *testing.T) {
+	b := newBench(t, 10, time.Hour)
+	gateways := b.nodes[30:33]
+	for _, n := range gateways {
+		n.Status = directory.Absent
+	}
+	b.say(0, 1, 2)
+	b.wait(5 * time.Second)
+	for i, n := range gateways {
+		n.Status = directory.Working
+		b.say(0, 1, 2)
+		b.wait(Pulse)
+		if got := len(b.gateway.published.Nodes(directory.GatewayTier)); got != i+1 {
+			t.Errorf("%d gateways are published, of %d that are back", got, i+1)
+		}
+	}
+}
+
 func TestKeySchedule(t *testing.T) {
 	b := newBench(t, 1, time.Hour)
 	n := b.nodes[0]

@@ -287,6 +287,9 @@ func (k *keeper) editionDue(pulse time.Time, view *directory.View) (due time.Tim
 		}
 		return k.beaconAt, false
 	}
+	if len(view.Nodes(directory.GatewayTier)) > len(k.published.Nodes(directory.GatewayTier)) {
+		return pulse, true // its sources may have no other
+	}
 	if k.differsFrom.IsZero() {
 		k.differsFrom = pulse
 	}
