@@ -28,6 +28,7 @@ import (
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -63,7 +64,7 @@ func runNewsroom(t *testing.T) {
 	defer source.Close()
 	must.Get(source.Upload(ctx, "", "minutes", strings.NewReader("secret")))(t)
 	must.Succeed(t, source.End(ctx))
-	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Keep(ctx, []byte("lines")))(t)}))(t)
+	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Archive().Keep(ctx, []byte("lines")))(t)}))(t)
 	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Value: bundle}))
 	testnet.Eventually(t, "it is folded and packed", func() bool {
 		paths, _ := filepath.Glob(folder + "/*/*/[0-9]*")
@@ -208,7 +209,7 @@ func TestARestoreDoesNotBringBackTheEditorsMemo(t *testing.T) {
 	must.Succeed(t, newsroom.Folder("old").Put(t.Context(), memo, 0, []byte("nobody is removed")))
 	must.Succeed(t, backUp(t, left.empty, ""))
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
-	if names := must.Get(newsroom.ListNames(t.Context(), newsroom.Folder("new")))(t); names[memo] || !names["minutes"] {
+	if names := must.Get(archive.ListNames(t.Context(), newsroom.Folder("new")))(t); names[memo] || !names["minutes"] {
 		t.Errorf("the new folder has %v", names)
 	}
 }
@@ -355,7 +356,7 @@ func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	backUpTwoCells(t).Stop(0)
 	ctx := testservice.Context(t)
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx))
-	names := must.Get(newsroom.ListNames(ctx, newsroom.Folder("new")))(t)
+	names := must.Get(archive.ListNames(ctx, newsroom.Folder("new")))(t)
 	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false, bundle(1, 1): true} {
 		if names[key.Name()] != want {
 			t.Errorf("bundle %d of cell %d is in the archive: %t", key[2], key[1], !want)
@@ -372,7 +373,7 @@ func TestARestoreBringsBackNothingForACellThatIsDown(t *testing.T) {
 	service.Stop(0)
 	service.Stop(1)
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
-	if must.Get(newsroom.ListNames(t.Context(), newsroom.Folder("new")))(t)[bundle(1, 0).Name()] {
+	if must.Get(archive.ListNames(t.Context(), newsroom.Folder("new")))(t)[bundle(1, 0).Name()] {
 		t.Error("the bundle that cell 1 had deleted is in the archive again")
 	}
 }
@@ -417,7 +418,7 @@ func TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
 	ctx := t.Context()
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
-	must.Succeed(t, newsroom.Reserve(ctx, newsroom.Folder("old"), []wick.Cell{0}))
+	must.Succeed(t, archive.Reserve(ctx, newsroom.Folder("old"), []wick.Cell{0}))
 	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
 	must.Succeed(t, os.WriteFile("spool/archive-is-marked", tenancy, 0o600))
 	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(ctx))

@@ -14,7 +14,7 @@ import (
 	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/service/keyfile"
-	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/remind"
 )
 
@@ -146,7 +146,7 @@ func (c config) checkNew(ctx context.Context) error {
 	if c.Documents != "" && !exists(c.Documents) { // it is for the desk's user to make
 		return nil
 	}
-	archive, err := c.archive()
+	store, err := c.archive()
 	if err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (c config) checkNew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return newsroom.CheckNew(ctx, archive, address, wick.Cell(c.node.Cell))
+	return archive.CheckNew(ctx, store, address, wick.Cell(c.node.Cell))
 }
 
 func (c config) checkArchive(ctx context.Context) (string, error) {
@@ -165,21 +165,21 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	_, err := os.Stat(c.Documents)
 	if c.Documents != "" && errors.Is(err, os.ErrNotExist) {
 		// Made now, it might belong to another user than the desk's.
-		return "the folder is not there yet, and the desk will make it", newsroom.CheckMark(ctx, nil, c.node.Dir)
+		return "the folder is not there yet, and the desk will make it", archive.CheckMark(ctx, nil, c.node.Dir)
 	}
-	archive, err := c.archive()
+	store, err := c.archive()
 	if err != nil {
 		return "", err
 	}
-	if archive == nil {
-		return "they stay in the spool, and count against its cap", newsroom.CheckMark(ctx, nil, c.node.Dir)
+	if store == nil {
+		return "they stay in the spool, and count against its cap", archive.CheckMark(ctx, nil, c.node.Dir)
 	}
-	err = errors.Join(newsroom.CheckArchive(ctx, archive), c.giveToDesk(probes))
-	if errors.Is(err, newsroom.ErrKeepsVersions) {
+	err = errors.Join(archive.Check(ctx, store), c.giveToDesk(probes))
+	if errors.Is(err, archive.ErrKeepsVersions) {
 		return "", err
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %s", err, remedy)
 	}
-	return "a few bytes were written, read back and deleted", newsroom.CheckMark(ctx, archive, c.node.Dir)
+	return "a few bytes were written, read back and deleted", archive.CheckMark(ctx, store, c.node.Dir)
 }

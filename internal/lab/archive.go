@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -121,6 +122,6 @@ func (b buckets) Numbers(ctx context.Context, name string) ([]int, error) {
 	return b.of(name).Numbers(ctx, name)
 }
 
-func (buckets) Parts(context.Context) iter.Seq2[newsroom.Part, error] {
-	return func(yield func(newsroom.Part, error) bool) { yield(newsroom.Part{}, errors.ErrUnsupported) }
+func (buckets) Parts(context.Context) iter.Seq2[archive.Part, error] {
+	return func(yield func(archive.Part, error) bool) { yield(archive.Part{}, errors.ErrUnsupported) }
 }

@@ -41,7 +41,7 @@ func (d *Desk) ending(key string, value []byte) []byte {
 }
 
 func (d *Desk) readMemo(ctx context.Context) (staff, error) {
-	text, err := d.room.ReadMemo(ctx, d.cfg.Key.forMemo())
+	text, err := d.room.Archive().ReadMemo(ctx, d.cfg.Key.forMemo())
 	memo := staff{}
 	json.Unmarshal(text, &memo) // there may be none
 	return memo, err
@@ -72,7 +72,7 @@ func (d *Desk) updateMemo(ctx context.Context) error {
 	if maps.EqualFunc(memo, old, bytes.Equal) {
 		return nil
 	}
-	return d.room.WriteMemo(ctx, d.cfg.Key.forMemo(), encoded(memo))
+	return d.room.Archive().WriteMemo(ctx, d.cfg.Key.forMemo(), encoded(memo))
 }
 
 // tryUpdatingMemo waits only as long as an editor may. If it fails, that is done later.

@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -140,16 +141,16 @@ func TestARestoreThatFindsNoMemoSuspendsEveryAccount(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			folder := t.TempDir() + "/archive"
-			var archive newsroom.Archive
+			var store newsroom.Archive
 			if lose != nil {
-				archive = newsroom.Folder(folder)
+				store = newsroom.Folder(folder)
 			}
-			c := openCellsOn(t, 1, 1, archive)
+			c := openCellsOn(t, 1, 1, store)
 			kept := c.program("ada", true)
 			removed := c.program("bo", false)
 			_, api := c.tip(c.Begin(), "a tip")
 			kept.want(204, "PATCH", api, map[string]any{"editors": []string{"ada"}})
-			testnet.Eventually(t, "the archive is marked", func() bool { return lose == nil || newsroom.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
+			testnet.Eventually(t, "the archive is marked", func() bool { return lose == nil || archive.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
 			restore := c.backUp(0)
 			invitation := must.Get(Key{1}.Invite("cy", true, c.now()))(t)
 			kept.want(200, "POST", "/people", url.Values{"remove": {"bo"}})

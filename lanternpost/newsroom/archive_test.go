@@ -18,6 +18,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -39,14 +40,14 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 		cfg.URL = server.URL + "/tips"
 	}
 	bucket := must.Get(newsroom.NewBucket(cfg))(t)
-	list := func() (parts []newsroom.Part) {
+	list := func() (parts []archive.Part) {
 		for part, err := range bucket.Parts(ctx) {
 			must.Succeed(t, err)
 			parts = append(parts, part)
 		}
 		return parts
 	}
-	must.Succeed(t, newsroom.CheckArchive(ctx, bucket))
+	must.Succeed(t, archive.Check(ctx, bucket))
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: bucket, FoldAfter: time.Millisecond})
 	room := r.Rooms[0]
 	watch(t, room)
@@ -57,7 +58,7 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	c.fold(room)
 
 	backup := newsroom.Folder(t.TempDir())
-	must.Get(newsroom.Copy(ctx, backup, bucket, true))(t)
+	must.Get(archive.Copy(ctx, backup, bucket, true))(t)
 	for _, part := range list() {
 		if !strings.HasPrefix(part.Name, "mark") {
 			must.Succeed(t, bucket.Delete(ctx, part.Name))
@@ -78,7 +79,7 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	for n := range many {
 		must.Succeed(t, os.Link(filepath.Join(dir, "0"), filepath.Join(dir, fmt.Sprint(n+1))))
 	}
-	must.Get(newsroom.Copy(ctx, bucket, backup, true))(t)
+	must.Get(archive.Copy(ctx, bucket, backup, true))(t)
 	if got := len(list()); got < many {
 		t.Errorf("the bucket lists %d parts", got)
 	}
@@ -88,6 +89,6 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	must.Succeed(t, bucket.Delete(ctx, "many"))
 	must.Succeed(t, room.Delete(ctx, c.ID))
 	testnet.Eventually(t, "only the mark, the tenancy, its spare and the signatures are left", func() bool {
-		return slices.Equal(list(), []newsroom.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
+		return slices.Equal(list(), []archive.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
 	})
 }

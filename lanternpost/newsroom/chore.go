@@ -82,7 +82,7 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 		}
 	}
 	if isMemo {
-		return n.put(ctx, name, 0, nil)
+		return n.archive.Put(ctx, name, 0, nil)
 	}
 	spool, err := wick.ParseSessionID(string(c))
 	if err == nil && spool != (wick.SessionID{}) {
@@ -98,14 +98,14 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 	case n.isMoving(box):
 		return errMoving
 	}
-	return n.Remove(ctx, name)
+	return n.archive.Remove(ctx, name)
 }
 
 // awaitChores waits a while for a box's chores to be done, unless the archive is known to fail.
 func (n *Newsroom) awaitChores(ctx context.Context, box wick.SessionID, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for left := true; left && !n.health.failing() && !n.health.heldBack.Load(); {
+	for left := true; left && !n.archive.Failing() && !n.archive.HeldBack(); {
 		left = false
 		for range n.node.Records(ctx, box, choreKey("")) {
 			left = sleep(ctx, askAgain) == nil
@@ -131,11 +131,11 @@ func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document
 		}
 		number := conversation.PartNumber(from, len(part.Value)-format.SealOverhead)
 		if status.Revocations > 0 { // until the first, every copy of the spool has the same key for it
-			if err := n.checkReplaceable(ctx, document, number, part.Value, bytes.Equal); err != nil {
+			if err := n.archive.CheckReplaceable(ctx, document, number, part.Value, bytes.Equal); err != nil {
 				return err
 			}
 		}
-		if err := n.put(ctx, document, number, part.Value); err != nil {
+		if err := n.archive.Put(ctx, document, number, part.Value); err != nil {
 			return err
 		}
 		if err := n.dropParts(ctx, box, part.Key); err != nil {

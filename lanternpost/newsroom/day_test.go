@@ -3,8 +3,10 @@ package newsroom
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -58,7 +60,8 @@ func TestLoadADay(t *testing.T) {
 		for position, text := range c.Texts() {
 			p.Runs = append(p.Runs, conversation.Run{Kind: lanternpost.Kind(position % 2), Seq: position / 2, Texts: [][]byte{text}})
 		}
-		w.Write(withSum(new(format.DocumentKey(c.Key())).Seal(0, p.Encode())))
+		sealed := new(format.DocumentKey(c.Key())).Seal(0, p.Encode())
+		w.Write(binary.BigEndian.AppendUint32(sealed, crc32.ChecksumIEEE(sealed)))
 	}))
 	defer bucket.Close()
 	job.Bucket = bucket.URL

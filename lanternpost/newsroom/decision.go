@@ -7,14 +7,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -23,12 +19,8 @@ import (
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
-const (
-	// turnEvery is how often a cell turns its ratchets and asks for the others', once all have answered.
-	turnEvery = time.Minute
-	// maxOpening is how many decisions are read at once.
-	maxOpening = 32
-)
+// turnEvery is how often a cell turns its ratchets and asks for the others', once all have answered.
+const turnEvery = time.Minute
 
 var (
 	ratchetsMethod = intake.Method[none, conversation.Ratchets]("newsroom.ratchets/1")
@@ -120,7 +112,7 @@ func (n *Newsroom) recordDecision(ctx context.Context, d conversation.Decision) 
 		return err
 	}
 	number, part := rs.Seal(d, n.clock())
-	if err := n.put(ctx, conversation.DecisionsName, number, part); err != nil {
+	if err := n.archive.Put(ctx, conversation.DecisionsName, number, part); err != nil {
 		return err
 	}
 	fanout.Gather(ctx, n.cells.Insisting(), n.cells.Others(), decideMethod, d, fanout.Patience)
@@ -163,34 +155,13 @@ func (n *Newsroom) readDecisions(ctx context.Context) (map[lanternpost.ID][]conv
 	if err != nil {
 		return nil, err
 	}
-	a := impatient{n.cfg.Archive}
-	numbers, err := a.Numbers(ctx, conversation.DecisionsName)
+	parts, err := n.archive.ReadAll(ctx, conversation.DecisionsName, rs.MayOpen)
 	if err != nil {
 		return nil, err
 	}
-	numbers = slices.DeleteFunc(numbers, func(number int) bool { return !rs.MayOpen(number) })
-	parts := make([][]byte, len(numbers))
-	g, reading := errgroup.WithContext(ctx)
-	g.SetLimit(maxOpening)
-	for i, number := range numbers {
-		g.Go(func() (err error) {
-			parts[i], err = a.Get(reading, conversation.DecisionsName, number)
-			if errors.Is(err, ErrLost) || errors.Is(err, fs.ErrNotExist) {
-				n.lost(conversation.DecisionsName, number)
-				return nil
-			}
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return nil, err
-	}
-	if _, err := n.checkMark(ctx); err != nil { // as when a disk is not mounted
-		return nil, err
-	}
 	found := map[lanternpost.ID][]conversation.Decision{}
-	for i, number := range numbers {
-		if d, ok := rs.Open(number, parts[i]); ok {
+	for number, part := range parts {
+		if d, ok := rs.Open(number, part); ok {
 			found[d.Lookup] = append(found[d.Lookup], d)
 		}
 	}

@@ -197,24 +197,6 @@ func TestADeletedDocumentTakesItsSizeWithIt(t *testing.T) {
 	}
 }
 
-// Each would show the other's history as lost, and a backup would have only one's.
-func TestCellsWithDifferentArchivesSaySo(t *testing.T) {
-	t.Parallel()
-	ctx := testservice.Context(t)
-	service := testservice.New(t, testnet.Options{Cells: 3}, intake.Config{})
-	shared := Folder(t.TempDir())
-	var rooms []*Newsroom
-	for cell, archive := range []Folder{shared, shared, Folder(t.TempDir())} {
-		room := must.Get(Open(ctx, Config{Intake: service.Configs[cell], Archive: archive}))(t)
-		t.Cleanup(func() { room.Close() })
-		rooms = append(rooms, room)
-	}
-	testnet.Eventually(t, "the third cell's probe to fail", func() bool {
-		must.Succeed(t, errors.Join(rooms[0].probe(ctx), rooms[1].probe(ctx)))
-		return errors.Is(rooms[2].probe(ctx), errNotShared)
-	})
-}
-
 func TestAnInterruptedDocumentCountsOnlyAsMuchAsArrived(t *testing.T) {
 	t.Parallel()
 	r := startLoneRoom(t)

@@ -23,6 +23,7 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -39,16 +40,16 @@ func TestAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 	content := upload(t, c.Source, 1000)
 	c.exchange(room)
 	c.fold(room)
-	testnet.Eventually(t, "none is not the archive", func() bool { return newsroom.CheckMark(ctx, nil, r.Dir(0)) != nil })
+	testnet.Eventually(t, "none is not the archive", func() bool { return archive.CheckMark(ctx, nil, r.Dir(0)) != nil })
 
 	old := folder + "-old"
 	must.Succeed(t, errors.Join(os.Rename(string(folder), string(old)), os.Mkdir(string(folder), 0o700)))
-	if _, err := room.Keep(ctx, []byte("more")); !errors.Is(err, newsroom.ErrOtherArchive) {
+	if _, err := room.Archive().Keep(ctx, []byte("more")); !errors.Is(err, newsroom.ErrOtherArchive) {
 		t.Errorf("keeping more there: %v", err)
 	}
 	refused := func() {
 		t.Helper()
-		if err := newsroom.CheckMark(ctx, folder, r.Dir(0)); !errors.Is(err, newsroom.ErrOtherArchive) {
+		if err := archive.CheckMark(ctx, folder, r.Dir(0)); !errors.Is(err, newsroom.ErrOtherArchive) {
 			t.Errorf("the check says %v", err)
 		}
 		if got := kinds(t, room, c.ID); got != "uuu" {
@@ -56,12 +57,12 @@ func TestAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 		}
 	}
 	refused()
-	if _, err := newsroom.Copy(ctx, old, folder, true); err == nil {
+	if _, err := archive.Copy(ctx, old, folder, true); err == nil {
 		t.Error("it passes for something to back up")
 	}
-	must.Get(newsroom.Copy(ctx, folder, old, false))(t)
+	must.Get(archive.Copy(ctx, folder, old, false))(t)
 	refused()
-	if again := must.Get(newsroom.Copy(ctx, folder, old, true))(t); again > 0 {
+	if again := must.Get(archive.Copy(ctx, folder, old, true))(t); again > 0 {
 		t.Errorf("%d parts were copied twice", again)
 	}
 	agree(t, room, c.Source, c.source, c.editor)
@@ -71,7 +72,7 @@ func TestAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 // A vanishingFolder is gone by the time that it is listed, as when its disk is unmounted.
 type vanishingFolder struct{ newsroom.Folder }
 
-func (f vanishingFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, error] {
+func (f vanishingFolder) Parts(ctx context.Context) iter.Seq2[archive.Part, error] {
 	os.RemoveAll(string(f.Folder))
 	return f.Folder.Parts(ctx)
 }
@@ -79,7 +80,7 @@ func (f vanishingFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, err
 func TestAnArchiveThatVanishesDoesNotPassForCopied(t *testing.T) {
 	from := vanishingFolder{newsroom.Folder(t.TempDir())}
 	must.Succeed(t, from.Put(t.Context(), "mark", 0, []byte{1}))
-	if _, err := newsroom.Copy(t.Context(), newsroom.Folder(t.TempDir()), from, true); err == nil {
+	if _, err := archive.Copy(t.Context(), newsroom.Folder(t.TempDir()), from, true); err == nil {
 		t.Error("the copy succeeded")
 	}
 }
@@ -111,9 +112,9 @@ func (f hookedFolder) Delete(ctx context.Context, name string) error {
 	return f.Folder.Delete(ctx, name)
 }
 
-func (f hookedFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, error] {
+func (f hookedFolder) Parts(ctx context.Context) iter.Seq2[archive.Part, error] {
 	if err := f.before(ctx, "list"); err != nil {
-		return func(yield func(newsroom.Part, error) bool) { yield(newsroom.Part{}, err) }
+		return func(yield func(archive.Part, error) bool) { yield(archive.Part{}, err) }
 	}
 	return f.Folder.Parts(ctx)
 }
@@ -126,13 +127,13 @@ func probeOnce(t *testing.T, room *newsroom.Newsroom) {
 		defer close(done)
 		room.ProbeArchive(ctx)
 	}()
-	testnet.Eventually(t, "the archive is marked", func() bool { return newsroom.CheckMark(ctx, nil, room.Dir()) != nil })
+	testnet.Eventually(t, "the archive is marked", func() bool { return archive.CheckMark(ctx, nil, room.Dir()) != nil })
 	stop()
 	<-done
 }
 
-func startMarked(t *testing.T, archive newsroom.Archive) *newsroom.Newsroom {
-	room := rig.Start(t, 1, 0, newsroom.Config{Archive: archive}).Rooms[0]
+func startMarked(t *testing.T, store newsroom.Archive) *newsroom.Newsroom {
+	room := rig.Start(t, 1, 0, newsroom.Config{Archive: store}).Rooms[0]
 	probeOnce(t, room)
 	return room
 }
@@ -145,18 +146,18 @@ func TestAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	must.Succeed(t, ours.Put(ctx, "mark", 0, []byte("lanternpost\n"))) // as an earlier release wrote it
 	room := startMarked(t, ours)
 	startMarked(t, theirs)
-	if newsroom.CheckMark(ctx, theirs, room.Dir()) == nil {
+	if archive.CheckMark(ctx, theirs, room.Dir()) == nil {
 		t.Error("the check passes it")
 	}
-	if _, err := newsroom.Copy(ctx, theirs, ours, true); err == nil {
+	if _, err := archive.Copy(ctx, theirs, ours, true); err == nil {
 		t.Error("a restore takes it from its own newsroom")
 	}
-	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: theirs}).Rooms[0].Keep(ctx, []byte("more")); err == nil {
+	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: theirs}).Rooms[0].Archive().Keep(ctx, []byte("more")); err == nil {
 		t.Error("a new newsroom uses it")
 	}
 	backup := newsroom.Folder(t.TempDir())
-	must.Get(newsroom.BackUp(ctx, backup, ours))(t)
-	if newsroom.CheckMark(ctx, backup, room.Dir()) == nil {
+	must.Get(archive.BackUp(ctx, backup, ours))(t)
+	if archive.CheckMark(ctx, backup, room.Dir()) == nil {
 		t.Error("a desk may use its backup's copy, and delete from it")
 	}
 }
@@ -166,10 +167,10 @@ func TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t 
 	t.Parallel()
 	ctx := t.Context()
 	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
-	archive := newsroom.Folder(t.TempDir())
-	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: archive}))(t)
+	store := newsroom.Folder(t.TempDir())
+	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t)
 	probeOnce(t, room)
-	key := must.Get(room.Keep(ctx, []byte("history")))(t)
+	key := must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
 	var backup bytes.Buffer
 	must.Succeed(t, admin.Backup(ctx, &backup))
@@ -179,16 +180,16 @@ func TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t 
 	earlier := cfg.Dir
 	cfg.Dir = t.TempDir()
 	must.Succeed(t, replica.Restore(ctx, must.Get(spoolconfig.Of(cfg))(t), &backup))
-	must.Succeed(t, newsroom.TakeOverAtStart(cfg.Dir))
-	room = must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: archive}))(t)
+	must.Succeed(t, archive.TakeOverAtStart(cfg.Dir))
+	room = must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t)
 	defer room.Close()
 	probeOnce(t, room)
-	must.Succeed(t, room.Remove(ctx, key.Name()))
-	if must.Get(newsroom.ListNames(ctx, archive))(t)[key.Name()] {
+	must.Succeed(t, room.Archive().Remove(ctx, key.Name()))
+	if must.Get(archive.ListNames(ctx, store))(t)[key.Name()] {
 		t.Error("it is still in the archive")
 	}
 	room.Close()
-	if err := newsroom.CheckMark(ctx, archive, earlier); err == nil {
+	if err := archive.CheckMark(ctx, store, earlier); err == nil {
 		t.Error("the earlier desk may still use the archive")
 	}
 }
@@ -199,8 +200,8 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 	original := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
 	restored := original
 	restored.Dir = t.TempDir()
-	run := func(cfg intake.Config, archive newsroom.Archive, use func(*newsroom.Newsroom)) {
-		room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: archive}))(t)
+	run := func(cfg intake.Config, store newsroom.Archive, use func(*newsroom.Newsroom)) {
+		room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t)
 		defer room.Close()
 		use(room)
 	}
@@ -209,7 +210,7 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 	var key newsroom.Key
 	run(original, live, func(room *newsroom.Newsroom) {
 		probeOnce(t, room)
-		key = must.Get(room.Keep(ctx, []byte("history")))(t)
+		key = must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 		admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(original))(t)))(t)
 		defer admin.Close()
 		must.Succeed(t, admin.Backup(ctx, &backup))
@@ -221,67 +222,67 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 	// asGuest has the restored copy run on the live archive, while the original is stopped.
 	asGuest := func() {
 		run(restored, live, func(room *newsroom.Newsroom) {
-			removed := room.Remove(ctx, key.Name()) == nil
+			removed := room.Archive().Remove(ctx, key.Name()) == nil
 			probeOnce(t, room)
-			if removed || room.Remove(ctx, key.Name()) == nil {
+			if removed || room.Archive().Remove(ctx, key.Name()) == nil {
 				t.Fatal("the rehearsal has deleted from the live archive")
 			}
 			if !strings.Contains(strings.Join(room.Troubles(), ""), "take-over") {
 				t.Errorf("the operator is told only %q", room.Troubles())
 			}
-			must.Get(room.Fetch(ctx, key))(t)
-			must.Get(room.Keep(ctx, []byte("more")))(t)
+			must.Get(room.Archive().Fetch(ctx, key))(t)
+			must.Get(room.Archive().Keep(ctx, []byte("more")))(t)
 		})
-		if newsroom.CheckTenancy(ctx, live, restored.Dir, 0) == nil {
+		if archive.CheckTenancy(ctx, live, restored.Dir, 0) == nil {
 			t.Error("the rehearsal may move the live archive")
 		}
 	}
 	for range 2 {
 		restore()
 		asGuest()
-		must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, live, original.Dir), newsroom.CheckTenancy(ctx, live, original.Dir, 0)))
+		must.Succeed(t, errors.Join(archive.CheckMark(ctx, live, original.Dir), archive.CheckTenancy(ctx, live, original.Dir, 0)))
 	}
 
 	own := newsroom.Folder(t.TempDir())
-	must.Succeed(t, newsroom.Reserve(ctx, own, []wick.Cell{0}))
-	must.Get(newsroom.Copy(ctx, own, live, true))(t)
+	must.Succeed(t, archive.Reserve(ctx, own, []wick.Cell{0}))
+	must.Get(archive.Copy(ctx, own, live, true))(t)
 	restore()
 	run(restored, own, func(room *newsroom.Newsroom) {
 		probeOnce(t, room)
-		must.Succeed(t, room.Remove(ctx, key.Name()))
+		must.Succeed(t, room.Archive().Remove(ctx, key.Name()))
 	})
-	if newsroom.CheckMark(ctx, own, original.Dir) == nil || newsroom.CheckMark(ctx, live, restored.Dir) == nil {
+	if archive.CheckMark(ctx, own, original.Dir) == nil || archive.CheckMark(ctx, live, restored.Dir) == nil {
 		t.Error("one's archive passes for the other's")
 	}
-	must.Succeed(t, newsroom.TakeOver(ctx, own, original.Dir))
-	must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, own, original.Dir), newsroom.CheckMark(ctx, live, original.Dir)))
+	must.Succeed(t, archive.TakeOver(ctx, own, original.Dir))
+	must.Succeed(t, errors.Join(archive.CheckMark(ctx, own, original.Dir), archive.CheckMark(ctx, live, original.Dir)))
 
 	again := newsroom.Folder(t.TempDir()) // the restore onto it is run twice, which leaves a reservation
-	must.Get(newsroom.Copy(ctx, again, live, true))(t)
-	must.Succeed(t, newsroom.Reserve(ctx, again, []wick.Cell{0}))
+	must.Get(archive.Copy(ctx, again, live, true))(t)
+	must.Succeed(t, archive.Reserve(ctx, again, []wick.Cell{0}))
 	restore()
 	run(restored, again, func(room *newsroom.Newsroom) { probeOnce(t, room) })
-	if newsroom.CheckMark(ctx, again, original.Dir) == nil {
+	if archive.CheckMark(ctx, again, original.Dir) == nil {
 		t.Error("a reserved archive that a rehearsal has used passes for the live one")
 	}
 
 	must.Succeed(t, live.Delete(ctx, "mark-0")) // as an earlier release has none
-	must.Succeed(t, newsroom.Reserve(ctx, live, []wick.Cell{0}))
+	must.Succeed(t, archive.Reserve(ctx, live, []wick.Cell{0}))
 	restore()
 	asGuest()
 
 	run(restored, live, func(room *newsroom.Newsroom) { // in earnest
-		must.Succeed(t, newsroom.TakeOver(ctx, live, restored.Dir))
-		must.Succeed(t, room.Remove(ctx, newsroom.Key{1}.Name()))
+		must.Succeed(t, archive.TakeOver(ctx, live, restored.Dir))
+		must.Succeed(t, room.Archive().Remove(ctx, newsroom.Key{1}.Name()))
 		if strings.Contains(strings.Join(room.Troubles(), ""), "take-over") {
 			t.Error("the operator is still told to take it over")
 		}
 	})
 	run(original, live, func(room *newsroom.Newsroom) {
-		if room.Remove(ctx, key.Name()) == nil {
+		if room.Archive().Remove(ctx, key.Name()) == nil {
 			t.Error("the earlier desks come back, and delete what the restored ones need")
 		}
-		if _, err := room.Keep(ctx, nil); err == nil {
+		if _, err := room.Archive().Keep(ctx, nil); err == nil {
 			t.Error("they go on using an archive that has been taken over")
 		}
 	})
@@ -308,12 +309,12 @@ func TestAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
 	room := r.Rooms[0]
 	watch(t, room)
 	probeOnce(t, room)
-	key := must.Get(room.Keep(ctx, []byte("history")))(t)
+	key := must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 	failing.Store(true)
-	if _, err := room.Keep(ctx, nil); err == nil {
+	if _, err := room.Archive().Keep(ctx, nil); err == nil {
 		t.Error("a part counts as kept, although the archive may have been closed")
 	}
-	must.Get(room.Fetch(ctx, key))(t)
+	must.Get(room.Archive().Fetch(ctx, key))(t)
 
 	hanging.Store(true)
 	c := &talk{Source: r.Begin(), t: t}
@@ -342,13 +343,13 @@ func TestADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
 	room := startMarked(t, struct{ newsroom.Archive }{old}) // as a bucket is no folder
 	var kept []newsroom.Key
 	keep := func(context.Context, string) error {
-		if key, err := room.Keep(ctx, []byte("history")); err == nil {
+		if key, err := room.Archive().Keep(ctx, []byte("history")); err == nil {
 			kept = append(kept, key)
 		}
 		return nil
 	}
 	keep(ctx, "")
-	must.Get(newsroom.Move(ctx, successor, hookedFolder{old, func(ctx context.Context, request string) error {
+	must.Get(archive.Move(ctx, successor, hookedFolder{old, func(ctx context.Context, request string) error {
 		if request == "get mark" {
 			return keep(ctx, request)
 		}
@@ -364,9 +365,9 @@ func TestARemovalFromAFolderThatIsNotMountedIsNotDone(t *testing.T) {
 	t.Parallel()
 	folder := newsroom.Folder(t.TempDir())
 	room := startMarked(t, folder)
-	key := must.Get(room.Keep(t.Context(), []byte("history")))(t)
+	key := must.Get(room.Archive().Keep(t.Context(), []byte("history")))(t)
 	must.Succeed(t, errors.Join(os.Rename(string(folder), string(folder)+"-disk"), os.Mkdir(string(folder), 0o700)))
-	if room.Remove(t.Context(), key.Name()) == nil {
+	if room.Archive().Remove(t.Context(), key.Name()) == nil {
 		t.Error("it counts as done, and so is never tried again")
 	}
 }
@@ -397,12 +398,12 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 				for _, name := range []string{"mark", "bad", "sound"} {
 					must.Succeed(t, from.Put(ctx, name, 0, []byte{1}))
 				}
-				_, err := newsroom.BackUp(ctx, to, from)
+				_, err := archive.BackUp(ctx, to, from)
 				finished := errors.Is(err, newsroom.ErrLost) && strings.Contains(err.Error(), "bad/0")
 				if err == nil || finished != (c.request != "list") {
 					t.Errorf("a backup gives %v", err)
 				}
-				if _, err := newsroom.Move(ctx, to, from); err == nil || errors.Is(err, newsroom.ErrLost) {
+				if _, err := archive.Move(ctx, to, from); err == nil || errors.Is(err, newsroom.ErrLost) {
 					t.Errorf("a move ends without what may be sound: %v", err)
 				}
 			})
@@ -419,10 +420,10 @@ func TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
 	deleted := newsroom.Key{1}.Name()
 	kept := newsroom.Key{2}.Name()
 	must.Succeed(t, errors.Join(old.Put(ctx, deleted, 1, nil), old.Put(ctx, kept, 1, nil), successor.Put(ctx, "photos", 1, nil)))
-	must.Get(newsroom.BeginMove(ctx, successor, old))(t)
-	must.Succeed(t, room.Remove(ctx, deleted))
-	must.Get(newsroom.Move(ctx, successor, old))(t)
-	names := must.Get(newsroom.ListNames(ctx, successor))(t)
+	must.Get(archive.BeginMove(ctx, successor, old))(t)
+	must.Succeed(t, room.Archive().Remove(ctx, deleted))
+	must.Get(archive.Move(ctx, successor, old))(t)
+	names := must.Get(archive.ListNames(ctx, successor))(t)
 	if strings.Contains(fmt.Sprint(names), deleted) || !names[kept] || !names["photos"] {
 		t.Errorf("the new archive has %v", names)
 	}
@@ -434,10 +435,10 @@ func TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost(t *testing.T)
 	second := newsroom.Folder(t.TempDir())
 	name := newsroom.Key{1}.Name()
 	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
-	must.Get(newsroom.Move(ctx, second, first))(t)
+	must.Get(archive.Move(ctx, second, first))(t)
 	must.Succeed(t, second.Delete(ctx, name))
-	must.Get(newsroom.BeginMove(ctx, first, second))(t)
-	must.Get(newsroom.Move(ctx, first, second))(t)
+	must.Get(archive.BeginMove(ctx, first, second))(t)
+	must.Get(archive.Move(ctx, first, second))(t)
 	must.Get(first.Get(ctx, name, 1))(t)
 }
 
@@ -451,9 +452,9 @@ func TestGoingBackToAnArchiveLeavesNothingThereThatWasDeletedMeanwhile(t *testin
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: second})
 	name := newsroom.Key{1}.Name()
 	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
-	must.Get(newsroom.Move(ctx, second, first))(t)
-	must.Succeed(t, r.Rooms[0].Remove(ctx, name))
-	must.Get(newsroom.Move(ctx, first, second))(t)
+	must.Get(archive.Move(ctx, second, first))(t)
+	must.Succeed(t, r.Rooms[0].Archive().Remove(ctx, name))
+	must.Get(archive.Move(ctx, first, second))(t)
 	if _, err := first.Get(ctx, name, 1); err == nil {
 		t.Error("what the desk has deleted is in its archive")
 	}
@@ -473,16 +474,16 @@ func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {
 			}
 			return nil
 		}
-		newsroom.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
+		archive.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
 		desk := t.TempDir()
 		must.Succeed(t, os.WriteFile(desk+"/archive-is-marked", nil, 0o600))
-		open := func(a newsroom.Archive) bool { return newsroom.CheckMark(ctx, a, desk) == nil }
+		open := func(a newsroom.Archive) bool { return archive.CheckMark(ctx, a, desk) == nil }
 		if open(old) && open(successor) {
 			t.Errorf("after %d steps, desks may use both", steps)
 		}
 		killed := done.Load() > steps
 		if killed {
-			must.Get(newsroom.Move(ctx, successor, old))(t)
+			must.Get(archive.Move(ctx, successor, old))(t)
 		}
 		must.Get(successor.Get(ctx, name, 1))(t)
 		if open(old) || !open(successor) {
@@ -500,18 +501,18 @@ func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	room := startMarked(t, folder)
-	key := must.Get(room.Keep(ctx, []byte("history")))(t)
+	key := must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 	must.Succeed(t, folder.Delete(ctx, "mark-0"))
-	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0, 1}))
+	must.Succeed(t, archive.Reserve(ctx, folder, []wick.Cell{0, 1}))
 
-	must.Succeed(t, newsroom.CheckMark(ctx, folder, room.Dir()))
-	must.Get(room.Keep(ctx, []byte("more")))(t)
-	must.Get(room.Fetch(ctx, key))(t)
-	if room.Remove(ctx, key.Name()) == nil {
+	must.Succeed(t, archive.CheckMark(ctx, folder, room.Dir()))
+	must.Get(room.Archive().Keep(ctx, []byte("more")))(t)
+	must.Get(room.Archive().Fetch(ctx, key))(t)
+	if room.Archive().Remove(ctx, key.Name()) == nil {
 		t.Error("it deletes from an archive that may be another cluster's")
 	}
-	must.Succeed(t, newsroom.TakeOver(ctx, folder, room.Dir()))
-	must.Succeed(t, room.Remove(ctx, key.Name()))
+	must.Succeed(t, archive.TakeOver(ctx, folder, room.Dir()))
+	must.Succeed(t, room.Archive().Remove(ctx, key.Name()))
 }
 
 func TestAnOldVisitLocksNoCellOut(t *testing.T) {
@@ -519,15 +520,15 @@ func TestAnOldVisitLocksNoCellOut(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	must.Succeed(t, folder.Put(ctx, "mark", 0, []byte("lanternpost\n")))
-	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0}))
+	must.Succeed(t, archive.Reserve(ctx, folder, []wick.Cell{0}))
 	room := startMarked(t, folder)
-	must.Succeed(t, newsroom.TakeOver(ctx, folder, room.Dir()))
-	must.Get(room.Keep(ctx, []byte("history")))(t)
+	must.Succeed(t, archive.TakeOver(ctx, folder, room.Dir()))
+	must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 	must.Succeed(t, os.Remove(room.Dir()+"/archive-is-marked"))
 	probeOnce(t, room)
 	must.Succeed(t, folder.Delete(ctx, "mark-0"))
-	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0}))
-	must.Succeed(t, newsroom.CheckMark(ctx, folder, room.Dir()))
+	must.Succeed(t, archive.Reserve(ctx, folder, []wick.Cell{0}))
+	must.Succeed(t, archive.CheckMark(ctx, folder, room.Dir()))
 }
 
 func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) {
@@ -539,14 +540,14 @@ func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) 
 	live := t.TempDir()
 	must.Succeed(t, os.WriteFile(live+"/archive-is-marked", must.Get(os.ReadFile(r.Dir(0)+"/archive-is-marked"))(t), 0o600))
 	rehearse := r.BackUp(0)
-	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), newsroom.Reserve(ctx, folder, []wick.Cell{0})))
+	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), archive.Reserve(ctx, folder, []wick.Cell{0})))
 	rehearse()
 	probeOnce(t, r.Rooms[0])
-	must.Succeed(t, newsroom.CheckMark(ctx, folder, live))
+	must.Succeed(t, archive.CheckMark(ctx, folder, live))
 
-	must.Succeed(t, newsroom.TakeOver(ctx, folder, r.Dir(0)))
-	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), newsroom.Reserve(ctx, folder, []wick.Cell{0})))
-	if newsroom.CheckMark(ctx, folder, live) == nil {
+	must.Succeed(t, archive.TakeOver(ctx, folder, r.Dir(0)))
+	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), archive.Reserve(ctx, folder, []wick.Cell{0})))
+	if archive.CheckMark(ctx, folder, live) == nil {
 		t.Error("desks whose archive was taken over are let back in")
 	}
 }
@@ -559,17 +560,17 @@ func TestAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
 	room := startMarked(t, old)
 	key := newsroom.Key{1}
 	memoIn := func(a newsroom.Archive) []byte { return must.Get(a.Get(ctx, key.Name()+"-memo", 0))(t) }
-	must.Succeed(t, room.WriteMemo(ctx, key, []byte("nobody is removed")))
-	must.Get(newsroom.BeginMove(ctx, successor, old))(t)
-	must.Succeed(t, room.WriteMemo(ctx, key, []byte("an editor is removed")))
-	must.Get(newsroom.Move(ctx, successor, old))(t)
+	must.Succeed(t, room.Archive().WriteMemo(ctx, key, []byte("nobody is removed")))
+	must.Get(archive.BeginMove(ctx, successor, old))(t)
+	must.Succeed(t, room.Archive().WriteMemo(ctx, key, []byte("an editor is removed")))
+	must.Get(archive.Move(ctx, successor, old))(t)
 	if !bytes.Equal(memoIn(successor), memoIn(old)) {
 		t.Error("the new archive has the earlier memo")
 	}
 
 	// One that has its mark may have been in use since, as when a move was killed at its very end.
 	must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), successor.Put(ctx, key.Name()+"-memo", 0, []byte("later"))))
-	must.Get(newsroom.Move(ctx, successor, old))(t)
+	must.Get(archive.Move(ctx, successor, old))(t)
 	if string(memoIn(successor)) != "later" {
 		t.Error("a later memo is replaced")
 	}
@@ -578,7 +579,7 @@ func TestAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
 // startReadOnly returns a marked archive that has a part, and takes no more writes.
 func startReadOnly(t *testing.T) newsroom.Archive {
 	old := newsroom.Folder(t.TempDir())
-	must.Get(startMarked(t, old).Keep(t.Context(), []byte("history")))(t)
+	must.Get(startMarked(t, old).Archive().Keep(t.Context(), []byte("history")))(t)
 	return hookedFolder{old, func(_ context.Context, request string) error {
 		if strings.HasPrefix(request, "put ") || strings.HasPrefix(request, "delete ") {
 			return errors.New("access is denied")
@@ -591,17 +592,17 @@ func TestAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
 	t.Parallel()
 	successor := newsroom.Folder(t.TempDir())
 	old := startReadOnly(t)
-	if copied := must.Get(newsroom.MoveFromReadOnly(t.Context(), successor, old))(t); copied != 1 {
+	if copied := must.Get(archive.MoveFromReadOnly(t.Context(), successor, old))(t); copied != 1 {
 		t.Errorf("%d parts are copied", copied)
 	}
-	if _, err := newsroom.MoveFromReadOnly(t.Context(), successor, old); err == nil {
+	if _, err := archive.MoveFromReadOnly(t.Context(), successor, old); err == nil {
 		t.Error("a move that has ended can be repeated")
 	}
 }
 
 func TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	_, err := newsroom.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t))
+	_, err := archive.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t))
 	if !strings.Contains(fmt.Sprint(err), "move --read-only") {
 		t.Errorf("the operator is told: %v", err)
 	}
@@ -621,14 +622,14 @@ func TestAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
 		}
 		return nil
 	}
-	newsroom.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
-	_, again := newsroom.Move(ctx, hookedFolder{successor, dying}, old)
-	_, refusal := room.Keep(ctx, []byte("history"))
+	archive.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
+	_, again := archive.Move(ctx, hookedFolder{successor, dying}, old)
+	_, refusal := room.Archive().Keep(ctx, []byte("history"))
 	for _, err := range []error{again, refusal} {
 		if !strings.Contains(fmt.Sprint(err), "give it up") {
 			t.Errorf("the operator is told: %v", err)
 		}
 	}
 	must.Succeed(t, old.Put(ctx, "mark", 0, nil))
-	must.Get(room.Keep(ctx, []byte("history")))(t)
+	must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 }

@@ -11,47 +11,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
-	"strings"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
-
-// ReadMemo returns what WriteMemo was last given with a key. That is nothing if it never was, or the memo is damaged.
-func (n *Newsroom) ReadMemo(ctx context.Context, key Key) ([]byte, error) {
-	sealed, _, err := n.findMemo(ctx, conversation.Key(key).MemoName())
-	plain, _ := (*format.DocumentKey)(&key).Open(0, sealed)
-	return plain, err
-}
-
-// WriteMemo replaces a memo of the caller's own. It is not read back, since another node may be writing it too.
-func (n *Newsroom) WriteMemo(ctx context.Context, key Key, plain []byte) error {
-	return n.archive(ctx, func(ctx context.Context, a Archive) error {
-		return a.Put(ctx, conversation.Key(key).MemoName(), 0, (*format.DocumentKey)(&key).Seal(0, plain))
-	})
-}
-
-func (n *Newsroom) findMemo(ctx context.Context, name string) (sealed []byte, found bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	err = n.archive(ctx, func(ctx context.Context, a Archive) (err error) {
-		sealed, err = a.Get(ctx, name, 0)
-		if errors.Is(err, fs.ErrNotExist) { // perhaps with all the rest, as when a disk is not mounted
-			_, err = n.checkMark(ctx)
-			return err
-		}
-		found = err == nil || errors.Is(err, ErrLost)
-		if found {
-			return nil
-		}
-		return err
-	})
-	return sealed, found, err
-}
 
 // OnRestore sets what heeds the caller's own memos. [Newsroom.Watch] calls it after a restore, until it succeeds.
 func (n *Newsroom) OnRestore(heed func(context.Context) error) { n.heedOwn.Store(&heed) }
@@ -63,7 +30,7 @@ func (n *Newsroom) MemosWait(ctx context.Context) (bool, error) {
 	}
 	last, err := n.node.Get(ctx, checkedKey)
 	if err == nil && last.Value == nil { // the cluster is new, or a salvage has lost that
-		last, err = n.node.Get(ctx, markedKey)
+		last, err = n.node.Get(ctx, archive.MarkedKey)
 	}
 	if err != nil || last.Value != nil && string(last.Value) != n.noteText() {
 		return err == nil, err
@@ -90,7 +57,7 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	names, err := n.listMemos(ctx)
+	names, err := n.archive.Memos(ctx)
 	if err != nil || len(names) == 0 {
 		return err
 	}
@@ -108,20 +75,6 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 	return err
 }
 
-func (n *Newsroom) listMemos(ctx context.Context) (map[string]bool, error) {
-	names := map[string]bool{}
-	for part, err := range (impatient{n.cfg.Archive}).Parts(ctx) {
-		if err != nil {
-			return nil, err
-		}
-		if strings.HasSuffix(part.Name, conversation.MemoSuffix) {
-			names[part.Name] = true
-		}
-	}
-	_, err := n.checkMark(ctx)
-	return names, err
-}
-
 // heedBeforeReturn heeds the memos of a conversation that a source is about to return to, if they may still wait.
 // An archive with no mark may be gone for good, and so keeps no source waiting.
 func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer) error {
@@ -130,7 +83,7 @@ func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer)
 		return err
 	}
 	err = n.heedChoices(ctx, p.Box, func(name string) (bool, error) {
-		_, found, err := n.findMemo(ctx, name)
+		_, found, err := n.archive.FindMemo(ctx, name)
 		return found, err
 	})
 	if errors.Is(err, ErrOtherArchive) {

@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -30,9 +31,9 @@ type unlistedFolder struct {
 	listed atomic.Bool
 }
 
-func (f *unlistedFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, error] {
+func (f *unlistedFolder) Parts(ctx context.Context) iter.Seq2[archive.Part, error] {
 	if !f.listed.Load() {
-		return func(yield func(newsroom.Part, error) bool) { yield(newsroom.Part{}, errors.New("not yet")) }
+		return func(yield func(archive.Part, error) bool) { yield(archive.Part{}, errors.New("not yet")) }
 	}
 	return f.Folder.Parts(ctx)
 }

@@ -57,6 +57,8 @@ func (n *Newsroom) era() uint32 {
 	return uint32(n.node.Era()) | 1
 }
 
+func (n *Newsroom) noteText() string { return fmt.Sprintf("%x", n.node.Era()) }
+
 // readEra learns how the era stands, before any step is taken. The first node to see a restore saves its time.
 func (n *Newsroom) readEra(ctx context.Context) error {
 	checked, err := n.node.Get(ctx, checkedKey)

@@ -21,13 +21,14 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
 
 // startOn starts the node with an archive, and folds at once.
-func (r *loneRoom) startOn(archive Archive) {
-	room := must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: archive, FoldAfter: time.Millisecond}))(r.t)
+func (r *loneRoom) startOn(store Archive) {
+	room := must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: store, FoldAfter: time.Millisecond}))(r.t)
 	r.t.Cleanup(func() { room.Close() })
 	go room.Watch(room.ctx)
 	r.Newsroom = room
@@ -43,14 +44,14 @@ func (r *loneRoom) revoke() {
 
 func startArchivingRoom(t *testing.T) (*loneRoom, Folder) {
 	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
-	archive := Folder(t.TempDir())
-	r.startOn(archive)
-	return r, archive
+	store := Folder(t.TempDir())
+	r.startOn(store)
+	return r, store
 }
 
 func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 	t.Parallel()
-	r, archive := startArchivingRoom(t)
+	r, store := startArchivingRoom(t)
 	var secret lanternpost.Secret
 	c := r.open(secret, false)
 	sayAndFold := func(text string) (h head) {
@@ -66,7 +67,7 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 	r.revoke()
 	h := sayAndFold("after")
 	number := h.Segments[1].Number(1)
-	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(archive.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
+	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(store.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
 		t.Error("the stolen key opens the later segment")
 	}
 
@@ -84,7 +85,7 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 // As a rule a source has left before its last words are folded.
 func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 	t.Parallel()
-	r, archive := startArchivingRoom(t)
+	r, store := startArchivingRoom(t)
 	var secret lanternpost.Secret
 	c := r.open(secret, false)
 	session := boxOf(c)
@@ -99,7 +100,7 @@ func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 
 	r.revoke()
 	r.Close()
-	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: archive, FoldAfter: time.Hour}))(t)
+	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: store, FoldAfter: time.Hour}))(t)
 	defer r.Close()
 	last := must.Get(c.Send(r.ctx, "", []byte("after")))(t)
 	must.Succeed(t, c.End(r.ctx))
@@ -110,7 +111,7 @@ func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 	must.Get(r.fold(r.ctx, session))(t)
 	h := awaitFolded(last)
 	number := h.Segments[1].Number(1)
-	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(archive.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
+	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(store.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
 		t.Error("the stolen key opens the later segment")
 	}
 	if history := must.Get(r.History(r.ctx, c.ID()))(t); string(history[last.Position].Text) != "after" {
@@ -120,7 +121,7 @@ func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 
 func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	t.Parallel()
-	r, archive := startArchivingRoom(t)
+	r, store := startArchivingRoom(t)
 	const rest = 100
 	content := make([]byte, format.PartSize+rest)
 	bulk := must.Get(r.rawChat(format.Hello{}).Session().OpenStream(r.ctx, wick.Bulk))(t)
@@ -140,7 +141,7 @@ func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	must.Get(bulk.Write(content[format.PartSize:]))(t)
 	awaitSaved(len(content))
 	number := conversation.PartNumber(format.PartSize, rest)
-	if _, err := stolen.Key.Open(number, must.Get(archive.Get(r.ctx, stolen.Name, number))(t)); err == nil {
+	if _, err := stolen.Key.Open(number, must.Get(store.Get(r.ctx, stolen.Name, number))(t)); err == nil {
 		t.Error("the stolen key opens the later part")
 	}
 	download := func() {
@@ -151,7 +152,7 @@ func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	download()
 
 	// The part was on its way before the revocation too. That copy lands late, or comes back from a backup.
-	must.Succeed(t, archive.Put(r.ctx, stolen.Name, number, stolen.Key.Seal(number, content[format.PartSize:])))
+	must.Succeed(t, store.Put(r.ctx, stolen.Name, number, stolen.Key.Seal(number, content[format.PartSize:])))
 	download()
 }
 
@@ -181,7 +182,7 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
 	live := Folder(t.TempDir())
 	r.startOn(stuckFolder{live})
-	must.Succeed(t, r.mark(r.ctx))
+	must.Succeed(t, r.archive.Claim(r.ctx))
 	content := []byte("the minutes")
 	session := r.rawChat(format.Hello{}).Session()
 	id := r.rawID()
@@ -235,7 +236,7 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 		}
 		return true
 	}
-	testnet.Eventually(t, "the rehearsal to move it, or hold back", func() bool { return downloads() && moved() || r.health.heldBack.Load() })
+	testnet.Eventually(t, "the rehearsal to move it, or hold back", func() bool { return downloads() && moved() || r.archive.HeldBack() })
 	r.Close()
 	cfg.Dir = original
 	r.startOn(live)
@@ -244,16 +245,16 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 	r.Close()
 	cfg.Dir = rehearsal
 	r.startOn(live)
-	must.Succeed(t, r.mark(r.ctx))
-	must.Succeed(t, TakeOver(r.ctx, live, rehearsal))
+	must.Succeed(t, r.archive.Claim(r.ctx))
+	must.Succeed(t, archive.TakeOver(r.ctx, live, rehearsal))
 	testnet.Eventually(t, "a restore in earnest to move it", func() bool { return downloads() && moved() })
 }
 
 // The first cluster had put the same bytes there under the same key, but no two sealings are alike.
 func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	t.Parallel()
-	r, archive := startArchivingRoom(t)
-	must.Succeed(t, r.mark(r.ctx))
+	r, store := startArchivingRoom(t)
+	must.Succeed(t, r.archive.Claim(r.ctx))
 	var secret lanternpost.Secret
 	session := boxOf(r.tip(secret))
 	cfg := &r.service.Configs[0]
@@ -264,12 +265,12 @@ func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	content := []byte("the minutes")
 	key := format.NewDocumentKey()
 	number := conversation.PartNumber(0, len(content))
-	must.Succeed(t, archive.Put(r.ctx, "document", number, key.Seal(number, content)))
+	must.Succeed(t, store.Put(r.ctx, "document", number, key.Seal(number, content)))
 	r.Close()
 
 	cfg.Dir = t.TempDir()
 	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
-	r.startOn(archive)
+	r.startOn(store)
 	const spool intake.SessionMethod[none, none] = "test.spool"
 	spool.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
 		tx.Put(conversation.PartKey("document", 0), key.Seal(number, content))
@@ -281,9 +282,9 @@ func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 
 // withOtherKey returns a room with one document, what its backup needs, and a copy of its archive as
 // another copy of the spool would have left it after a revocation.
-func withOtherKey(t *testing.T) (r *loneRoom, needed []Part, live, other Folder) {
+func withOtherKey(t *testing.T) (r *loneRoom, needed []archive.Part, live, other Folder) {
 	r, live = startArchivingRoom(t)
-	must.Succeed(t, r.mark(r.ctx))
+	must.Succeed(t, r.archive.Claim(r.ctx))
 	content := make([]byte, format.PartSize+100)
 	bulk := must.Get(r.rawChat(format.Hello{}).Session().OpenStream(r.ctx, wick.Bulk))(t)
 	must.Get(bulk.Write(append(offer("minutes", format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
@@ -295,10 +296,10 @@ func withOtherKey(t *testing.T) (r *loneRoom, needed []Part, live, other Folder)
 	must.Succeed(t, admin.Backup(r.ctx, &spool))
 	file := filepath.Join(t.TempDir(), "spool.backup")
 	must.Succeed(t, os.WriteFile(file, spool.Bytes(), 0o600))
-	needed = must.Get(Needed(cfg, file, func(intake.Entry) Key { return Key{} }))(t)
+	needed = must.Get(archive.Needed(cfg, file, func(intake.Entry) Key { return Key{} }))(t)
 
 	other = Folder(t.TempDir())
-	must.Get(Copy(r.ctx, other, live, true, needed...))(t)
+	must.Get(archive.Copy(r.ctx, other, live, true, needed...))(t)
 	last := needed[len(needed)-1]
 	key := format.NewDocumentKey()
 	must.Succeed(t, other.Put(r.ctx, last.Name, last.Number, key.Seal(last.Number, content[:last.Number%format.SealedPartSize])))
@@ -310,17 +311,17 @@ func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 	r, needed, live, other := withOtherKey(t)
 	last := needed[len(needed)-1]
 	before := must.Get(other.Get(r.ctx, last.Name, last.Number))(t)
-	if _, err := Copy(r.ctx, Folder(t.TempDir()), other, true, needed...); !errors.Is(err, ErrLost) {
+	if _, err := archive.Copy(r.ctx, Folder(t.TempDir()), other, true, needed...); !errors.Is(err, ErrLost) {
 		t.Errorf("a restore from a folder that has it gives %v", err)
 	}
-	if _, err := Copy(r.ctx, other, live, true, needed...); !errors.Is(err, ErrLost) {
+	if _, err := archive.Copy(r.ctx, other, live, true, needed...); !errors.Is(err, ErrLost) {
 		t.Errorf("a restore to a bucket that has it gives %v", err)
 	}
-	if _, err := BackUp(r.ctx, other, live, needed...); !errors.Is(err, ErrLost) {
+	if _, err := archive.BackUp(r.ctx, other, live, needed...); !errors.Is(err, ErrLost) {
 		t.Errorf("a backup to a folder that has it gives %v", err)
 	}
 	if !bytes.Equal(must.Get(other.Get(r.ctx, last.Name, last.Number))(t), before) {
 		t.Error("the other spool has lost its part")
 	}
-	must.Get(BackUp(r.ctx, Folder(t.TempDir()), live, needed...))(t)
+	must.Get(archive.BackUp(r.ctx, Folder(t.TempDir()), live, needed...))(t)
 }

@@ -271,7 +271,7 @@ func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOne(t *testing.T) 
 
 func TestASalvageThatUndoesAVoidingHeedsItsMemo(t *testing.T) {
 	r := startSalvagedRoom(t)
-	must.Succeed(t, r.mark(r.ctx))
+	must.Succeed(t, r.Archive().Claim(r.ctx))
 	c := r.tip(lanternpost.Secret{}, 0)
 	r.awaitChecks()
 	before := r.saved(c.box)

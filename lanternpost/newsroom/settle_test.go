@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"testing"
 
 	"example.org/wick"
@@ -12,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -24,9 +26,15 @@ func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
 	n.stop() // so that no job runs
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
 	n.node = service.Nodes[0]
+	n.useArchive(nil)
 	n.serveCalls()
 	close(n.started)
 	return n, service
+}
+
+func (n *Newsroom) useArchive(a Archive) {
+	n.cfg.Archive = a
+	n.archive = archive.NewClient(a, n.node, nil, "", slog.Default())
 }
 
 // beginByHand reads a session's hello, and welcomes it.
@@ -94,8 +102,8 @@ func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 	t.Parallel()
 	ctx := t.Context()
 	n, _ := startWithHandlerPutOff(t)
-	n.cfg.Archive = Folder(t.TempDir())
-	must.Succeed(t, n.put(ctx, "minutes", 0, []byte("a part")))
+	n.useArchive(Folder(t.TempDir()))
+	must.Succeed(t, n.archive.Put(ctx, "minutes", 0, []byte("a part")))
 
 	forgotten := wick.SessionID{1}
 	successor := wick.SessionID{2}
@@ -151,12 +159,12 @@ func TestTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive(t *testing.T) {
 	key := format.NewDocumentKey()
 	folder := Folder(t.TempDir())
 	for theirs, sound := range map[string]bool{"minutes": true, "another": false} {
-		n.cfg.Archive = overtaken{folder, key.Seal(conversation.PartNumber(0, len("minutes")), []byte(theirs))}
+		n.useArchive(overtaken{folder, key.Seal(conversation.PartNumber(0, len("minutes")), []byte(theirs))})
 		l := &conversation.Load{Bytes: []byte("minutes")}
 		l.Document.Document = &lanternpost.Document{Size: int64(len(l.Bytes))}
 		l.Document.Parts = &conversation.Parts{Name: "overtaken", Key: key, Archived: true}
 		err := n.putLoad(t.Context(), l)
-		if (err == nil) != sound || n.health.putFailed.Load() == sound {
+		if (err == nil) != sound || n.archive.Failing() == sound {
 			t.Errorf("reading back %q gave %v", theirs, err)
 		}
 	}
@@ -168,9 +176,9 @@ func TestTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
 	key := format.NewDocumentKey()
 	folder := Folder(t.TempDir())
 	for theirs, sound := range map[string]bool{"a segment": true, "another": false} {
-		n.cfg.Archive = overtaken{folder, key.Seal(1, []byte(theirs))}
-		err := n.keep(t.Context(), "overtaken", conversation.Key(key), 1, []byte("a segment"))
-		if (err == nil) != sound || n.health.putFailed.Load() == sound {
+		n.useArchive(overtaken{folder, key.Seal(1, []byte(theirs))})
+		err := n.archive.PutSealed(t.Context(), "overtaken", Key(key), 1, []byte("a segment"))
+		if (err == nil) != sound || n.archive.Failing() == sound {
 			t.Errorf("reading back %q gave %v", theirs, err)
 		}
 	}

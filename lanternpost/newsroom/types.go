@@ -1,6 +1,7 @@
 package newsroom
 
 import (
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
 )
@@ -23,6 +24,15 @@ type (
 	// A Message is what an editor writes.
 	Message = filing.Message
 
+	// An Archive is where documents and old entries go: a [Folder], or what [NewBucket] returns.
+	Archive = archive.Archive
+	// A Folder is an archive in a local directory, for a newsroom of one node.
+	Folder = archive.Folder
+	// BucketConfig says where an S3-compatible bucket is.
+	BucketConfig = archive.BucketConfig
+	// A Key seals something in the archive.
+	Key = archive.Key
+
 	head = conversation.Head
 )
 
@@ -44,6 +54,16 @@ var (
 	ErrManyLabels = conversation.ErrManyLabels
 	ErrShutOut    = conversation.ErrShutOut
 
+	// ErrArchive means that the archive did not do what it was asked.
+	ErrArchive = archive.ErrFailed
+	// ErrLost means that the archive works, and that something in it is missing or damaged.
+	ErrLost = archive.ErrLost
+	// ErrOtherArchive means that the archive is not the one that has the newsroom's documents and history.
+	ErrOtherArchive = archive.ErrOtherArchive
+
 	errAbsent = conversation.ErrAbsent
 	errNotNow = conversation.ErrNotNow
 )
+
+// NewBucket is [archive.NewBucket].
+func NewBucket(cfg BucketConfig) (*archive.Bucket, error) { return archive.NewBucket(cfg) }

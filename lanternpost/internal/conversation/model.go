@@ -43,6 +43,9 @@ const (
 	askKey       = "own/ask"
 )
 
+// PackTables are those of the records that conversations share keys for, once they have no session.
+var PackTables = []string{"head", "log", "id", "document"}
+
 // PageKey names the full page that ends at a position. Keys sort as positions do.
 func PageKey(end int) string { return fmt.Sprintf("%s%08x", LogTable, end) }
 

@@ -1,4 +1,4 @@
-package newsroom
+package archive
 
 // A newsroom that is given another archive, or none, would take all that it had kept for lost. So it marks
 // the first that it is given with its address, and notes that in the spool. From then on one with no mark,
@@ -14,11 +14,9 @@ package newsroom
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,9 +32,9 @@ import (
 const (
 	markName      = "mark"
 	tenancyPrefix = "mark-"
-	// markedKey is the shared entry, which names the cluster whose tenancy stands. markedFile is
+	// MarkedKey is the shared entry, which names the cluster whose tenancy stands. markedFile is
 	// its copy beside the spool, for a check that runs no node.
-	markedKey  = "archive"
+	MarkedKey  = "archive"
 	markedFile = "archive-is-marked"
 	// takingFile is beside a restored spool whose cluster is to take the tenancy, until it has.
 	takingFile = "archive-is-to-be-taken"
@@ -97,9 +95,6 @@ func visitName(cell wick.Cell) string { return tenancyName(cell) + "-visited" }
 // heldName is a spare of the tenancy. It says only whose a reservation may stand for, and lets nobody remove.
 func heldName(cell wick.Cell) string { return tenancyName(cell) + "-held" }
 
-// retiredName repeats the tenancy of a cell that has retired, and so leaves it to a new one with that number.
-func retiredName(cell wick.Cell) string { return tenancyName(cell) + "-retired" }
-
 func signatureName(cell wick.Cell) string { return signedName + "-" + strconv.Itoa(int(cell)) }
 
 func isSignature(p Part) bool { return strings.HasPrefix(p.Name, signedName) }
@@ -141,7 +136,7 @@ func readMark(ctx context.Context, a Archive, name string, v any) (found bool, e
 	if a == nil {
 		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	text, err := a.Get(ctx, name, 0)
 	switch {
@@ -156,7 +151,7 @@ func readMark(ctx context.Context, a Archive, name string, v any) (found bool, e
 }
 
 func writeMark(ctx context.Context, a Archive, name string, v any) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return putAndReadBack(ctx, a, name, 0, encodeMark(v))
 }
@@ -176,7 +171,6 @@ type standing struct {
 	tenancy tenancy
 	note    intake.Entry
 	found   bool // there is a mark
-	heir    bool // the tenancy was a retired cell's, and counts as none
 	guest   bool // the tenancy is another cluster's
 	vacant  bool // it is a reservation, and no restored cluster has come
 }
@@ -202,14 +196,6 @@ func (u user) check(ctx context.Context, a Archive, marked bool) (s standing, er
 	hasTenancy, err := readMark(ctx, a, tenancyName(u.Cell), &s.tenancy)
 	if err == nil && u.Noted && !hasTenancy {
 		return s, u.checkSigned(ctx, a)
-	}
-	if !marked && s.tenancy.Era != 0 {
-		var retired tenancy
-		_, err = readMark(ctx, a, retiredName(u.Cell), &retired)
-		s.heir = retired == s.tenancy
-	}
-	if s.heir {
-		s.tenancy = tenancy{}
 	}
 	if err == nil && s.tenancy.Era == someEra {
 		var visited bool
@@ -270,112 +256,9 @@ func (u user) hold(ctx context.Context, a Archive) error {
 	return writeMark(ctx, a, heldName(u.Cell), tenancy{u.Era})
 }
 
-// CheckMark fails if the node whose spool is in dir would refuse an archive. The archive may be nil.
-func CheckMark(ctx context.Context, a Archive, dir string) error {
-	u, found, err := loadUser(dir)
-	if found && err == nil {
-		_, err = u.check(ctx, a, true)
-	}
-	return err
-}
-
-// CheckNew fails if a cell has used an archive, which may be nil, and has not retired.
-func CheckNew(ctx context.Context, a Archive, address wick.Address, cell wick.Cell) error {
-	s, err := user{Address: address.String(), Cell: cell}.check(ctx, a, false)
-	if err == nil && s.tenancy.Era != 0 {
-		return fmt.Errorf("cell %d has used this folder or bucket before, and an empty cluster in its place would call its codenames unknown", cell)
-	}
-	return err
-}
-
-// CheckTenancy fails if another cluster has an archive than that of the node whose spool is in dir, or may have.
-func CheckTenancy(ctx context.Context, a Archive, dir string, cell wick.Cell) error {
-	u, found, err := loadUser(dir)
-	if err == nil && !found { // it may have just been restored
-		used, err := readMark(ctx, a, tenancyName(cell), new(tenancy))
-		if used {
-			return ErrNotStarted
-		}
-		return err
-	}
-	if err != nil || u.Era == 0 {
-		return err
-	}
-	var t tenancy
-	_, err = readMark(ctx, a, tenancyName(u.Cell), &t)
-	if u.yieldsTo(t) {
-		return errOtherCluster
-	}
-	return err
-}
-
-// TakeOver gives an archive's tenancy to the cluster of the node whose spool is in dir. The cluster that had it
-// refuses the archive from then on.
-func TakeOver(ctx context.Context, a Archive, dir string) error {
-	u, _, err := loadUser(dir)
-	if err != nil || u.Era == 0 {
-		return cmp.Or(err, ErrNotStarted)
-	}
-	u.Noted = false
-	if _, err := u.check(ctx, a, true); err != nil {
-		return err
-	}
-	if err := writeMark(ctx, a, tenancyName(u.Cell), tenancy{u.Era}); err != nil {
-		return err
-	}
-	return u.hold(ctx, a)
-}
-
-// TakeOverAtStart has the node whose spool has just been restored to dir do as [TakeOver] does, once it runs.
-func TakeOverAtStart(dir string) error {
-	return durable.WriteFile(filepath.Join(dir, takingFile), nil, 0o600)
-}
-
-// takeIfTold heeds [TakeOverAtStart]. A cluster that has had the tenancy never takes it back that way.
-func (n *Newsroom) takeIfTold(ctx context.Context, u user, s *standing) error {
-	path := filepath.Join(n.Dir(), takingFile)
-	if _, err := os.Stat(path); err != nil {
-		return unlessMissing(err)
-	}
-	if s.guest && !u.Noted {
-		if err := writeMark(ctx, n.cfg.Archive, tenancyName(u.Cell), tenancy{u.Era}); err != nil {
-			return err
-		}
-		s.guest = false
-		s.vacant = false
-	}
-	return os.Remove(path)
-}
-
 func unlessMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	}
-	return err
-}
-
-// CheckUnused fails if any desk has used an archive, which may be nil.
-func CheckUnused(ctx context.Context, a Archive) error {
-	used, err := readMark(ctx, a, markName, new(mark))
-	if used {
-		return errors.New("the folder or bucket has been used, and may be the live one: rehearse on an empty one")
-	}
-	return err
-}
-
-// Reserve keeps cells that are about to be restored from the tenancy of an archive that is in use and has none,
-// as one of an earlier release has not.
-func Reserve(ctx context.Context, a Archive, cells []wick.Cell) error {
-	used, err := readMark(ctx, a, markName, new(mark))
-	for _, cell := range cells {
-		if !used || err != nil {
-			break
-		}
-		var t tenancy
-		_, err = readMark(ctx, a, tenancyName(cell), &t)
-		if err == nil && t.Era == 0 {
-			err = writeMark(ctx, a, tenancyName(cell), tenancy{someEra})
-		}
 	}
 	return err
 }
@@ -392,105 +275,9 @@ func loadUser(dir string) (u user, found bool, err error) {
 	return u, true, err
 }
 
-// ForgetCluster has a folder that is about to get a restored spool name no earlier cluster.
-func ForgetCluster(dir string) error {
-	return errors.Join(unlessMissing(os.Remove(filepath.Join(dir, markedFile))), unlessMissing(os.Remove(filepath.Join(dir, takingFile))))
-}
-
 func saveUser(dir string, u user) error {
 	if saved, _, _ := loadUser(dir); saved == u {
 		return nil
 	}
 	return durable.WriteFile(filepath.Join(dir, markedFile), encodeMark(u), 0o600)
-}
-
-func (n *Newsroom) noteText() string { return fmt.Sprintf("%x", n.node.Era()) }
-
-func (n *Newsroom) asUser(note intake.Entry) user {
-	return user{n.node.Address().String(), n.node.Cell(), n.node.Era(), string(note.Value) == n.noteText()}
-}
-
-// checkMark fails unless the archive is this cluster's to use.
-func (n *Newsroom) checkMark(ctx context.Context) (s standing, err error) {
-	note, err := n.node.Get(ctx, markedKey)
-	u := n.asUser(note)
-	if err == nil {
-		s, err = u.check(ctx, n.cfg.Archive, note.Value != nil)
-	}
-	s.note = note
-	s.guest = u.yieldsTo(s.tenancy)
-	if err == nil && !s.guest {
-		n.health.heldBack.Store(false)
-	}
-	if err == nil || notOurs(err) { // an answer that fails says nothing of whose it is
-		n.health.right.Store(err == nil)
-	}
-	return s, err
-}
-
-func notOurs(err error) bool {
-	return errors.Is(err, ErrOtherArchive) || err == errOtherCluster || err == errLeaving || version.Foreign(err)
-}
-
-// mark is checkMark, and then makes whatever is lacking of the mark, the tenancy and their note.
-func (n *Newsroom) mark(ctx context.Context) error {
-	s, err := n.checkMark(ctx)
-	u := n.asUser(s.note)
-	if err == errOtherCluster { // so that the operator can take it back from any desk
-		return errors.Join(err, saveUser(n.Dir(), u))
-	}
-	if err != nil || n.cfg.Archive == nil {
-		return err
-	}
-	if err := n.takeIfTold(ctx, u, &s); err != nil {
-		return err
-	}
-	if err := u.sign(ctx, n.cfg.Archive, !s.found); err != nil {
-		return err
-	}
-	if s.mark.Address == "" {
-		if err := writeMark(ctx, n.cfg.Archive, markName, mark{Address: u.Address}); err != nil {
-			return err
-		}
-	}
-	if s.tenancy.Era == 0 {
-		if err := writeMark(ctx, n.cfg.Archive, tenancyName(u.Cell), tenancy{u.Era}); err != nil {
-			return err
-		}
-	}
-	if s.heir {
-		if err := (impatient{n.cfg.Archive}).Delete(ctx, retiredName(u.Cell)); err != nil {
-			return err
-		}
-	}
-	if !s.guest {
-		if err := u.hold(ctx, n.cfg.Archive); err != nil {
-			return err
-		}
-	}
-	if !u.Noted && s.vacant {
-		if err := writeMark(ctx, n.cfg.Archive, visitName(u.Cell), tenancy{u.Era}); err != nil {
-			return err
-		}
-	}
-	if !u.Noted && !s.guest {
-		err := n.node.Swap(ctx, intake.Entry{Key: markedKey, Version: s.note.Version, Value: []byte(n.noteText())})
-		if err != nil && !raced(err) {
-			return err
-		}
-		u.Noted = true
-	}
-	return saveUser(n.Dir(), u)
-}
-
-// bequeath leaves the tenancy of a cell that is retiring, if it has that, to the next new cell with its number.
-func (n *Newsroom) bequeath(ctx context.Context) error {
-	s, err := n.checkMark(ctx)
-	if err == nil && s.found && !s.guest {
-		err = writeMark(ctx, n.cfg.Archive, retiredName(n.node.Cell()), tenancy{n.node.Era()})
-	}
-	if err != nil && !notOurs(err) {
-		return fmt.Errorf("%w, so try again once it is up: %w", ErrArchive, err)
-	}
-	return nil
 }

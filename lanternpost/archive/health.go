@@ -1,4 +1,4 @@
-package newsroom
+package archive
 
 import (
 	"bytes"
@@ -15,12 +15,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/fanout"
 )
 
 const (
-	// A working archive is written to this often, and a failing one every maxRetry.
+	// A working archive is written to this often, and a failing one every probeAgain.
 	probeEvery = time.Minute
+	probeAgain = 10 * time.Second
 	// readEvery is how often it is read, with no more patience than an editor's reading has.
 	readEvery = 5 * time.Second
 )
@@ -30,8 +32,8 @@ var (
 	errNotShared = errors.New("has another archive, so each cell takes the other's history for lost, and a backup has only one's: give all cells one bucket, and bring there what this one has with `lanternpost-desk move`")
 )
 
-// archiveHealth is what a node has seen of the archive.
-type archiveHealth struct {
+// health is what a node has seen of the archive.
+type health struct {
 	putFailed   atomic.Bool // the latest Put
 	readFailed  atomic.Bool // the latest reading
 	probeFailed atomic.Bool // the latest probe
@@ -42,12 +44,12 @@ type archiveHealth struct {
 	lost        atomic.Int64
 }
 
-func (h *archiveHealth) failing() bool {
+func (h *health) failing() bool {
 	return h.putFailed.Load() || h.readFailed.Load() || h.probeFailed.Load()
 }
 
 // trouble is what the node is told. It gives its sessions up if the other nodes' archives work.
-func (h *archiveHealth) trouble() string {
+func (h *health) trouble() string {
 	switch {
 	case h.apart.Load():
 		return "another cell " + errNotShared.Error()
@@ -59,42 +61,48 @@ func (h *archiveHealth) trouble() string {
 	return ""
 }
 
-// Troubles is [intake.Node.Troubles], and what waits for the operator's word on the archive.
-func (n *Newsroom) Troubles() []string {
-	troubles := n.node.Troubles()
-	if n.health.heldBack.Load() {
+// Troubles returns what waits for the operator's word. The node itself is told of an archive that fails.
+func (c *Client) Troubles() (troubles []string) {
+	if c.health.heldBack.Load() {
 		troubles = append(troubles, errNotTenant.Error())
 	}
-	if err := checkDeletes(n.cfg.Archive); err != nil {
+	if err := checkDeletes(c.store); err != nil {
 		troubles = append(troubles, err.Error())
 	}
 	return troubles
 }
 
-// ProbeArchive keeps trying the archive until ctx ends. A wrong key or a forgetful bucket then
+// Failing reports that the archive has failed the latest write, reading or probe.
+func (c *Client) Failing() bool { return c.health.failing() }
+
+// HeldBack reports that a removal, or a part that would replace another, waits for the tenancy.
+func (c *Client) HeldBack() bool { return c.health.heldBack.Load() }
+
+// Probe keeps trying the archive until ctx ends. A wrong key or a forgetful bucket then
 // shows before any source has sent a document.
-func (n *Newsroom) ProbeArchive(ctx context.Context) {
+func (c *Client) Probe(ctx context.Context) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
-	if n.HasArchive() {
-		reading.Go(func() { n.keepReading(ctx) })
+	if c.store != nil {
+		reading.Go(func() { c.keepReading(ctx) })
 	}
 	for {
-		err := n.probe(ctx)
+		err := c.probe(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		n.health.apart.Store(errors.Is(err, errNotShared))
-		n.health.probeFailed.Store(err != nil)
+		c.health.apart.Store(errors.Is(err, errNotShared))
+		c.health.probeFailed.Store(err != nil)
 		if err != nil {
-			n.cfg.Log.Error("the archive fails: check that it is up, and its address and keys", "err", err)
+			c.log.Error("the archive fails: check that it is up, and its address and keys", "err", err)
 		}
 		// A node that has given up its sessions makes no other Put, by which to see that the archive is back.
-		for range probeEvery / maxRetry {
-			if sleep(ctx, maxRetry) != nil {
+		for range probeEvery / probeAgain {
+			when.Sleep(ctx, probeAgain)
+			if ctx.Err() != nil {
 				return
 			}
-			if err != nil || n.health.putFailed.Load() {
+			if err != nil || c.health.putFailed.Load() {
 				break
 			}
 		}
@@ -102,24 +110,25 @@ func (n *Newsroom) ProbeArchive(ctx context.Context) {
 }
 
 // keepReading does not wait for a probe, which a slow archive can hold up for minutes.
-func (n *Newsroom) keepReading(ctx context.Context) {
-	for sleep(ctx, readEvery) == nil {
+func (c *Client) keepReading(ctx context.Context) {
+	for {
+		when.Sleep(ctx, readEvery)
 		brief, cancel := context.WithTimeout(ctx, fetchTimeout)
-		_, err := n.cfg.Archive.Get(brief, markName, 0)
+		_, err := c.store.Get(brief, markName, 0)
 		cancel()
 		if ctx.Err() != nil {
 			return
 		}
 		answered := err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) // the probe judges what it said
-		if !answered && !n.health.readFailed.Load() {
-			n.cfg.Log.Error("the archive cannot be read in time", "err", err)
+		if !answered && !c.health.readFailed.Load() {
+			c.log.Error("the archive cannot be read in time", "err", err)
 		}
-		n.health.readFailed.Store(!answered)
+		c.health.readFailed.Store(!answered)
 	}
 }
 
-// CheckArchive writes a few bytes, reads them back, deletes them, and sees that they are gone. It needs no node.
-func CheckArchive(ctx context.Context, a Archive) error {
+// Check writes a few bytes, reads them back, deletes them, and sees that they are gone. It needs no node.
+func Check(ctx context.Context, a Archive) error {
 	if err := tryArchive(ctx, a); err != nil {
 		return err
 	}
@@ -147,14 +156,14 @@ func tryArchive(ctx context.Context, a Archive) error {
 	return nil
 }
 
-func (n *Newsroom) probe(ctx context.Context) error {
-	err := n.mark(ctx)
-	if err == nil && n.HasArchive() {
-		err = n.archive(ctx, tryArchive)
+func (c *Client) probe(ctx context.Context) error {
+	err := c.Claim(ctx)
+	if err == nil && c.store != nil {
+		err = c.use(ctx, tryArchive)
 	}
 	if err == nil {
-		n.health.putFailed.Store(false)
-		err = n.checkShared(ctx)
+		c.health.putFailed.Store(false)
+		err = c.checkShared(ctx)
 	}
 	return err
 }
@@ -162,27 +171,27 @@ func (n *Newsroom) probe(ctx context.Context) error {
 var lacksMethod = intake.Method[string, bool]("newsroom.lacks/1")
 
 // lacks answers checkShared.
-func (n *Newsroom) lacks(ctx context.Context, name string) (bool, error) {
-	if !n.HasArchive() {
+func (c *Client) lacks(ctx context.Context, name string) (bool, error) {
+	if c.store == nil {
 		return true, nil
 	}
-	_, err := n.cfg.Archive.Get(ctx, name, 0)
+	_, err := c.store.Get(ctx, name, 0)
 	return errors.Is(err, fs.ErrNotExist), nil
 }
 
 // checkShared has the first cell look for something that this one has just put. The mark cannot
 // tell, since each cell marks whichever archive it is first given.
-func (n *Newsroom) checkShared(ctx context.Context) error {
-	first := slices.Min(n.cells.All())
-	if first == n.node.Cell() || !n.HasArchive() {
+func (c *Client) checkShared(ctx context.Context) error {
+	first := slices.Min(c.cells.All())
+	if first == c.node.Cell() || c.store == nil {
 		return nil
 	}
-	return n.archive(ctx, func(ctx context.Context, a Archive) error {
+	return c.use(ctx, func(ctx context.Context, a Archive) error {
 		name := "probe-" + rand.Text()
 		if err := a.Put(ctx, name, 0, []byte(name)); err != nil {
 			return err
 		}
-		lacks, _ := fanout.Ask(ctx, n.cells, first, lacksMethod, name, fanout.Patience) // its silence says nothing
+		lacks, _ := fanout.Ask(ctx, c.cells, first, lacksMethod, name, fanout.Patience) // its silence says nothing
 		err := a.Delete(ctx, name)
 		if lacks {
 			return fmt.Errorf("cell %d %w", first, errNotShared)
@@ -191,22 +200,23 @@ func (n *Newsroom) checkShared(ctx context.Context) error {
 	})
 }
 
-// registerMetrics also has the node report the archive's trouble.
-func (n *Newsroom) registerMetrics() error {
-	n.node.WatchTrouble(n.health.trouble)
+// Serve has the node report the archive's metrics and trouble, and answer the other cells' probes.
+func (c *Client) Serve() error {
+	lacksMethod.Serve(c.node, c.lacks)
+	c.node.WatchTrouble(c.health.trouble)
 	failing := prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "lanternpost_archive_failing", Help: "1 if the archive failed the latest write, reading or probe."},
 		func() float64 {
-			if n.health.failing() {
+			if c.health.failing() {
 				return 1
 			}
 			return 0
 		})
 	failures := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "lanternpost_archive_errors_total", Help: "Requests to the archive that failed."},
-		func() float64 { return float64(n.health.errors.Load()) })
+		func() float64 { return float64(c.health.errors.Load()) })
 	lost := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "lanternpost_archive_lost_total", Help: "Reads that found something missing from the archive, or damaged."},
-		func() float64 { return float64(n.health.lost.Load()) })
-	return errors.Join(n.node.Register(failing), n.node.Register(failures), n.node.Register(lost))
+		func() float64 { return float64(c.health.lost.Load()) })
+	return errors.Join(c.node.Register(failing), c.node.Register(failures), c.node.Register(lost))
 }

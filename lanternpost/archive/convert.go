@@ -1,4 +1,4 @@
-package newsroom
+package archive
 
 import (
 	"context"
@@ -7,11 +7,8 @@ import (
 	"example.org/wick/lanternpost/internal/migrate"
 )
 
-// packTables are those of the records that conversations share keys for, once they have no session.
-var packTables = []string{"head", "log", "id", "document"}
-
-// converting returns a context in which a spool or a backup from before level 5 is converted, before anything reads it.
-func converting(ctx context.Context, archive Archive) context.Context {
+// Converting returns a context in which a spool or a backup from before level 5 is converted, before anything reads it.
+func Converting(ctx context.Context, archive Archive) context.Context {
 	var old *migrate.Archive
 	switch a := archive.(type) {
 	case nil:

@@ -1,4 +1,4 @@
-package newsroom_test
+package archive_test
 
 import (
 	"context"
@@ -16,13 +16,13 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/archive"
 )
 
-func bucketAt(t *testing.T, h http.Handler) *newsroom.Bucket {
+func bucketAt(t *testing.T, h http.Handler) *archive.Bucket {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)
-	return must.Get(newsroom.NewBucket(newsroom.BucketConfig{URL: server.URL + "/tips", Region: "us-east-1", AccessKey: "access", SecretKey: "secret"}))(t)
+	return must.Get(archive.NewBucket(archive.BucketConfig{URL: server.URL + "/tips", Region: "us-east-1", AccessKey: "access", SecretKey: "secret"}))(t)
 }
 
 func TestAProxysAnswerIsNotTakenForTheStores(t *testing.T) {
@@ -50,13 +50,13 @@ func TestAProxysAnswerIsNotTakenForTheStores(t *testing.T) {
 				return err
 			},
 			"Parts": func(ctx context.Context) error {
-				_, err := newsroom.ListNames(ctx, bucket)
+				_, err := archive.ListNames(ctx, bucket)
 				return err
 			},
 		} {
 			all.Go(func() {
 				err := use(t.Context())
-				if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, newsroom.ErrLost) || !strings.Contains(err.Error(), "proxy") {
+				if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrLost) || !strings.Contains(err.Error(), "proxy") {
 					t.Errorf("with %d and %q for an answer, %s gives %v", c.status, c.body, name, err)
 				}
 			})
@@ -76,7 +76,7 @@ func TestTheStoresOwnNoAndItsDamageAreBelieved(t *testing.T) {
 	for _, rot := range []string{"rotten", ""} {
 		written := map[string]string{"Last-Modified": time.Now().UTC().Format(http.TimeFormat)}
 		must.Get(store.PutObject("tips", "name/1", written, strings.NewReader(rot), int64(len(rot)), nil))(t)
-		if _, err := bucket.Get(t.Context(), "name", 1); err != newsroom.ErrLost {
+		if _, err := bucket.Get(t.Context(), "name", 1); err != archive.ErrLost {
 			t.Errorf("a part that has become %q gives %v", rot, err)
 		}
 	}

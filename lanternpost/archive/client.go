@@ -1,0 +1,227 @@
+package archive
+
+// This file is how a node uses its archive, whichever kind that is.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const (
+	// requestTimeout gives up on a part, to try again, when the archive hangs.
+	requestTimeout = time.Minute
+	// fetchTimeout is shorter, since an editor is waiting, and can be shown the rest.
+	fetchTimeout = 5 * time.Second
+)
+
+var (
+	// ErrFailed means that the archive did not do what it was asked.
+	ErrFailed = errors.New("the archive failed")
+	// ErrLost means that the archive works, and that something in it is missing or damaged.
+	ErrLost = errors.New("is missing from the archive, or damaged")
+)
+
+// A Client is one node's use of its newsroom's archive.
+type Client struct {
+	store Archive // nil if the newsroom has none
+	node  *intake.Node
+	cells *fanout.Cells
+	dir   string // the spool's
+	log   *slog.Logger
+
+	health health
+	losses rate.Sometimes
+}
+
+// NewClient returns that of the node whose spool is in dir. If a is nil, every request fails.
+func NewClient(a Archive, node *intake.Node, cells *fanout.Cells, dir string, log *slog.Logger) *Client {
+	return &Client{store: a, node: node, cells: cells, dir: dir, log: log, losses: rate.Sometimes{Interval: time.Second}}
+}
+
+// use runs fn on the archive, and gives up if that hangs.
+func (c *Client) use(ctx context.Context, fn func(context.Context, Archive) error) error {
+	if c.store == nil {
+		return fmt.Errorf("%w: this node has none, so give every node the same one", ErrFailed)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var err error
+	if !c.health.right.Load() {
+		_, err = c.checkMark(ctx)
+	}
+	if err == nil {
+		err = fn(ctx, c.store)
+	}
+	if err != nil {
+		c.health.errors.Add(1)
+		return fmt.Errorf("%w: %w", ErrFailed, err)
+	}
+	return nil
+}
+
+// Put stores a part, and returns nil once the right archive has given it back.
+func (c *Client) Put(ctx context.Context, name string, number int, sealed []byte) error {
+	return c.PutLike(ctx, name, number, sealed, bytes.Equal)
+}
+
+// PutLike is Put, for a part that may be read back in another form.
+func (c *Client) PutLike(ctx context.Context, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
+	err := c.use(ctx, func(ctx context.Context, a Archive) error {
+		err := putAndCompare(ctx, a, name, number, sealed, same)
+		if err == nil { // a folder's disk may have been unmounted, or a move may have begun its last copy
+			_, err = c.checkMark(ctx)
+		}
+		return err
+	})
+	if !errors.Is(ctx.Err(), context.Canceled) { // as when the session has moved
+		c.health.putFailed.Store(err != nil)
+	}
+	return err
+}
+
+// CheckReplaceable fails if a guest is about to write over a document's part that differs from its own. After a
+// revocation each copy of a spool draws its own key for an upload, so the tenant could not open the guest's part.
+func (c *Client) CheckReplaceable(ctx context.Context, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
+	err := c.use(ctx, func(ctx context.Context, a Archive) error {
+		there, err := a.Get(ctx, name, number)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) {
+			return nil
+		}
+		if err != nil || same(there, sealed) {
+			return err
+		}
+		s, err := c.checkMark(ctx)
+		if err != nil || !s.guest {
+			return err
+		}
+		c.health.heldBack.Store(true)
+		return errNotTenant
+	})
+	if err != nil && !errors.Is(err, errNotTenant) {
+		c.health.putFailed.Store(true)
+	}
+	return err
+}
+
+func putAndReadBack(ctx context.Context, a Archive, name string, number int, sealed []byte) error {
+	return putAndCompare(ctx, a, name, number, sealed, bytes.Equal)
+}
+
+func putAndCompare(ctx context.Context, a Archive, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
+	if err := a.Put(ctx, name, number, sealed); err != nil {
+		return err
+	}
+	back, err := a.Get(ctx, name, number)
+	if errors.Is(err, ErrLost) || err == nil && !same(back, sealed) {
+		return errForgetful
+	}
+	return err
+}
+
+// Get returns a part, or [ErrLost] or [ErrFailed].
+func (c *Client) Get(ctx context.Context, name string, number int) (sealed []byte, err error) {
+	err = c.use(ctx, func(ctx context.Context, a Archive) (err error) {
+		sealed, err = a.Get(ctx, name, number)
+		if errors.Is(err, fs.ErrNotExist) { // perhaps with all the rest, as when a disk is not mounted
+			_, wrong := c.checkMark(ctx)
+			return cmp.Or(wrong, err)
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) {
+		return nil, c.lost(name, number)
+	}
+	return sealed, err
+}
+
+// lost names a part that cannot be read.
+func (c *Client) lost(name string, number int) error {
+	err := fmt.Errorf("%s/%d %w", name, number, ErrLost)
+	c.health.lost.Add(1)
+	c.losses.Do(func() { c.log.Error("part of the archive is lost: copy it back from a backup", "err", err) })
+	return err
+}
+
+// Remove takes all that has a name out of the archive.
+func (c *Client) Remove(ctx context.Context, name string) error {
+	return c.use(ctx, func(ctx context.Context, a Archive) error {
+		s, err := c.checkMark(ctx)
+		if err != nil {
+			return err
+		}
+		if s.guest {
+			c.health.heldBack.Store(true)
+			return errNotTenant
+		}
+		if err := a.Delete(ctx, name); err != nil {
+			return err
+		}
+		if err := noteDeleted(ctx, a, name); err != nil {
+			return err
+		}
+		_, err = c.checkMark(ctx) // or the parts are elsewhere, and still to be removed
+		return err
+	})
+}
+
+// A Key seals what [Client.Keep] or [Client.WriteMemo] is given. Forgetting it erases that, wherever copies may linger.
+type Key [32]byte
+
+// Name returns the name of that in the archive, which does not give the key away.
+func (k Key) Name() string { return conversation.Key(k).Name() }
+
+// PutSealed is Put, for a part that it first seals.
+func (c *Client) PutSealed(ctx context.Context, name string, key Key, number int, plain []byte) error {
+	sealer := (*format.DocumentKey)(&key)
+	return c.PutLike(ctx, name, number, sealer.Seal(number, plain), AnySealing(key, number, plain))
+}
+
+// AnySealing takes another node's sealing of a part for this one's own: a former owner and the new one may put it at once.
+func AnySealing(key Key, number int, plain []byte) func(back, sealed []byte) bool {
+	return func(back, sealed []byte) bool {
+		if bytes.Equal(back, sealed) {
+			return true
+		}
+		opened, err := (*format.DocumentKey)(&key).Open(number, back)
+		return err == nil && bytes.Equal(opened, plain)
+	}
+}
+
+// GetSealed returns what PutSealed was given. It waits only as long as an editor would.
+func (c *Client) GetSealed(ctx context.Context, name string, key Key, number int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	sealed, err := c.Get(ctx, name, number)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := (*format.DocumentKey)(&key).Open(number, sealed)
+	if err != nil {
+		return nil, c.lost(name, number)
+	}
+	return plain, nil
+}
+
+// Keep puts a segment of the caller's own in the archive, of at most a megabyte or two, and reads it back.
+func (c *Client) Keep(ctx context.Context, plain []byte) (Key, error) {
+	key := Key(format.NewDocumentKey())
+	return key, c.PutSealed(ctx, key.Name(), key, 0, plain)
+}
+
+// Fetch returns what Keep was given, or [ErrLost] or [ErrFailed].
+func (c *Client) Fetch(ctx context.Context, key Key) ([]byte, error) {
+	return c.GetSealed(ctx, key.Name(), key, 0)
+}

@@ -1,0 +1,107 @@
+package archive
+
+// This file is an operator's side of mark.go. None of it needs a node.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"example.org/wick"
+	"example.org/wick/internal/base/durable"
+)
+
+// CheckMark fails if the node whose spool is in dir would refuse an archive. The archive may be nil.
+func CheckMark(ctx context.Context, a Archive, dir string) error {
+	u, found, err := loadUser(dir)
+	if found && err == nil {
+		_, err = u.check(ctx, a, true)
+	}
+	return err
+}
+
+// CheckNew fails if a cell has used an archive, which may be nil.
+func CheckNew(ctx context.Context, a Archive, address wick.Address, cell wick.Cell) error {
+	s, err := user{Address: address.String(), Cell: cell}.check(ctx, a, false)
+	if err == nil && s.tenancy.Era != 0 {
+		return fmt.Errorf("cell %d has used this folder or bucket before, and an empty cluster in its place would call its codenames unknown", cell)
+	}
+	return err
+}
+
+// CheckTenancy fails if another cluster has an archive than that of the node whose spool is in dir, or may have.
+func CheckTenancy(ctx context.Context, a Archive, dir string, cell wick.Cell) error {
+	u, found, err := loadUser(dir)
+	if err == nil && !found { // it may have just been restored
+		used, err := readMark(ctx, a, tenancyName(cell), new(tenancy))
+		if used {
+			return ErrNotStarted
+		}
+		return err
+	}
+	if err != nil || u.Era == 0 {
+		return err
+	}
+	var t tenancy
+	_, err = readMark(ctx, a, tenancyName(u.Cell), &t)
+	if u.yieldsTo(t) {
+		return errOtherCluster
+	}
+	return err
+}
+
+// TakeOver gives an archive's tenancy to the cluster of the node whose spool is in dir. The cluster that had it
+// refuses the archive from then on.
+func TakeOver(ctx context.Context, a Archive, dir string) error {
+	u, _, err := loadUser(dir)
+	if err != nil || u.Era == 0 {
+		return cmp.Or(err, ErrNotStarted)
+	}
+	u.Noted = false
+	if _, err := u.check(ctx, a, true); err != nil {
+		return err
+	}
+	if err := writeMark(ctx, a, tenancyName(u.Cell), tenancy{u.Era}); err != nil {
+		return err
+	}
+	return u.hold(ctx, a)
+}
+
+// TakeOverAtStart has the node whose spool has just been restored to dir do as [TakeOver] does, once it runs.
+func TakeOverAtStart(dir string) error {
+	return durable.WriteFile(filepath.Join(dir, takingFile), nil, 0o600)
+}
+
+// CheckUnused fails if any desk has used an archive, which may be nil.
+func CheckUnused(ctx context.Context, a Archive) error {
+	used, err := readMark(ctx, a, markName, new(mark))
+	if used {
+		return errors.New("the folder or bucket has been used, and may be the live one: rehearse on an empty one")
+	}
+	return err
+}
+
+// Reserve keeps cells that are about to be restored from the tenancy of an archive that is in use and has none,
+// as one of an earlier release has not.
+func Reserve(ctx context.Context, a Archive, cells []wick.Cell) error {
+	used, err := readMark(ctx, a, markName, new(mark))
+	for _, cell := range cells {
+		if !used || err != nil {
+			break
+		}
+		var t tenancy
+		_, err = readMark(ctx, a, tenancyName(cell), &t)
+		if err == nil && t.Era == 0 {
+			err = writeMark(ctx, a, tenancyName(cell), tenancy{someEra})
+		}
+	}
+	return err
+}
+
+// ForgetCluster has a folder that is about to get a restored spool name no earlier cluster.
+func ForgetCluster(dir string) error {
+	return errors.Join(unlessMissing(os.Remove(filepath.Join(dir, markedFile))), unlessMissing(os.Remove(filepath.Join(dir, takingFile))))
+}
