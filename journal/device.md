@@ -57,6 +57,12 @@ One run of each, in turn, on four cores of a busy machine, with the test rig's n
 A long return takes as long as its bytes do, and each entry now has 19 more. **Not done:** a reconnection is still sent the whole history, nearly all of which it has. If its hello named the last entry that it had in this era,
 the newsroom could begin after that. The device would then have to take such a history as whole, although it lists little.
 
+`BenchmarkReturn` gives 2.1 and 29 s for 1,000 and 10,000 messages, in one run on two busy cores. The whole rig used a quarter of a core meanwhile. The bytes came as one piece of 237 kB every 5.5 s, which is 12 symbols a second.
+So the limit is reply blocks. The 1.25 MB need 340. A source in conversation has two slots a second, for 32 blocks, which makes a floor of 11 s. On a network with the default hold, a stock of 64 in each round trip makes it 16 s.
+Going below either takes a faster source, which a watcher would see, or a larger stock. Why the rig stays well above 11 s was not found.
+
+Nothing is shown until the welcome, so the newest replies come last. Sending them first was not built: the device would have to order a history that arrives backwards, to save seconds only beyond some 2,000 entries.
+
 ## What is still a guess
 
 Only entries from before IDs. Their IDs come from kind, number and content, and nothing that is converted goes again by itself.
@@ -64,7 +70,7 @@ Only entries from before IDs. Their IDs come from kind, number and content, and 
 - A document that editors had deleted has no hash at the newsroom, so it is matched by its number. Bug 693 can therefore still happen to a folder that had it coming before the upgrade.
 - With no history, numbers began again in each session. A reply that had arrived, and whose acknowledgement had not, can show twice, once.
 
-Conversion is tested on the real folders of four commits. Two of the first version's were also put into Chromium's storage, once, and the page converted them.
+Conversion is tested on the real folders of four commits. `earlier.test.js` has the page convert what 085e5acd's page left in Chromium's storage.
 
 ## Tests that were replaced
 

@@ -48,8 +48,8 @@ Faults of the product:
 | record 4506 `restore` | A backup had a beginning that was still claiming its codename, and so had no key. Its later voiding was confirmed, and the restore could not find the memo. | Mended: such a beginning is ended. The seed does not bring that moment back, and `TestABeginningThatARestoreBringsBackUnclaimedGetsNoCodename` does. |
 | record 4203 `upgrade-restore` | A restore put back the backup's memo of editors, and let in two who had been shut out. | It had just been mended. The seed now keeps them out. |
 | the same, at b97d22b1 and 92186081 | A conversation with no session has `restored` when it is read, and not in a list. | Open. |
-| record 4506, at 92186081 | A restore lost an idle device's session, and another device then returned. The first still said "Connected" 100 s later, when the run ended. The desks were down twice meanwhile, and up for the last 37 s. | Open. The cause was not found. |
-| record 4202 `cells-upgrade`, at 92186081 | A converted folder returned while the archive was down. Three documents that had their receipts stayed green, and no longer showed their hashes. The desk had all three. | Open. By reading, an entry from before IDs cannot be asked about, and so counts as unconfirmed. |
+| record 4506, at 92186081 | A restore lost an idle device's session, and another device then returned. The first still said "Connected" 100 s later, when the run ended. The desks were down twice meanwhile, and up for the last 37 s. | [Mended](knocking-after-a-restore.md). |
+| record 4202 `cells-upgrade`, at 92186081 | A converted folder returned while the archive was down. Three documents that had their receipts stayed green, and no longer showed their hashes. The desk had all three. | Mended. An entry from before IDs cannot be asked about, and one that is unconfirmed now keeps its receipt. |
 | check 20079 | After a gap, `Entry.Seq` began again at 0. | Mended. The seed holds. |
 | record 4201, which held | A converted folder offered to send again before its return was answered, and five messages were filed twice. | Mended. |
 
@@ -81,4 +81,4 @@ Each fault test that was changed or deleted since 085e5acd was read against its 
 | the rest, of the device, the desk, health, pledges and the shelf | Yes. | |
 
 **Keys with no list of cells.** Whoever follows 085e5acd's steps, and leaves the root in its safe, gets a line that never says "unknown". A mistyped codename, or a source whose conversation was deleted, waits with no word.
-Only the operator is told, by a note in the status and from `finish-upgrade`. A refusal there was asked for, and declined, since it would lengthen the pause. The upgrade's steps now begin with the list.
+Only the operator is told, by a note in the status and from `finish-upgrade`. A refusal there was asked for, and declined, since it would lengthen the pause. A desk has since come to [refuse such keys](listed-cells.md#keys-that-have-no-list).

@@ -66,6 +66,9 @@ The page's program grew from 4.78 to 5.05 MB (`gzip -9`). Built without each in 
 
 - **A sealed document's size is the sealed one.** The newsroom and other devices know no other, and one device should not differ. The page now says "with its seal", and the terminal that the receipt is the sealed copy's.
 - **A reload of the web's page loses the files of a review, and a second tab the first's draft.** A browser gives no way to keep a chosen file, and a draft could be kept only under the codename. Both losses are now said beforehand.
+- **Locking, and the screens of the two choices, leave chosen files behind,** and the form then says so. They must act at once, and the program's page would first be sent up to 500 MB.
+- **A document that was declined from the start shows only where it was sent.** The newsroom declines because it will store no more for that conversation, so it keeps no entry to tell another device of.
+- **With no history, a cut-off document that was sent again from another device can arrive twice.** To tell the first device would be to tell whoever has the codename what was sent.
 - **A new tab speaks the browser's language.** The choice is kept with its tab on purpose, so that nothing is stored before there is a conversation.
 - **The terminal sends a document under its own name,** which it shows and asks about. Scripts and `/cancel` rely on that.
 - **An old Office file is read only if its summary's sectors are in order.** Otherwise nothing is found, and the source is told to assume that there is something.

@@ -166,11 +166,13 @@ async function backIsAStepBack(stage) {
   await see(page, "Your codename brings back no history");
 
   await page.locator("#text").fill("half a thought");
+  await page.locator("#file").setInputFiles(file("chosen.txt", "chosen"));
   await press(page, "Void my codename…");
   await see(page, "Void your codename?");
   await page.goBack();
   await see(page, "What would you like them to know?");
   assert.equal(await page.locator("#text").inputValue(), "half a thought");
+  await see(page, "Choose it again");
 
   // Cancelling one document keeps the draft, and the next file that was chosen.
   await page.locator("#file").setInputFiles(file("large.bin", "x".repeat(3e6)));
@@ -193,6 +195,55 @@ async function backIsAStepBack(stage) {
   await page.locator("html[lang=fr] #other-tab").waitFor();
 }
 
+// Documents of this size are still on their way when something is done about them.
+async function devicesAgreeOnDocuments(stage) {
+  const first = await stage.page();
+  await stage.source("first", first, stage.address);
+  const codename = await begin(first);
+  await write(first, "Three documents follow.");
+  const id = await stage.editor.find("Three documents follow.");
+  const documents = async () => (await stage.editor.entries(id)).filter((entry) => entry.kind === "document");
+  const send = async (page, size, number) => {
+    await page.locator("#file").setInputFiles(file("large.bin", "x".repeat(size)));
+    await press(page, "Send");
+    await press(page, "Send it as it is");
+    return until("the document to begin", async () => (await documents())[number]);
+  };
+  await send(first, 2e7, 0);
+  await press(first, "Cancel document-1");
+  await see(first, "Cancelled");
+  const { position } = await send(first, 21e6, 1);
+  await stage.editor.request(`conversations/${id}/documents/${position}`, undefined, "DELETE");
+  await see(first, "Not taken");
+
+  const second = await stage.page();
+  await stage.source("second", second, "--proxy=none", stage.address);
+  await send(first, 5e6, 2);
+  await comeBack(second, codename);
+  await see(second, "Did not arrive whole");
+  await press(second, "Take that risk");
+  await see(second, "Go back to the safer speed");
+  await send(second, 5e6, 3);
+  const statesOn = async (page) => {
+    await see(page, "Received in full");
+    await see(page, "Connected to the newsroom");
+    const states = await page.locator(".message:has(.document) .state").allInnerTexts();
+    return states.map((state) => state.split(/:| by/)[0]);
+  };
+  assert.deepEqual(await statesOn(second), ["Cancelled", "Not taken", "Received in full"]);
+  await press(first, "Reconnect");
+  assert.deepEqual(await statesOn(first), ["Cancelled", "Not taken", "Received in full"]);
+  await write(first, "That is all.");
+  await stage.editor.find("That is all.");
+  assert.equal((await documents()).length, 4, "a document has gone again unasked");
+
+  await first.locator("#file").setInputFiles(file("chosen.txt", "chosen"));
+  await press(first, "Lock");
+  await first.locator("#codename").fill(codename);
+  await press(first, "Open the conversation");
+  await see(first, "Choose it again");
+}
+
 test("what a source means", { timeout: 480_000, concurrency: 2 }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
@@ -200,6 +251,7 @@ test("what a source means", { timeout: 480_000, concurrency: 2 }, async (t) => {
   await stage.launch();
   await Promise.all([
     t.test("Back is a step back, and unsent work is kept", () => backIsAStepBack(stage)),
+    t.test("two devices say the same of each document, and send it once", () => devicesAgreeOnDocuments(stage)),
     t.test("one press approves one thing, in one conversation", () => onePressApprovesOneThing(stage)),
     t.test("a choice of safety survives every screen and language", () => choicesSurvive(stage, true)),
     t.test("it does with no JavaScript too", () => choicesSurvive(stage, false)),

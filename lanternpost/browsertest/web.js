@@ -111,8 +111,8 @@ class Editor {
   }
 
   // request tries again if the desk is too busy to answer, as its API says to.
-  request(route, body) {
-    const options = { method: body ? "POST" : "GET", body: JSON.stringify(body), headers: this.token ? { Authorization: `Bearer ${this.token}` } : {} };
+  request(route, body, method = body ? "POST" : "GET") {
+    const options = { method, body: JSON.stringify(body), headers: this.token ? { Authorization: `Bearer ${this.token}` } : {} };
     return until(`the desk to serve ${route}`, async () => {
       const response = await fetch(`${this.desk}/api/${route}`, options).catch(() => null);
       if (!response || response.status === 503) return null;

@@ -1,0 +1,33 @@
+package lanternpost_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// BenchmarkReturn brings a history to a new device, at the usual pacing.
+func BenchmarkReturn(b *testing.B) {
+	for _, entries := range []int{1_000, 10_000} {
+		b.Run(fmt.Sprint(entries), func(b *testing.B) {
+			r := rig.Start(b, 1, 0, newsroom.Config{})
+			s := r.Begin()
+			for i := range entries {
+				s.Say(fmt.Sprint(strings.Repeat("word ", 20), i))
+			}
+			must.Succeed(b, s.WaitSent(b.Context()))
+			for b.Loop() {
+				cfg := wick.Config{Network: r.Network, Proxy: wick.NoProxy, Dir: b.TempDir()}
+				c := must.Get(lanternpost.Open(b.Context(), r.Address, lanternpost.Config{Wick: cfg, Secret: s.Config.Secret, Return: true}))(b)
+				must.Succeed(b, c.WaitReady(b.Context()))
+				c.Close()
+			}
+		})
+	}
+}
