@@ -148,6 +148,10 @@ async function backIsAStepBack(stage) {
   await page.goto(site.link);
   await page.locator("#main summary").last().click();
   await page.locator("[name=no-history]").check();
+  await noteCodename(page);
+  await page.reload();
+  await see(page, "Begin a conversation");
+  assert(await page.locator("[name=no-history]").isChecked(), "a tick is cleared by a reload");
   await press(page, "Français");
   await press(page, "English");
   const codename = await noteCodename(page);

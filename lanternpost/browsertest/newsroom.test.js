@@ -69,10 +69,10 @@ class Newsroom extends Stage {
   }
 }
 
-async function join(page, link) {
+async function join(page, link, digits = "0123456789") {
   await page.goto(link);
   await page.locator("#passphrase").fill(passphrase);
-  await page.locator("#code").fill(totp(await page.locator("#secret").innerText()));
+  await page.locator("#code").fill(totp(await page.locator("#secret").innerText()).replace(/\d/g, (digit) => digits[digit]));
   await submit(page, "Set up my account");
   return page;
 }
@@ -85,7 +85,7 @@ test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) =
   const invite = (desk, ...args) => stage.run("lanternpost-desk", "invite", `desk${desk}.toml`, ...args);
   const browser = () => stage.page({ ignoreHTTPSErrors: true });
   const robin = await join(await browser(), invite(0, "robin", "--admin"));
-  const ines = await join(await browser(), invite(1, "ines"));
+  const ines = await join(await browser(), invite(1, "ines"), "٠١٢٣٤٥٦٧٨٩");
 
   async function change(name, button) {
     await robin.goto(`${first}/people`);
@@ -132,6 +132,30 @@ test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) =
       await until("the reply", () => source.output.includes(`شكرا ${i}`));
       await ines.waitForURL(desk + harbour);
     }
+  });
+
+  await scene("on a small phone a draft hides no thread, and the browser asks before it is lost", async () => {
+    const tab = await ines.context().newPage();
+    await tab.setViewportSize({ width: 320, height: 480 });
+    const asked = [];
+    tab.on("dialog", (question) => question.dismiss().then(() => asked.push(question.type())));
+    await tab.goto(second + harbour);
+    const box = tab.getByLabel("Reply to the source");
+    await box.fill("\n".repeat(20));
+    await press(tab, "Send");
+    await tab.locator("#compose").getByRole("alert").waitFor();
+    assert((await tab.locator(".scroll").boundingBox()).height >= 140, "the thread cannot be read");
+
+    await box.fill("Half a thought");
+    await follow(tab, "Conversations");
+    await tab.locator(`a[href="${harbour}"]`).click();
+    await until("the draft", async () => (await box.inputValue()) === "Half a thought");
+    assert.deepEqual(asked, []);
+    await tab.getByRole("button", { name: "Sign out" }).click({ noWaitAfter: true });
+    await until("a question before signing out", () => asked.length === 1);
+    await tab.close({ runBeforeUnload: true });
+    await until("a question before closing", () => asked.length === 2);
+    await tab.close();
   });
 
   await scene("what is copied from a marked text has no marks", async () => {

@@ -16,12 +16,23 @@ if (editor && sessionStorage.getItem("editor") !== editor) {
   sessionStorage.setItem("editor", editor);
 }
 
+// A draft outlasts the desk's own links and forms, but not its tab, or signing out. So the browser asks first.
+let mayLeave = false;
+window.addEventListener("beforeunload", (event) => {
+  if (!mayLeave && [...document.querySelectorAll("textarea")].some((box) => box.value.trim())) event.preventDefault();
+  mayLeave = false;
+});
+document.addEventListener("click", (event) => (mayLeave = Boolean(event.target.closest("a")) && !(event.ctrlKey || event.metaKey || event.shiftKey)));
+
 // ask resolves to the response's text, or rejects with words for the editor.
 async function ask(address, options) {
-  const response = await fetch(address, { ...options, headers: { Live: "1", As: editor }, signal: AbortSignal.timeout(30000) })
-    .catch(() => { throw new Error("The desk cannot be reached. Nothing that you typed is lost."); });
-  const text = await response.text();
-  if (response.status === 412) location.reload(); // another editor has signed in, in another tab
+  const unreached = () => { throw new Error("The desk cannot be reached. Nothing that you typed is lost."); };
+  const response = await fetch(address, { ...options, headers: { Live: "1", As: editor }, signal: AbortSignal.timeout(30000) }).catch(unreached);
+  const text = await response.text().catch(unreached);
+  if (response.status === 412) { // another editor has signed in, in another tab
+    mayLeave = true;
+    location.reload();
+  }
   if (!response.ok) throw new Error(text);
   return text;
 }
@@ -182,6 +193,7 @@ document.addEventListener("input", ({ target }) => target.form?.removeAttribute(
 let pressed = -Infinity;
 document.addEventListener("submit", (event) => {
   if (event.defaultPrevented) return;
+  mayLeave = event.target.getAttribute("action") !== "/logout";
   if (event.timeStamp - pressed < 1000) event.preventDefault();
   pressed = event.timeStamp;
 });
