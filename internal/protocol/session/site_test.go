@@ -60,7 +60,9 @@ func TestAnOwnerThatInheritsAfterALostSiteSendsAsManyCopiesAsAnother(t *testing.
 		w.run(3 * time.Second)
 		return w.tally.spent[ForData]
 	}
-	if kept, inherited := copies(false), copies(true); kept < 18 || inherited != kept {
+	kept := copies(false)
+	inherited := copies(true)
+	if kept < 18 || inherited != kept {
 		t.Errorf("a message took %d blocks, and %d of a stock that was inherited", kept, inherited)
 	}
 }
