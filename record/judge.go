@@ -112,8 +112,11 @@ func (c *court) forgotten(wipes []wipe, e *Event, by float64) bool {
 // withholds reports that a source's choice still stands. It does not for a conversation that began again, as one that the backup lacked.
 func (c *court) withholds(f *file, choice *Event, by float64) bool {
 	return !c.forgotten(f.wipes, choice, by) && !slices.ContainsFunc(f.wipes, func(w wipe) bool {
-		inBackup := slices.ContainsFunc(f.facts, func(a fact) bool { return a.known < w.keeps })
-		return w.from < by && !(w.restore && (inBackup || choice.T0 > w.until))
+		inBackup := slices.ContainsFunc(f.facts, func(a fact) bool {
+			deletedFirst := func(d wipe) bool { return !d.restore && d.until > a.from && c.faulted("backup", d.from, w.from) }
+			return a.known < w.keeps && !slices.ContainsFunc(f.wipes, deletedFirst)
+		})
+		return w.from < by && choice.T0 <= w.until && !inBackup
 	})
 }
 

@@ -143,3 +143,16 @@ func TestAVoidingExcusesNoDocumentThatAnEditorSawWhole(t *testing.T) {
 		}
 	}
 }
+
+// A backup is made at 100, a history is withheld at 150, and the backup is restored from 200 to 210.
+func TestADeletionExcusesAHistoryOnlyIfNoConversationIsLeftToWithhold(t *testing.T) {
+	for deleted, withholds := range map[float64]bool{50: false, 120: true, 170: false} {
+		backup := &Event{Kind: "fault", Op: "backup", T0: 100, T: 101}
+		c := &court{files: map[string]*file{"faults": {events: []*Event{backup}}}}
+		f := &file{facts: []fact{{known: 10}}}
+		f.wipes = []wipe{{from: deleted, until: deleted + 1, keeps: -1}, {from: 200, until: 210, keeps: 100, restore: true}}
+		if c.withholds(f, &Event{Op: "withhold", T0: 150, T: 151}, 300) != withholds {
+			t.Errorf("after a deletion at %v, the choice stands: %t", deleted, !withholds)
+		}
+	}
+}
