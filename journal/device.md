@@ -34,6 +34,9 @@ A frame that it does not know was the plan, and cannot work. An old program show
 So the session's hello now ends in an *edition*, and the newsroom answers one that has none as if its protocol were retired. Retiring the protocol itself would have stopped every other service's old programs too.
 The price is that any service can tell this release's sources from earlier ones.
 
+The other way round, an earlier desk just fails the session. The source was told that its codename may have been used elsewhere, and is now told that the newsroom did not take it.
+It does not try again by itself: an abort carries no reason, and a busy newsroom's looks the same. So sources' programs are published after the upgrade.
+
 ## The simulation
 
 `TestSimulatedSourcesAreToldTheTruth` runs both ends' real rules over streams whose bytes, acknowledgements and resets are late, with lost devices, late hellos, deletions, restores, withheld histories and voidings.

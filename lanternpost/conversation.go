@@ -203,6 +203,7 @@ func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)
 		var done bool
 		err := c.update(ctx, func(s *step) (err error) {
 			done, err = check(s)
+			over = explainEnd(over, s.Unanswered())
 			return err
 		})
 		if err != nil || done {

@@ -28,6 +28,8 @@ var (
 	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is never one
 	// that an earlier run was given. It is an [UnknownError] where that can say more.
 	ErrUnknown = device.ErrUnknown
+	// ErrNotTaken comes with [wick.ErrFailed], if the session has failed before the newsroom answered its hello. An earlier release's newsroom does that.
+	ErrNotTaken = errors.New("the newsroom did not take this session, and may be busy or run an earlier release: try again later")
 	// ErrReturning means that the history is still on its way back, and must be awaited.
 	ErrReturning = device.ErrReturning
 	// ErrVoid means that the codename is void, or that [Conversation.Void] has been asked for, so nothing may follow.

@@ -2,6 +2,8 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"example.org/wick"
@@ -40,8 +42,10 @@ type Status struct {
 // Status needs no network. If the session can no longer save, only Session and Err are set.
 func (c *Conversation) Status(ctx context.Context) (status Status) {
 	var session *wick.Session
+	var unanswered bool
 	err := c.look(ctx, func(d *device.Device, tx *wick.Tx) error {
 		session = tx.Session()
+		unanswered = d.Unanswered()
 		status = statusOf(d)
 		status.Session = c.statusOf(tx)
 		return nil
@@ -51,9 +55,16 @@ func (c *Conversation) Status(ctx context.Context) (status Status) {
 		status.Session = c.Session().Status()
 		status.Err = c.Session().Err()
 	case isOver(status.Session):
-		status.Err = session.Err()
+		status.Err = explainEnd(session.Err(), unanswered)
 	}
 	return status
+}
+
+func explainEnd(err error, unanswered bool) error {
+	if unanswered && errors.Is(err, wick.ErrFailed) {
+		return fmt.Errorf("%w: %w", ErrNotTaken, err)
+	}
+	return err
 }
 
 func statusOf(d *device.Device) Status {

@@ -8,6 +8,8 @@ import (
 	"example.org/wick/lanternpost/words"
 )
 
+var notTaken = words.New("The newsroom did not take this connection. It may be busy, or its software may be older than this copy of Lanternpost. Try again later.")
+
 func (o *opened) connection(l *words.Language, status lanternpost.Status) Connection {
 	c := connection(l, status.Session, status.Err)
 	switch {
@@ -50,6 +52,8 @@ func connection(l *words.Language, status wick.Status, err error) Connection {
 			Advice: l.Say("Its disk may be full, or another copy of Lanternpost may be running. Put that right, then reconnect.")}
 	case errors.Is(err, wick.ErrRefused):
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"), Advice: errFull.In(l)}
+	case errors.Is(err, lanternpost.ErrNotTaken):
+		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"), Advice: notTaken.In(l)}
 	case over(status, err):
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"),
 			Advice: l.Say("The newsroom may have been restored from a backup, closed the conversation, or needed its place. Or your codename was used or voided on another device. Reconnect to carry on here, and ask the editors if you do not know which it was.")}

@@ -101,6 +101,11 @@ func (d *Device) Withheld() bool { return d.Choices[format.NoHistory].Saved }
 // Returning reports that a return is under way, or is about to be.
 func (d *Device) Returning() bool { return d.Stage == Returning || d.Stage == Leaving && d.Next.Return }
 
+// Unanswered reports that this session's hello has had no welcome, and no history.
+func (d *Device) Unanswered() bool {
+	return d.Stage == Beginning || d.Stage == Returning && len(d.Census.Listed) == 0
+}
+
 // Denied reports that the newsroom's last word was that it has no such conversation, so that there is no session.
 func (d *Device) Denied() bool { return d.Stage == Unknown || d.Stage == Lapsed }
 

@@ -30,7 +30,7 @@ func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) 
 
 // obeyPipe is obey for a script. That cannot know whether its session has ended, so it may always give /reconnect.
 func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, typed string) (err error) {
-	if typed == "/reconnect" || typed == "/void" {
+	if typed == "/reconnect" || typed == "/resend" || typed == "/void" {
 		view, err = t.catchUp(ctx, s)
 	}
 	if err != nil || typed == "/reconnect" && view.Connection.Tone != source.Bad {
