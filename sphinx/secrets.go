@@ -1,8 +1,10 @@
 package sphinx
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 
 	"golang.org/x/crypto/chacha20"
 	"lukechampine.com/adiantum"
@@ -48,19 +50,22 @@ func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
 	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.stream[:])
 }
 
+var (
+	innerPad = bytes.Repeat([]byte{0x36}, sha256.BlockSize)
+	outerPad = bytes.Repeat([]byte{0x5c}, sha256.BlockSize)
+)
+
 // mac is HMAC-SHA256, spelled out because crypto/hmac allocates six times for
 // each new key, which was an eighth of a block's cost.
 func (s *hopSecrets) mac(route []byte) [macSize]byte {
-	padded := func(pad byte, message []byte) [sha256.Size]byte {
+	padded := func(pad, message []byte) [sha256.Size]byte {
 		var b [sha256.BlockSize + routeSize]byte
 		copy(b[:], s.macKey[:])
-		for i := range sha256.BlockSize {
-			b[i] ^= pad
-		}
+		subtle.XORBytes(b[:], b[:], pad)
 		return sha256.Sum256(append(b[:sha256.BlockSize], message...))
 	}
-	inner := padded(0x36, route)
-	outer := padded(0x5c, inner[:])
+	inner := padded(innerPad, route)
+	outer := padded(outerPad, inner[:])
 	return [macSize]byte(outer[:])
 }
 

@@ -2073,12 +2073,14 @@ DATA x7a67ffffffffff80<>+16(SB)/8, $0x7a67ffffffffff80
 DATA x7a67ffffffffff80<>+24(SB)/8, $0x7a67ffffffffff80
 GLOBL x7a67ffffffffff80<>(SB), RODATA|NOPTR, $32
 
-// func combAddAVX2(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint8)
+// func combAddAVX2(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint64)
 // Requires: AVX, AVX2, FMA3
 TEXT ·combAddAVX2(SB), NOSPLIT, $32-24
 	MOVQ        s+0(FP), AX
 	MOVQ        digits+16(FP), CX
-	VPMOVZXBQ   (CX), Y0
+	VMOVDQU     (CX), Y0
+	VPSRLQ      $0x08, Y0, Y1
+	VMOVDQU     Y1, (CX)
 	MOVQ        rows+8(FP), CX
 	VPERMQ      $0x00, Y0, Y1
 	VPSLLQ      $0x3d, Y1, Y1

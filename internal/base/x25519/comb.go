@@ -3,7 +3,6 @@ package x25519
 import (
 	"bytes"
 	"crypto/subtle"
-	"encoding/binary"
 	"math/bits"
 
 	"filippo.io/edwards25519"
@@ -86,9 +85,9 @@ func newTable(p *edwards25519.Point) *table {
 	return t
 }
 
-// digits is a scalar as the comb reads it, highest pass first. A digit's low
-// three bits name an entry, and the fourth says to subtract it.
-type digits [passes][rows]uint8
+// digits is a scalar as the comb reads it: a word for each pass, highest first, with a
+// byte for each row. A digit's low three bits name an entry, and the fourth says to subtract it.
+type digits [passes]uint64
 
 // With its bits read as -1 and +1, b stands for 2b - (2^256 - 1).
 var allOnes, _ = new(edwards25519.Scalar).SetUniformBytes(append(bytes.Repeat([]byte{255}, 32), make([]byte, 32)...))
@@ -96,14 +95,18 @@ var allOnes, _ = new(edwards25519.Scalar).SetUniformBytes(append(bytes.Repeat([]
 func (d *digits) set(s *edwards25519.Scalar) {
 	var half edwards25519.Scalar
 	b := half.Multiply(half.Add(s, allOnes), oneHalf).Bytes()
-	for row := range rows {
-		word := binary.LittleEndian.Uint32(b[teeth*row:])
-		for pass := range passes {
-			// The multiplication gathers one bit of each byte.
-			signs := uint8((word >> (passes - 1 - pass) & 0x01010101) * 0x01020408 >> 24)
-			negative := signs>>3 - 1
-			d[pass][row] = (signs^negative)&7 | negative&8
+	var byTooth [teeth]uint64 // a byte for each row
+	for i, octet := range b {
+		byTooth[i%teeth] |= uint64(octet) << (i / teeth * 8)
+	}
+	const ones = 0x0101010101010101
+	for pass := range passes {
+		var signs uint64
+		for tooth, word := range byTooth {
+			signs |= (word >> (passes - 1 - pass) & ones) << tooth
 		}
+		negative := ^signs >> 3 & ones
+		d[pass] = (signs^7*negative)&(7*ones) | negative<<3
 	}
 }
 
@@ -115,8 +118,8 @@ func (t *table) multiply(d *digits) (p point) {
 		if pass > 0 {
 			p.double()
 		}
-		for row, digit := range d[pass] {
-			a.lookup(&t[row], digit)
+		for row := range rows {
+			a.lookup(&t[row], uint8(d[pass]>>(8*row)))
 			p.add(&a)
 		}
 	}

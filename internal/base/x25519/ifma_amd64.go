@@ -7,8 +7,8 @@ package x25519
 // stepIFMA advances each lane's ladder. It exchanges the two points first in each lane whose word in swaps has bit set.
 func stepIFMA(s *[9][5][8]uint64, swaps *[8]uint64, bit uint64)
 
-// combAddIFMA adds to each lane's point the entry of that lane's row that its digit names.
-func combAddIFMA(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint8)
+// combAddIFMA adds to each lane's point the entry of that lane's row that the low byte of its digits names, and shifts that byte out.
+func combAddIFMA(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint64)
 
 // combDoubleIFMA doubles each lane's point.
 func combDoubleIFMA(s *[14][5][8]uint64)

@@ -1212,12 +1212,14 @@ DATA x1db41<>+48(SB)/8, $0x000000000001db41
 DATA x1db41<>+56(SB)/8, $0x000000000001db41
 GLOBL x1db41<>(SB), RODATA|NOPTR, $64
 
-// func combAddIFMA(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint8)
+// func combAddIFMA(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint64)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
 TEXT ·combAddIFMA(SB), NOSPLIT, $0-24
 	MOVQ        s+0(FP), AX
 	MOVQ        digits+16(FP), CX
-	VPMOVZXBQ   (CX), Z1
+	VMOVDQU64   (CX), Z1
+	VPSRLQ      $0x08, Z1, Z2
+	VMOVDQU64   Z2, (CX)
 	MOVQ        rows+8(FP), CX
 	MOVQ        (CX), DX
 	MOVL        $0x00000001, BX

@@ -16,7 +16,7 @@ type engine struct {
 	fewest int // with fewer busy lanes than this, its ladder is slower than circl's
 
 	step   func(l *ladder, swaps *[maxLanes]uint64, bit uint64)
-	add    func(s *sum, rows *[maxLanes]*laneRow, digits *[maxLanes]uint8)
+	add    func(s *sum, rows *[maxLanes]*laneRow, digits *[maxLanes]uint64)
 	double func(s *sum)
 }
 
@@ -106,7 +106,7 @@ type scratch struct {
 
 	sum    *sum
 	rows   [rows][maxLanes]*laneRow
-	digits [passes][rows][maxLanes]uint8
+	digits [passes][maxLanes]uint64
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{ladder: new(ladder), sum: new(sum)} }}
@@ -184,10 +184,7 @@ func (e *engine) comb(us []fraction, multiples []multiple) {
 			s.rows[row][lane] = &t[row]
 		}
 		for pass := range passes {
-			to := &s.digits[pass]
-			for row, digit := range &m.digits[pass] {
-				to[row][lane] = digit
-			}
+			s.digits[pass][lane] = m.digits[pass]
 		}
 	}
 	for pass := range passes {
@@ -195,7 +192,7 @@ func (e *engine) comb(us []fraction, multiples []multiple) {
 			e.double(s.sum)
 		}
 		for row := range rows {
-			e.add(s.sum, &s.rows[row], &s.digits[pass][row])
+			e.add(s.sum, &s.rows[row], &s.digits[pass])
 		}
 	}
 	for lane := range multiples {

@@ -117,17 +117,17 @@ func TestCombAtExtremes(t *testing.T) {
 			fill(&before[i], maxLimb)
 		}
 		var rows [maxLanes]*laneRow
-		var digits [maxLanes]uint8
+		var digits [maxLanes]uint64
 		for lane := range e.lanes {
 			rows[lane] = new(laneRow)
-			digits[lane] = uint8(r.IntN(2 * entries))
+			digits[lane] = uint64(r.IntN(2 * entries))
 			for i := range rows[lane] {
 				fill(&rows[lane][i], limbMask)
 			}
 		}
 		added := before
 		doubled := before
-		e.add(&added, &rows, &digits)
+		e.add(&added, &rows, new(digits))
 		e.double(&doubled)
 
 		for lane := range e.lanes {
@@ -143,7 +143,7 @@ func TestCombAtExtremes(t *testing.T) {
 				row[j] = addend{getLane(&rows[lane][0], j), getLane(&rows[lane][1], j), getLane(&rows[lane][2], j)}
 			}
 			var a addend
-			a.lookup(&row, digits[lane])
+			a.lookup(&row, uint8(digits[lane]))
 			check("the sum", &added, func(p *point) { p.add(&a) })
 			check("the double", &doubled, (*point).double)
 		}

@@ -125,10 +125,13 @@ const (
 )
 
 func combAdd() {
-	begin("combAdd", "func(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint8)",
-		"adds to each lane's point the entry of that lane's row that its digit names.")
-	digits := isa.register()
-	build.VPMOVZXBQ(pointee("digits"), digits)
+	begin("combAdd", "func(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint64)",
+		"adds to each lane's point the entry of that lane's row that the low byte of its digits names, and shifts that byte out.")
+	words := pointee("digits")
+	digits := inRegister(words)
+	rest := isa.register()
+	build.VPSRLQ(operand.U8(8), digits, rest)
+	isa.move(rest, words)
 	isa.lookup(yPlusX, pointee("rows").Base, digits)
 	negative := isa.where(digits, constant(8))
 
