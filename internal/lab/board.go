@@ -54,14 +54,14 @@ type counts struct {
 	Drawn                 int // processes that have the whole plan
 }
 
-func (c *counts) add(more counts) {
-	c.Open += more.Open
-	c.Refused += more.Refused
-	c.Failed += more.Failed
-	c.Delivered += more.Delivered
-	c.Owed += more.Owed
-	c.Opening += more.Opening
-	c.Drawn += more.Drawn
+func (c *counts) add(more counts, times int) {
+	c.Open += times * more.Open
+	c.Refused += times * more.Refused
+	c.Failed += times * more.Failed
+	c.Delivered += times * more.Delivered
+	c.Owed += times * more.Owed
+	c.Opening += times * more.Opening
+	c.Drawn += times * more.Drawn
 }
 
 // A notice is what anyone can read on a board.
@@ -119,7 +119,7 @@ func (b *board) notice() notice {
 	defer b.mu.Unlock()
 	n := notice{Phase: b.phase, Until: b.roll.Until}
 	for _, c := range b.counts {
-		n.Counts.add(c)
+		n.Counts.add(c, 1)
 	}
 	return n
 }

@@ -48,7 +48,7 @@ func (o *overview) bulletin() bulletin {
 	b := bulletin{Now: time.Now(), Phase: judged}
 	for _, n := range o.notices {
 		b.Phase = min(b.Phase, n.Phase)
-		b.Counts.add(n.Counts)
+		b.Counts.add(n.Counts, 1)
 	}
 	if b.Phase >= readingBack && o.end.IsZero() {
 		o.end = b.Now

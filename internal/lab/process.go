@@ -115,13 +115,16 @@ func (p *process) at(t time.Duration) time.Time { return p.zero.Add(t) }
 func (p *process) profiles(ctx context.Context) {
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR1)
-	if p.Profile && time.Now().Before(p.at(p.scenario.Duration)) && sleepUntil(ctx, p.zero) {
-		p.profile(ctx, time.Until(p.at(p.scenario.Duration)))
+	var begun <-chan time.Time
+	if p.Profile && time.Now().Before(p.at(p.scenario.Duration)) {
+		begun = time.After(time.Until(p.zero))
 	}
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-begun:
+			p.profile(ctx, time.Until(p.at(p.scenario.Duration)))
 		case <-asked:
 			p.profile(ctx, signalledProfile)
 		}

@@ -17,9 +17,13 @@ import (
 // three points that are a third of it apart. So no two share a site that has a third of the gateways or fewer, and
 // yet each gateway is as likely as any other. To take one from each site would give every source to a gateway that stood alone.
 func drawOrder(seed [32]byte, gateways []directory.Peer, domains map[link.Key]directory.Domain) []directory.Peer {
+	ranks := make(map[string][]byte)
 	rank := func(name string) []byte {
-		sum := sha256.Sum256(append(seed[:], name...))
-		return sum[:]
+		if ranks[name] == nil {
+			sum := sha256.Sum256(append(seed[:], name...))
+			ranks[name] = sum[:]
+		}
+		return ranks[name]
 	}
 	compare := func(a, b string) int { return bytes.Compare(rank(a), rank(b)) }
 	rest := slices.SortedFunc(slices.Values(gateways), func(a, b directory.Peer) int { return compare(string(a.Identity[:]), string(b.Identity[:])) })
