@@ -48,7 +48,7 @@ I first gave the engine a public API in `intake`. No test outside that package c
 
 **A second reader found two faults, on the real programs.** A level 1 folder that was not mounted passed for one whose parts had all been rewritten, so its documents could never be read. The step now fails for any verified part that is in neither form,
 until the operator says that it is lost. And a conversation with no key was given a random one, so a backup that was converted later got another, and missed the memo of a voiding.
-That key now follows from the box's ID. The lookup key would also cover a return between the backup and the upgrade, but would stay in a void conversation as a test for its codename. Such a key is no secret, so the first fold draws another to seal with.
+That key now follows from the box's ID. The lookup key would also cover a return between the backup and the upgrade, but would stay in a void conversation as a test for its codename. Such a key is no secret, so the first fold draws another to seal with. It also keys the IDs of replies, so that conversation's own source could confirm a guess at a script's `id`.
 
 ## What was measured
 

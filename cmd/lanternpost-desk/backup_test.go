@@ -21,7 +21,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -361,20 +360,6 @@ func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 		if names[key.Name()] != want {
 			t.Errorf("bundle %d of cell %d is in the archive: %t", key[2], key[1], !want)
 		}
-	}
-}
-
-// Cell 0 is lost, and so is the bucket. Cell 1 is only down.
-func TestARestoreBringsBackNothingForACellThatIsDown(t *testing.T) {
-	if known.Bug(t, 317) {
-		return
-	}
-	service := backUpTwoCells(t)
-	service.Stop(0)
-	service.Stop(1)
-	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
-	if must.Get(archive.ListNames(t.Context(), newsroom.Folder("new")))(t)[bundle(1, 0).Name()] {
-		t.Error("the bundle that cell 1 had deleted is in the archive again")
 	}
 }
 

@@ -30,3 +30,8 @@ It stays open, and [the manual](../../docs/secrets.md#what-deleting-does-not-rea
 **Attacked.** The last two fixes each gave way: [196](bug-196-a-cell-emptied-during-a-restore.md) and [396](bug-396-a-copy-of-a-backups-folder.md). That a spool which is kept outside the folder loses what was deleted since was seen too, and the manual now says so.
 
 **Found by** the outside review of 2100203, where it looked at the newsroom, the store, the promises and the project's own admissions.
+
+**Since then: an operator's sweep.** The fear was that any gap in the list of what is needed would lose a document. `lanternpost-desk sweep` is a backup first, so it has every cell's spool, read after the archive was listed, and a copy of all that it removes.
+It goes by names and not by parts, so an upload in flight, a damaged document and a segment that is not yet listed all stay. It also takes what began after a restore's backup, which nothing had removed before.
+The desks still do not sweep by themselves: that would remove with no copy to fall back on. So the two marked tests, which demanded it of the move and the restore, are replaced by
+`TestASweepRemovesWhatAMoveBackOrARestoreHasLeft`, which is less strict by one command. The manual states that as a limit.

@@ -46,3 +46,5 @@ With the archive kept, the programs of 28f773c then broke P44 and P59 (seed 9105
 A second reader found that one cell's restore had come to excuse a choice in a cell that it left alone, and took that back: `TestARestoreExcusesNoChoiceInACellThatItLeavesAlone`.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
+
+**Stated as a limit.** The marked test demanded what the argument above rules out, and is deleted. Shutting every codename out after such a restore would pass it, and cut off every honest source who had no folder left.

@@ -7,7 +7,7 @@
 //	archive.go   what an archive is; folder.go and bucket.go are the two kinds
 //	client.go    how a node uses one; memo.go, for what a restore must not undo; health.go, whether it works
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
-//	copy.go      backing up and restoring; move.go, moving; needed.go, what a spool refers to
+//	copy.go      backing up and restoring; move.go, moving; needed.go, what a spool refers to; sweep.go, removing the rest
 package archive
 
 import (

@@ -19,9 +19,8 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 	documents := map[wick.SessionID][]conversation.Document{}
 	spooled := map[string]bool{}
 	void := map[wick.SessionID]bool{} // their records are on the way out
-	cfg.PackTables = conversation.PackTables
 	var unread error
-	err = intake.ReadBackupContext(Converting(context.Background(), nil), cfg, backup, func(r intake.Record) {
+	err = readBackup(cfg, backup, func(r intake.Record) {
 		var document conversation.Document
 		switch {
 		case r.Key == conversation.HeadKey:
@@ -61,4 +60,10 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 		}
 	}
 	return needed, err
+}
+
+// readBackup reads a backup of any level as this release would have written it.
+func readBackup(cfg intake.Config, backup string, record func(intake.Record), entry func(intake.Entry)) error {
+	cfg.PackTables = conversation.PackTables
+	return intake.ReadBackupContext(Converting(context.Background(), nil), cfg, backup, record, entry)
 }

@@ -17,7 +17,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -440,24 +439,6 @@ func TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost(t *testing.T)
 	must.Get(archive.BeginMove(ctx, first, second))(t)
 	must.Get(archive.Move(ctx, first, second))(t)
 	must.Get(first.Get(ctx, name, 1))(t)
-}
-
-func TestGoingBackToAnArchiveLeavesNothingThereThatWasDeletedMeanwhile(t *testing.T) {
-	if known.Bug(t, 317) {
-		return
-	}
-	ctx := t.Context()
-	first := newsroom.Folder(t.TempDir())
-	second := newsroom.Folder(t.TempDir())
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: second})
-	name := newsroom.Key{1}.Name()
-	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
-	must.Get(archive.Move(ctx, second, first))(t)
-	must.Succeed(t, r.Rooms[0].Archive().Remove(ctx, name))
-	must.Get(archive.Move(ctx, first, second))(t)
-	if _, err := first.Get(ctx, name, 1); err == nil {
-		t.Error("what the desk has deleted is in its archive")
-	}
 }
 
 func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -159,24 +157,6 @@ func TestAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T)
 	restore()
 	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("after a restore, it gives %v", err)
-	}
-}
-
-func TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, 318) {
-		return
-	}
-	folder := newsroom.Folder(t.TempDir() + "/archive")
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	sources, restore := tipAndBackUp(t, r, 1)
-	must.Succeed(t, sources[0].Void(testservice.Context(t)))
-	awaitMemos(t, folder, 1)
-	r.Stop(0)
-	must.Succeed(t, os.RemoveAll(string(folder)))
-	restore()
-	if _, err := comeBack(t, r, sources[0]); !errors.Is(err, lanternpost.ErrUnknown) {
-		t.Errorf("a return by the void codename gives %v", err)
 	}
 }
 

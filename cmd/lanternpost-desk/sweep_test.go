@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/archive"
+)
+
+func sweep(t *testing.T, file string, spool []byte, script string) error {
+	standIn(t, spool, script)
+	return sweepCmd{configArg{file}, "swept"}.Run(t.Context())
+}
+
+// held returns how many of the newsroom's parts a folder has.
+func held(folder string) (count int) {
+	for path := range left.archive {
+		if exists(folder + "/" + path) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
+	for name, leave := range map[string]func() (folder string){
+		"moved back to": func() string {
+			must.Get(archive.Move(t.Context(), archive.Folder("new"), archive.Folder("old")))(t)
+			for path := range left.archive {
+				must.Succeed(t, os.Remove("new/"+path))
+			}
+			must.Get(archive.Move(t.Context(), archive.Folder("old"), archive.Folder("new")))(t)
+			return "old"
+		},
+		"restored to": func() string {
+			must.Get(archive.Copy(t.Context(), archive.Folder("new"), archive.Folder("old"), true))(t)
+			return "new"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			layFolders(t, "old")
+			memo := archive.Key{1}.Name() + "-memo"
+			must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), archive.Folder("old").Put(t.Context(), memo, 0, nil)))
+			folder := leave()
+			must.Succeed(t, sweep(t, folder+".toml", left.emptied, ""))
+			names := must.Get(archive.ListNames(t.Context(), archive.Folder(folder)))(t)
+			if held(folder) > 0 || !names[memo] || !names["mark"] || !names["minutes"] {
+				t.Errorf("the archive has %v", names)
+			}
+
+			standIn(t, left.full, "") // a desk needs them after all
+			must.Succeed(t, restoreCmd{configArg: configArg{folder + ".toml"}, Folder: "swept", ArchiveOnly: true}.Run(t.Context()))
+			if held(folder) != len(left.archive) {
+				t.Error("the sweep's backup does not bring them back")
+			}
+		})
+	}
+}
+
+func TestASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	must.Succeed(t, sweep(t, "old.toml", left.full, ""))
+	if sweep(t, "old.toml", left.emptied, "exit 1") == nil {
+		t.Error("it succeeds while a cell is down")
+	}
+	must.Succeed(t, errors.Join(archive.ForgetCluster("spool"), archive.Reserve(t.Context(), archive.Folder("old"), []wick.Cell{0})))
+	if sweep(t, "old.toml", left.emptied, "") == nil {
+		t.Error("it succeeds in a rehearsal")
+	}
+	if held("old") != len(left.archive) {
+		t.Errorf("%d parts are left", held("old"))
+	}
+}

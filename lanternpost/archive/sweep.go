@@ -1,0 +1,65 @@
+package archive
+
+// Parts whose keys are gone can stay in an archive that was moved back to, or restored to, and no desk would remove them.
+// A sweep removes whatever no spool names. A name is in the spool before its first part is put, but for what
+// [Client.Keep] stores, which is named a moment after. So the archive must be listed first, and the spools read later.
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/internal/conversation"
+)
+
+// Unnamed returns those of an archive's names that a backup of every cell's spool knows nothing of. It passes over
+// marks, memos, and whatever no desk has put there. kept is as for [Needed].
+func Unnamed(listed map[string]bool, cfg intake.Config, backup string, kept func(intake.Entry) Key) (unnamed []string, err error) {
+	named := map[string]bool{}
+	var unread error
+	err = readBackup(cfg, backup, func(r intake.Record) {
+		if r.Key == conversation.HeadKey {
+			h, err := conversation.DecodeHead(r.Value)
+			named[h.Key.Name()] = true
+			unread = errors.Join(unread, err)
+		}
+		if strings.HasPrefix(r.Key, conversation.DocumentTable) {
+			d, err := conversation.DecodeDocument(r.Value)
+			if d.Parts != nil {
+				named[d.Parts.Name] = true
+			}
+			unread = errors.Join(unread, err)
+		}
+	}, func(e intake.Entry) { named[kept(e).Name()] = true })
+	if err := errors.Join(err, unread); err != nil {
+		return nil, err
+	}
+	for name := range listed {
+		if ownName.MatchString(name) && !named[name] {
+			unnamed = append(unnamed, name)
+		}
+	}
+	return unnamed, nil
+}
+
+// Sweep removes what [Unnamed] has returned.
+func Sweep(ctx context.Context, a Archive, names []string) error {
+	g, removing := errgroup.WithContext(ctx)
+	g.SetLimit(maxCopying)
+	for _, name := range names {
+		g.Go(func() error {
+			if err := (timed{a}).Delete(removing, name); err != nil {
+				return err
+			}
+			return noteDeleted(removing, timed{a}, name)
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	_, err := findMark(ctx, a) // or the parts are elsewhere, as when a disk is not mounted
+	return err
+}
