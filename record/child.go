@@ -11,6 +11,7 @@ import (
 	"os"
 	"reflect"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,10 @@ func (c *child) obey(o order) (string, error) {
 	case "cancel":
 		return "", c.client.Cancel(ctx, o.Text)
 	case "resend":
+		if light != nil {
+			position, _ := strconv.Atoi(o.Text) // lightScreen wrote it
+			return "", light.Resend(ctx, position)
+		}
 		return "", c.client.Resend(ctx, o.Text)
 	case "reconnect":
 		return "", c.client.Reconnect(ctx)
@@ -230,11 +235,16 @@ func lightScreen(c *lanternpost.Conversation) *View {
 	for _, e := range history {
 		item := Item{Tok: tokenOf(string(e.Text)), Sum: sum(string(e.Text)), Mine: e.Kind == lanternpost.FromSource}
 		switch {
+		case e.Replaced:
+			continue
 		case !item.Mine:
 		case e.Delivery == wick.DeliverySaved:
 			item.State = saved
 		case e.Delivery == wick.DeliveryFailed:
 			item.State = perhaps
+			if e.Kept {
+				item.Resend = strconv.Itoa(e.Position)
+			}
 			v.Tone = "bad"
 		default:
 			item.State = waiting

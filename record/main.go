@@ -422,6 +422,12 @@ func (w *world) inspect() {
 
 var alarming = regexp.MustCompile(`(?m)^(panic:|fatal error:).*|^.*: panic: .*|^.*"level":"(?i:error|fatal|panic)".*is damaged.*`)
 
+// belongsToNoConversation reports whether a file of the archive is a source's sealed choice, or else a part 0:
+// a mark, a memo, a probe or a bundle of the audit log.
+func belongsToNoConversation(file string) bool {
+	return filepath.Base(file) == "0" || filepath.Base(filepath.Dir(file)) == "decisions-memo"
+}
+
 // clearUp looks for what is left in the archive, for plain text on any disk, and for crashes in the logs.
 func (w *world) clearUp() {
 	lingering.Wait()
@@ -429,9 +435,9 @@ func (w *world) clearUp() {
 		p.process.Load().kill()
 	}
 	var left []string
-	// Only a mark, a probe or a bundle of the audit log is a part 0. After a restore there are parts that nothing names.
+	// After a restore there are parts that nothing names.
 	if !w.restore && !w.rot && !within(45, func() bool {
-		left = slices.DeleteFunc(filesIn(w.bucket.dir), func(file string) bool { return filepath.Base(file) == "0" })
+		left = slices.DeleteFunc(filesIn(w.bucket.dir), belongsToNoConversation)
 		return len(left) == 0
 	}) {
 		note(Event{Kind: "mark", Op: "left in the archive", Toks: left})
