@@ -74,6 +74,9 @@ func (s *Intake) inherit(now time.Time, bequest supply.Set, rows iter.Seq[Row]) 
 	}
 	s.restocked = true
 	s.owe(now)
+	if s.stock.Len() < s.stock.Full()/2 {
+		s.receiptMiss = missUrgent
+	}
 }
 
 // openRow leaves out what does not open: it is damaged, or from another life or era.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/sim"
 )
 
 // A hurried refill would cost each source some twenty packets and eighty blocks in these seconds.
@@ -79,4 +80,20 @@ func TestAStockThatTheViewHasThinnedKeepsNoReserve(t *testing.T) {
 	w.say(stream.Intake, id, 100)
 	w.run(time.Second)
 	w.require(w.intake.Stock() == w.config.Capacity/floorShare, "a message took %d blocks, and left %d", w.tally.spent[ForData], w.intake.Stock())
+}
+
+// A source makes one link first, so for some seconds half of its blocks lead nowhere.
+func TestRepliesTakeTwiceTheCopiesWhileSourcesRelink(t *testing.T) {
+	w := newWorld(t, 1, gentle()).open()
+	id := w.chat(false)
+	w.Loss = 0
+	w.run(time.Minute)
+	w.Crash(sim.GatewayTier, w.Rand.Perm(w.Gateways), time.Second, 5*time.Second)
+	w.run(6 * time.Second)
+	for _, want := range []int{12, 6} {
+		w.tally = tally{}
+		w.say(stream.Intake, id, 100)
+		w.run(time.Minute)
+		w.require(w.tally.spent[ForData] == want, "a message took %d blocks, and not %d", w.tally.spent[ForData], want)
+	}
 }
