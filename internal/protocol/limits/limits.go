@@ -67,7 +67,7 @@ const (
 	// TalkingFor is how long after its last bytes a session counts as in conversation.
 	TalkingFor = 20 * time.Second
 	// PresentPatience bounds the wait between rounds for a source that sends probes and acknowledges nothing.
-	// At that pace its probes bring half as many blocks again as the rounds spend, so the stock lasts.
+	// At that pace its probes bring more blocks than the rounds spend, so the stock lasts.
 	PresentPatience = 45 * time.Second
 	// AbsentPatience is the same for one that has not been heard for AbsentAfter. Its return ends the wait.
 	AbsentPatience = 10 * time.Minute

@@ -76,6 +76,7 @@ func (s *Intake) inherit(now time.Time, bequest supply.Set, rows iter.Seq[Row]) 
 	s.owe(now)
 	if s.stock.Len() < s.stock.Full()/2 {
 		s.receiptMiss = missUrgent
+		s.reserve.lift()
 	}
 }
 

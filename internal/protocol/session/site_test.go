@@ -1,6 +1,7 @@
 package session
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -95,5 +96,39 @@ func TestRepliesTakeTwiceTheCopiesWhileSourcesRelink(t *testing.T) {
 		w.say(stream.Intake, id, 100)
 		w.run(time.Minute)
 		w.require(w.tally.spent[ForData] == want, "a message took %d blocks, and not %d", w.tally.spent[ForData], want)
+	}
+}
+
+func TestAQuietSourceMakesEightBlocksForEachProbe(t *testing.T) {
+	w := newWorld(t, 1, gentle()).open()
+	w.run(2 * time.Minute)
+	w.tally = tally{}
+	w.run(30 * time.Minute)
+	w.require(w.tally.issued <= 8*w.tally.forward, "%d blocks went in %d packets", w.tally.issued, w.tally.forward)
+}
+
+// The intake takes probes and spends them unheard. Its disks then go back to before that. The world fails if a block is spent twice.
+func TestNoBlockIsOfferedAgainToDisksThatArePutBack(t *testing.T) {
+	for seed := range uint64(40) {
+		c := gentle().losing(0)
+		c.config.Capacity = 16
+		w := newWorld(t, seed, c).open()
+		w.run(time.Minute)
+		disk := maps.Clone(w.ends[stream.Intake].disk)
+		spend := func(minutes int) {
+			for range 30 * minutes {
+				w.intake.Ask(w.Now)
+				w.flushIntake()
+				w.run(2 * time.Second)
+			}
+		}
+		w.Filter = func(reply bool) bool { return !reply }
+		spend(3)
+		w.restartIntake(10 * time.Second)
+		w.Filter = func(bool) bool { return false } // a packet for the node's old keys is lost
+		w.ends[stream.Intake].disk = disk
+		w.run(10*time.Second + time.Millisecond)
+		w.Filter = func(reply bool) bool { return !reply }
+		spend(3)
 	}
 }

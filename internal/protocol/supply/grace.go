@@ -29,7 +29,7 @@ type grace struct {
 
 // survivors returns how many blocks a quiet source can count on to tell it of a waiting reply.
 func (s *Supplier) survivors(c Conditions) int {
-	if !c.quiet() || s.doubt.raised {
+	if !c.quiet() || s.doubt.raised || s.doubt.shown {
 		return 0
 	}
 	_, held := s.blocks.Count(s.void, MaxNumber)
