@@ -197,3 +197,13 @@ var cellStandsAlone = trial{name: "a cell stands alone", light: true, run: func(
 	}
 	return w.heal(ctx)
 }}
+
+// addedCellIsLost is cellStandsAlone, once the other cell has been added. Half of the codenames then lead to that
+// cell first, though their conversations are not there.
+var addedCellIsLost = trial{name: "a cell is added, and then lost", lateCell: true, light: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	sleep(ctx, 15*time.Second)
+	if err := w.addLateCell(ctx); err != nil {
+		return err
+	}
+	return cellStandsAlone.run(w, ctx, dice)
+}}
