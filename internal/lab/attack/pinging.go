@@ -285,7 +285,7 @@ func (p *pursuit) patient() (findings []Finding) {
 			}
 		}
 		until := p.town.now()
-		score := func(source, home int) float64 { return p.town.contrast(home, until, false, acting(source)) }
+		score := func(source, home int) float64 { return p.town.contrast(home, until, false, byDelay, acting(source)) }
 		findings = append(findings, p.judge(fmt.Sprintf("in %d minutes", minutes), false, score)...)
 	}
 	return slices.Concat(findings, p.signal(acting), p.effort(fired))
@@ -296,8 +296,12 @@ type activity func(source int) func(at float64) bool
 
 // faint looks for a delay that is too slight to fill a link.
 func (p *pursuit) faint(acting activity) []Finding {
-	score := func(source, home int) float64 { return p.town.contrast(home, p.town.now(), true, acting(source)) }
-	return append(p.judge("by a faint delay", false, score), p.signal(acting)...)
+	judge := func(how string, weigh weight) []Finding {
+		return p.judge(how, false, func(source, home int) float64 {
+			return p.town.contrast(home, p.town.now(), true, weigh, acting(source))
+		})
+	}
+	return slices.Concat(judge("by a faint delay", byDelay), judge("by the quickest echoes", byQuickest), p.signal(acting))
 }
 
 // signal reports what there is to find, if the pinger's own path had no noise.

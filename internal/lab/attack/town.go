@@ -175,9 +175,17 @@ func (w *town) late(home int, from, to float64) float64 {
 	return mean(took)
 }
 
+// A weight says how late an echo counts as, given the milliseconds that it took.
+type weight func(took float64) float64
+
+func byDelay(took float64) float64 { return took }
+
+// byQuickest counts only the echoes that met almost no noise. A link that is often busy, however briefly, lets few of those through.
+func byQuickest(took float64) float64 { return -math.Exp(-10 * took / pathNoise) }
+
 // contrast returns by how many standard errors a home's echoes were later while the service acted than
 // otherwise, until a time. If faint, it leaves out the seconds around those in which the link was full.
-func (w *town) contrast(home int, until float64, faint bool, acting func(at float64) bool) float64 {
+func (w *town) contrast(home int, until float64, faint bool, weigh weight, acting func(at float64) bool) float64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	full := map[int]bool{}
@@ -193,8 +201,9 @@ func (w *town) contrast(home int, until float64, faint bool, acting func(at floa
 		if e.at < until && !full[int(e.at)] {
 			side := count(acting(e.at))
 			n[side]++
-			sum[side] += e.took
-			squares += e.took * e.took
+			late := weigh(e.took)
+			sum[side] += late
+			squares += late * late
 		}
 	}
 	if n[0] == 0 || n[1] == 0 {
