@@ -101,7 +101,7 @@ test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) =
       await play();
       going = true;
     });
-  let source, harbour, airport;
+  let source, phone, harbour, airport;
   const pathOf = async (text) => robin.getByRole("link", { name: text }).getAttribute("href");
 
   await scene("the inbox shows a new tip, or says that it stands still", async () => {
@@ -112,7 +112,7 @@ test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) =
 
     const tick = robin.locator("#rows input");
     await tick.check();
-    await stage.tip("phone", "The airport contract");
+    phone = await stage.tip("phone", "The airport contract");
     await see(robin, "The list has changed");
     assert.equal(await robin.locator("#rows a").count(), 1);
     await stage.audit(robin, "newsroom-paused");
@@ -234,6 +234,17 @@ test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) =
     await submit(robin, "Hand over");
     await robin.goto(first + harbour);
     await see(robin, "Note by ines (removed)");
+  });
+
+  await scene("a voided codename leaves the page, its nickname and its draft where they were", async () => {
+    await robin.goto(first + airport);
+    const nickname = await robin.locator("h1").innerText();
+    const box = robin.getByLabel("Reply to the source");
+    await box.fill("Too late");
+    phone.stdin.write("/void\nyes\n");
+    await see(robin, "The source has voided the codename");
+    assert.deepEqual([await robin.locator("h1").innerText(), await box.inputValue()], [nickname, "Too late"]);
+    await box.fill("");
   });
 
   await scene("an invitation keeps a role, and can be cancelled", async () => {
