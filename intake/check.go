@@ -8,11 +8,12 @@ import (
 
 // CheckStart fails if [Listen] would refuse the node's network file, its addresses or its spool. Otherwise it says what
 // the spool is. It changes nothing, and the node may be running. See [CheckKey] for the rest.
-func CheckStart(cfg Config) (string, error) {
+// Give it any other addresses on which the program will listen.
+func CheckStart(cfg Config, addresses ...string) (string, error) {
 	if _, err := directory.LoadNetwork(cfg.Network); err != nil {
 		return "", err
 	}
-	if err := cfg.common().CheckAddresses(); err != nil {
+	if err := cfg.common().CheckAddresses(addresses...); err != nil {
 		return "", err
 	}
 	keys, err := keyfile.Load(cfg.Key)

@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
+	"path/filepath"
+	"regexp"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/certfile"
-	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/remind"
@@ -49,7 +53,7 @@ func (c checkCmd) Run(ctx context.Context) error {
 	}
 	list := checklist{ctx: ctx, out: os.Stdout}
 	list.try("file", func(context.Context) (string, error) {
-		return "it and the intake's can be read", node.CheckAddresses(cfg.Listen)
+		return "it and the intake's can be read", cfg.checkHosts()
 	})
 	list.try("keys", func(context.Context) (string, error) {
 		if err := keyfile.RequireList(cfg.node.Key, time.Now()); err != nil {
@@ -57,7 +61,7 @@ func (c checkCmd) Run(ctx context.Context) error {
 		}
 		return intake.CheckKey(cfg.node)
 	})
-	list.try("node", func(context.Context) (string, error) { return intake.CheckStart(cfg.node) })
+	list.try("node", func(context.Context) (string, error) { return intake.CheckStart(cfg.node, cfg.Listen) })
 	if c.Offline {
 		list.tryFiles(cfg)
 	} else {
@@ -118,6 +122,31 @@ func (l *checklist) tryAll(cfg config, send bool) {
 	}
 }
 
+var bareName = regexp.MustCompile(`^[\w.-]+$`)
+
+// checkHosts fails on a name that no browser would send.
+func (c config) checkHosts() error {
+	for _, host := range c.hosts() {
+		if net.ParseIP(host) == nil && !bareName.MatchString(host) {
+			return fmt.Errorf(`%q is not a host's name: write it as "desk.example.org", with no https:// or port, and in its xn-- form if it has one`, host)
+		}
+	}
+	return nil
+}
+
+// checkMakeable fails if this user could not make a folder that is not there.
+func checkMakeable(folder string) error {
+	for path := folder; ; path = filepath.Dir(path) {
+		if _, err := os.Lstat(path); err != nil && path != filepath.Dir(path) {
+			continue
+		}
+		if err := unix.Access(path, unix.W_OK); err != nil {
+			return fmt.Errorf("%s cannot be made (%s: %w): make it for the desk's user, and see that any link leads somewhere", folder, path, err)
+		}
+		return nil
+	}
+}
+
 func (c config) checkCertificate(context.Context) (string, error) {
 	files, err := c.certificate(slog.New(slog.DiscardHandler))
 	if files == nil {
@@ -165,7 +194,7 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	_, err := os.Stat(c.Documents)
 	if c.Documents != "" && errors.Is(err, os.ErrNotExist) {
 		// Made now, it might belong to another user than the desk's.
-		return "the folder is not there yet, and the desk will make it", archive.CheckMark(ctx, nil, c.node.Dir)
+		return "the folder is not there yet, and the desk will make it", errors.Join(checkMakeable(c.Documents), archive.CheckMark(ctx, nil, c.node.Dir))
 	}
 	store, err := c.archive()
 	if err != nil {

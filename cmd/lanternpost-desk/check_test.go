@@ -95,3 +95,24 @@ func TestCheckSaysWhatToDo(t *testing.T) {
 		check(good, false, want)
 	}
 }
+
+func TestCheckFailsOnAFolderThatCannotBeMade(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must.Succeed(t, os.Symlink("unmounted/tips", "link"))
+	for folder, good := range map[string]bool{"new/documents": true, "link": false, "link/documents": false} {
+		if _, err := (config{Documents: folder}).checkArchive(t.Context()); (err == nil) != good {
+			t.Errorf("%s gives %v", folder, err)
+		}
+	}
+}
+
+func TestCheckFailsOnAHostThatNoBrowserWouldName(t *testing.T) {
+	for host, good := range map[string]bool{
+		"Desk.example.org.": true, "2001:db8::1": true, "xn--rdaction-b1a.example": true,
+		"https://desk.example.org": false, "desk.example.org:8443": false, "desk.example.org ": false, "rédaction.example": false,
+	} {
+		if err := (config{Host: "desk", OtherHosts: []string{host}}).checkHosts(); (err == nil) != good {
+			t.Errorf("%q gives %v", host, err)
+		}
+	}
+}
