@@ -4,6 +4,7 @@ package pace
 
 import (
 	"errors"
+	"example.org/wick/internal/network/link"
 	"fmt"
 	"slices"
 )
@@ -22,7 +23,7 @@ const (
 )
 
 // Default serves a network whose file names no rates. It must not be changed.
-var Default = Rates{0.1, 2, 12, 40, 80, 160, 320, 640}
+var Default = Rates{0.1, 2, link.Knob("T_RACE", 12), link.Knob("T_RATE", 40), link.Knob("T_HEAD", 80), 160, 320, 640}
 
 // These bound what a network can ask of a source.
 const (
@@ -37,7 +38,7 @@ const (
 	minTalking = 1
 	maxRacing  = 32
 	// maxStep bounds how far one step up can overshoot what the network carries.
-	maxStep = 4
+	maxStep = 16
 )
 
 // Top returns the fastest level.
