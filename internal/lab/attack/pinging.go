@@ -222,7 +222,7 @@ func (p *pursuit) upload() []Finding {
 			stream := must.Get(q.session.OpenStream(p.ctx, wick.Bulk))(p.t)
 			must.Get(stream.Write(make([]byte, size)))(p.t)
 			began := time.Now()
-			ctx, giveUp := context.WithTimeout(p.ctx, 20*time.Minute) // on the slowest link
+			ctx, giveUp := context.WithTimeout(p.ctx, 4*time.Minute) // on the slowest link
 			defer giveUp()
 			if stream.WaitSaved(ctx) != nil {
 				size = int(q.session.Status().Streams[0].Saved)
@@ -238,30 +238,6 @@ func (p *pursuit) upload() []Finding {
 	sent := func(source int) (from, to float64) {
 		times := arrivals[p.all[source]]
 		return quantile(times, 0.02) - 1, quantile(times, 0.98) - 1
-	}
-	{
-		type S struct {
-			Home            int
-			From, To, Speed float64
-			Packets         int
-		}
-		var d struct {
-			Sources []S
-			Echoes  [homes][][2]float32
-		}
-		for i := range p.all {
-			a, b := sent(i)
-			d.Sources = append(d.Sources, S{p.homes[i], a, b, speeds[i], len(arrivals[p.all[i]])})
-		}
-		p.town.mu.Lock()
-		for h := range homes {
-			for _, e := range p.town.echoes[h] {
-				d.Echoes[h] = append(d.Echoes[h], [2]float32{float32(e.at), float32(e.onLink)})
-			}
-		}
-		p.town.mu.Unlock()
-		b, _ := json.Marshal(d)
-		os.WriteFile(os.Getenv("T_DUMP"), b, 0o600)
 	}
 	// The link must be slow throughout, and idle just before and just after.
 	full := func(source, home int) float64 {

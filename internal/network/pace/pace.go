@@ -4,7 +4,6 @@ package pace
 
 import (
 	"errors"
-	"example.org/wick/internal/network/link"
 	"fmt"
 	"slices"
 )
@@ -23,7 +22,7 @@ const (
 )
 
 // Default serves a network whose file names no rates. It must not be changed.
-var Default = Rates{0.1, 2, link.Knob("T_RACE", 12), link.Knob("T_RATE", 40), link.Knob("T_HEAD", 80), 160, 320, 640}
+var Default = Rates{0.1, 2, 12, 40, 80, 160, 320, 640}
 
 // These bound what a network can ask of a source.
 const (
@@ -38,7 +37,7 @@ const (
 	minTalking = 1
 	maxRacing  = 32
 	// maxStep bounds how far one step up can overshoot what the network carries.
-	maxStep = 16
+	maxStep = 4
 )
 
 // Top returns the fastest level.

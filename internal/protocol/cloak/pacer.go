@@ -1,7 +1,6 @@
 package cloak
 
 import (
-	"example.org/wick/internal/network/link"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,7 +17,6 @@ const (
 	maxCatchUp = 100 * time.Millisecond
 )
 
-var sprint = time.Duration(link.Knob("T_SPRINT", 64))
 var constantRates = slices.Repeat(pace.Rates{1 / limits.ConstantInterval.Seconds()}, int(pace.Uploading+1))
 
 // A Pacer draws a source's slots.
@@ -89,7 +87,7 @@ func (p *Pacer) Pace(now time.Time, least pace.Level, backlog float64, ceiling p
 		return
 	}
 	ceiling = min(ceiling, p.top())
-	if ceiling == p.top() && p.repaidAt.Sub(now) < sprint*limits.FavourEvery {
+	if ceiling == p.top() && p.repaidAt.Sub(now) < limits.Sprint*limits.FavourEvery {
 		ceiling = min(ceiling+1, p.rates.Top())
 	}
 	if least >= pace.Racing && !p.fast {
