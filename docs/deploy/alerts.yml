@@ -157,8 +157,8 @@ groups:
           summary: "{{ $labels.instance }} has found part of the bucket missing or damaged. Its log names it: restore that from a backup."
       - alert: LanternpostBackupStale
         # One backup holds every cell, so any desk's counts. A new newsroom has a day to make its first.
-        expr: min(lanternpost_backup_age_seconds) > 86400
-        for: 1d
+        expr: min(lanternpost_backup_age_seconds) > 2 * 86400 and min(lanternpost_backup_age_seconds offset 1d)
+        for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "No whole backup has been made for two days, or none yet. Run lanternpost-desk backup, and see why the daily one does not succeed."
