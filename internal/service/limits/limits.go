@@ -21,11 +21,11 @@ const (
 const (
 	// DeadAfter is how long the fence of a node that still gives signs of life may stand still.
 	DeadAfter = 2 * time.Second
-	// LogEntries are kept in memory for a follower that lags: half a minute of a full line. One that lags more is sent the
-	// whole spool. LogBytes bounds them too, since while many upload each is a megabyte.
+	// LogEntries are kept in memory, and at most LogBytes of them: ten seconds of a full line.
 	LogEntries = 2000
-	LogBytes   = 96 << 20
-	// For a node that is away they are kept for longer: up to AwayLogBytes, which is over a minute of a full line, and for AwayLogFor.
+	LogBytes   = 24 << 20
+	// For a node that lags or is away, more is kept: up to AwayLogBytes, which is over a minute of a full line. One that needs
+	// more than that, or has been away for AwayLogFor, is sent the whole spool.
 	AwayLogBytes = 256 << 20
 	AwayLogFor   = 10 * time.Minute
 	// AbsentAfter is how long a minority must be away before one of the rest can crash and come back without it.

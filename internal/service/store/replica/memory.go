@@ -19,6 +19,8 @@ const (
 	mostForCatchingUp = 512 << 20
 	// trimEvery is seldom, since a trim goes through every entry.
 	trimEvery = time.Second
+	// mostLag, in entries, is about AwayLogFor of an idle cell. So what is deleted does not linger for a follower that is stuck.
+	mostLag = 10_000
 	// catchUpWithin is how long the log is kept for a node that has come back.
 	catchUpWithin = 30 * time.Second
 )
@@ -44,10 +46,26 @@ func (s *Replica) countKeys() int64 {
 func (s *Replica) keepTrimmingLog() {
 	var need logNeed
 	for s.sleep(s.ctx, trimEvery) == nil {
-		_, absent := s.roll(votersOf(s.members()))
-		s.logNeeded.Store(need.tick(len(absent) > 0, s.etcd.AppliedIndex()))
+		present, absent := s.roll(votersOf(s.members()))
+		needed := need.tick(len(absent) > 0, s.etcd.AppliedIndex())
+		if lagging := s.laggingAt(present); needed == 0 || lagging > 0 && lagging < needed {
+			needed = lagging
+		}
+		s.logNeeded.Store(needed)
 		s.logMemory.Store(s.trimLog(limits.LogBytes))
 	}
+}
+
+// laggingAt returns how far the slowest of some followers has got, or zero. Only a leader knows.
+func (s *Replica) laggingAt(followers []member) (index uint64) {
+	status := s.voter.Status()
+	for _, m := range followers {
+		has := status.Progress[m.ID].Match
+		if has > 0 && has+mostLag > status.GetCommit() && (index == 0 || has < index) {
+			index = has
+		}
+	}
+	return index
 }
 
 // A logNeed works out where in the log a node that is away would go on. Every node keeps that, since any may lead by then.
@@ -77,7 +95,7 @@ func (n *logNeed) tick(anyAway bool, applied uint64) uint64 {
 // snapshot, of which it takes one every hundred entries, it keeps LogEntries that take at most limit bytes. It keeps more:
 //
 //   - for a follower that is being sent the spool, and will need them next: as much as that is large, up to mostForCatchingUp;
-//   - for a node that is away: all that it needs, for as long as that is less to send than the spool.
+//   - for a node that is away or lags: all that it needs, for as long as that is less to send than the spool.
 func (s *Replica) trimLog(limit int) (size int64) {
 	log := s.inside.entries
 	// None of these can fail in memory.

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,6 +49,35 @@ func TestANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool(t *testing.T) {
 	}
 	expectTip(t, start(t, configs[2])...)
 	if nodes[0].sentSize.Load()+nodes[1].sentSize.Load() > 0 {
+		t.Error("it was sent the whole spool")
+	}
+}
+
+func TestAFollowerThatLagsIsSentTheLog(t *testing.T) {
+	t.Parallel()
+	nodes := start(t, create(t, 3)...)
+	for i := range 16 {
+		must.Succeed(t, nodes[0].save(t, Change{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 512<<10)}))
+	}
+	at := -1
+	eventually(t, "a leader", func() bool {
+		at = slices.IndexFunc(nodes, (*testNode).leading)
+		return at >= 0
+	})
+	leader := nodes[at]
+	slow := nodes[(at+1)%len(nodes)]
+	must.Succeed(t, slow.awaitLatest(patient(t)))
+
+	slow.inside.logMu.Lock() // as a disk that has stalled
+	mend := sync.OnceFunc(slow.inside.logMu.Unlock)
+	defer mend()
+	churn(t, leader, 2*limits.LogEntries)
+	saveTip(t, leader)
+	eventually(t, "its need to be seen", func() bool { return leader.logNeeded.Load() > 0 })
+	leader.trimLog(0)
+	mend()
+	expectTip(t, slow)
+	if leader.sentSize.Load() > 0 {
 		t.Error("it was sent the whole spool")
 	}
 }

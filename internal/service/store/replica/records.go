@@ -15,6 +15,7 @@ import (
 	"hash/crc32"
 	"hash/maphash"
 	"io"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -262,21 +263,17 @@ func (x *examination) run(ctx context.Context, db database) error {
 	if x.hurry {
 		cores = runtime.GOMAXPROCS(0)
 	}
-	parts := db.split(db.records, recordParts)
 	later := successors{}
-	links := make([][]link, cores)
-	for _, batch := range slices.Backward(slices.Collect(slices.Chunk(parts, cores*partsPerCore))) {
+	for part := range x.readParts(db, cores) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		x.readParts(db, batch, links)
-		for _, ofCore := range slices.Backward(links) {
-			for _, l := range ofCore {
-				next := later.pass(l, db.compacted)
-				x.take(l, next, db.compacting)
-				if db.past.counts(l, next) {
-					x.again.add(l.checksum, 1)
-				}
+		x.found(part.damage)
+		for _, l := range part.links {
+			next := later.pass(l, db.compacted)
+			x.take(l, next, db.compacting)
+			if db.past.counts(l, next) {
+				x.again.add(l.checksum, 1)
 			}
 		}
 	}
@@ -332,39 +329,81 @@ func (x *examination) checkChain(l, next link, compacting int64) {
 	}
 }
 
-// readParts shares some parts among the cores, and sets the links of each one's sound records, from the last to the first.
-func (x *examination) readParts(db database, parts []tree, links [][]link) {
-	cores := len(links)
-	damage := make([]error, cores)
-	var workers sync.WaitGroup
-	for core := range cores {
-		workers.Go(func() {
-			note := func(err error) error { damage[core] = cmp.Or(damage[core], err); return nil }
-			own := links[core][:0]
-			kv := new(mvccpb.KeyValue)
-			var scratch []byte
-			visit := func(e element) error {
-				sound := viewRecord(e, kv)
-				if !sound || !x.unopened && !opens(x.values, kv, &scratch) {
-					return note(badRecord(kv))
-				}
-				if !nonNegative(e.key) {
-					return note(fmt.Errorf("the record %.80q has a damaged ID", kv.Key))
-				}
-				l := linkOf(kv)
-				l.checksum = checksumOf(e)
-				if hasSpace(kv, historySpace) {
-					l.kept = &mvccpb.KeyValue{Key: bytes.Clone(kv.Key), Value: bytes.Clone(kv.Value), ModRevision: kv.ModRevision}
-				}
-				own = append(own, l)
-				return nil
+// A part is the links of some trees' sound records, from the last to the first, and the first damage among them.
+type part struct {
+	links  []link
+	damage error
+}
+
+// readParts yields the database's parts, from the last to the first. So many cores read ahead meanwhile.
+func (x *examination) readParts(db database, cores int) iter.Seq[part] {
+	return func(yield func(part) bool) {
+		all := db.split(db.records, recordParts)
+		trees := slices.Collect(slices.Chunk(all, 1+len(all)/recordParts))
+		slices.Reverse(trees)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		read := make([]chan part, cores)
+		free := make([]chan []link, cores)
+		for core := range cores {
+			read[core] = make(chan part, partsPerCore)
+			free[core] = make(chan []link, partsPerCore)
+			defer close(free[core])
+			for range partsPerCore {
+				free[core] <- nil
 			}
-			db.walk(parts[len(parts)*core/cores:len(parts)*(core+1)/cores], visit, note)
-			links[core] = own
-		})
+			readers.Go(func() {
+				r := partReader{examination: x, pages: make([][]byte, maxDepth+2)}
+				for i := core; i < len(trees); i += cores {
+					links, wanted := <-free[core]
+					if !wanted {
+						return
+					}
+					read[core] <- r.read(db, trees[i], links[:0])
+				}
+			})
+		}
+		for i := range trees {
+			p := <-read[i%cores]
+			if !yield(p) {
+				return
+			}
+			free[i%cores] <- p.links
+		}
 	}
-	workers.Wait()
-	x.found(cmp.Or(damage...))
+}
+
+// A partReader is one core's buffers.
+type partReader struct {
+	*examination
+	pages   [][]byte
+	scratch []byte
+}
+
+func (r *partReader) read(db database, trees []tree, links []link) part {
+	var damage error
+	note := func(err error) error {
+		damage = cmp.Or(damage, err)
+		return nil
+	}
+	kv := new(mvccpb.KeyValue)
+	db.walkIn(r.pages, trees, func(e element) error {
+		sound := viewRecord(e, kv)
+		if !sound || !r.unopened && !opens(r.values, kv, &r.scratch) {
+			return note(badRecord(kv))
+		}
+		if !nonNegative(e.key) {
+			return note(fmt.Errorf("the record %.80q has a damaged ID", kv.Key))
+		}
+		l := linkOf(kv)
+		l.checksum = checksumOf(e)
+		if hasSpace(kv, historySpace) {
+			l.kept = &mvccpb.KeyValue{Key: bytes.Clone(kv.Key), Value: bytes.Clone(kv.Value), ModRevision: kv.ModRevision}
+		}
+		links = append(links, l)
+		return nil
+	}, note)
+	return part{links, damage}
 }
 
 // eachLatest visits the record of each key that is there, in a database that was found sound.

@@ -17,6 +17,8 @@ const (
 	// When the leader is gone the others stand one after another, since two at once would split the
 	// vote. Each has standFor to itself, and needs it only if its log is too short to win.
 	standFor = 100 * time.Millisecond
+	// distantStandFor is the same for distant nodes, whose election takes two long round trips.
+	distantStandFor = 250 * time.Millisecond
 	// canvassEvery repeats a request for votes that came before the voter knew that the leader is gone.
 	canvassEvery = 25 * time.Millisecond
 )
@@ -208,7 +210,12 @@ func (s *Replica) replaceLeader(gone string) {
 	}
 	s.cfg.Log.Warn("the leader is gone, so another is elected", "node", gone)
 	s.voter.ForgetLeader(s.ctx) // or this node would refuse its vote until that timeout
-	s.canvass(time.Duration(s.placeInLine())*standFor, electionTicks*tickEvery)
+	turn := standFor
+	if s.distant.Load() {
+		turn = distantStandFor
+	}
+	pause := time.Duration(s.placeInLine()) * turn
+	s.canvass(pause, pause+electionTicks*tickEvery)
 }
 
 // placeInLine returns how many of the voters that are left stand for election before this one.
