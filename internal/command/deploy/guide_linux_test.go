@@ -348,6 +348,9 @@ func signIn(t *testing.T, host string) (get func(route string) []byte) {
 // checkMistakes wants each to fail with advice, and to leave the desk and the folder as they were.
 func checkMistakes(t *testing.T) {
 	const state = "ssh root@desk1.example.org 'cat /etc/wick/desk.toml && systemctl is-active lanternpost-desk'"
+	// No check can see that another program has port 9471, so the relay is started, and stops.
+	const takePort = `ssh root@relay1a.example.org 'openssl s_server -accept 127.0.0.1:9471 -nocert -www </dev/null >/dev/null 2>&1 &
+		until grep -q :24FF /proc/net/tcp; do kill -0 $! || exit; sleep 0.02; done'; `
 	before := do(t, state)
 	for script, want := range map[string]string{
 		`sed -i s/keep_days/keep_daze/ hosts.toml; wick network init`:                                                              `unknown key "keep_daze"; remove it, or check its spelling`,
@@ -358,7 +361,8 @@ func checkMistakes(t *testing.T) {
 		`cp /media/root/root.key .; wick key revoke root.key service.key --keep-all; wick network status`:                          "revocation is not published",
 		`echo x >machines/desk1.example.org/etc/bucket.key; sh install.sh desk1.example.org`:                                       "the access key, then the secret key",
 		`sed -i s/0.0.0.0/192.0.2.201/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:             "cannot listen on 192.0.2.201",
-		`sed -i s/9470/4700/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:                       "wick@relay has stopped",
+		`sed -i s/9470/4700/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:                       "cannot listen on both",
+		takePort + `sed -i s/9470/9471/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:            "wick@relay has stopped",
 	} {
 		out := do(t, "rm -rf ~/copy && mkdir ~/copy && cp -r *.* machines keys desk-files founders ~/copy && ln -s $PWD/dist ~/copy && cd ~/copy && ! ("+script+")")
 		if !strings.Contains(out, want) || do(t, state) != before {
