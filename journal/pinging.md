@@ -78,6 +78,53 @@ A second run of the upload, with half of the sources on WebSockets, gave 280 µs
 **At 2 Mbit/s the volleys now name 20 of 24, where they named 4.** The signal is no larger. The faint statistic leaves out the seconds in which a link was full, and whole replies had filled it. So the 4 was the attack's weakness.
 Pacing slowly enough for that link would hold each reply for 60 ms, and the patient attacker would still find it by its uplink.
 
+## Slower uploads, and smaller pieces
+
+Can a default upload be put at chance at 20 Mbit/s? The trials are in 32c184f6, which was taken out again. They vary an upload's rate, and cut it from its first packet into pieces 1 ms apart, with the source's two links taking turns.
+
+Luck moves one run's rank by 0.06. But only the link's delay is measured, and the pinger's noise is drawn. So each run's echoes were also scored again under 100 fresh draws, in three ways.
+*Faint* is the attack's mean delay. *Quickest* is new, and counts the echoes that met almost no noise. *Known idle* is the same for a service that goes on pinging until it knows each address's idle delay, which a run has only three minutes to learn.
+Each cell has how many of 24 were named, and their rank. Chance is 0.12 and 0.50.
+
+| packets a second | piece, bytes | KiB/s | signal, µs | the run itself, faint | faint | quickest | quickest, known idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 40, the default and control | as now | 78 | 202 | 0, 0.69 | 0.3, 0.76 | 3.3, 0.91 | 3.7, 0.93 |
+| the same again | as now | 79 | 227 | 2, 0.83 | 0.5, 0.76 | 3.4, 0.90 | 3.9, 0.93 |
+| 40 | 275 | 78 | 159 | 0, 0.73 | 0.6, 0.70 | 4.1, 0.92 | 4.8, 0.95 |
+| 40 | 137 | 80 | 147 | 2, 0.73 | 0.3, 0.68 | 3.2, 0.89 | 3.8, 0.93 |
+| 20 | as now | 43 | 85 | 0, 0.67 | 0.4, 0.63 | 1.1, 0.76 | 1.8, 0.83 |
+| 20 | 400 | 43 | 95 | 0, 0.62 | 0.5, 0.65 | 1.3, 0.79 | 2.0, 0.86 |
+| 20 | 275 | 42 | 80 | 1, 0.64 | 0.4, 0.63 | 1.6, 0.81 | 2.4, 0.88 |
+| 20 | 200 | 42 | 76 | 0, 0.65 | 0.2, 0.60 | 1.5, 0.81 | 2.4, 0.87 |
+| 20 | 137 | 43 | 60 | 0, 0.49 | 0.3, 0.61 | 1.7, 0.81 | 2.3, 0.87 |
+| 12.5, a tenth of the uplink | as now | 28 | 56 | 0, 0.68 | 0.3, 0.60 | 0.8, 0.72 | 1.2, 0.80 |
+| 12.5 | 275 | 27 | 57 | 0, 0.66 | 0.2, 0.60 | 1.0, 0.75 | 1.6, 0.83 |
+| 12.5 | 137 | 28 | 41 | 0, 0.64 | 0.2, 0.57 | 0.9, 0.74 | 1.7, 0.82 |
+| 12.5, after 400 packets at 40 | 137 | 30 | 47 | 0, 0.60 | 0.3, 0.58 | 1.0, 0.76 | 2.0, 0.84 |
+| 4, a thirtieth* | 275 | 9 | 19 | 1, 0.47 | 1.0, 0.55 | 0.4, 0.60 | 0.6, 0.68 |
+| 4* | 137 | 10 | 12 | 0, 0.51 | 0.1, 0.52 | 0.3, 0.58 | 0.5, 0.66 |
+| 2.2* | 137 | 6 | 12 | 0, 0.51 | 0.1, 0.50 | 0.1, 0.56 | 0.3, 0.62 |
+
+Each is one run of 5 MB. Six or seven ran side by side on seven cores; those marked * shared two with other work, at a high priority, and had their racing rate lowered too.
+
+**At 4 packets a second the attack as it stood is at chance. The leak is not.** The same pings, read by their quickest echoes, still rank the source at 0.66, and name it four times as often as luck.
+That statistic goes by how often the link is busy, and hardly by how long each piece holds it. So smaller pieces do nothing against it: their headers only keep the link busier. It needs a path whose noise has a hard floor, as the lab's has. We had no real line to try.
+
+**The wrong guess was that pieces of 137 bytes would leave 68 µs** at today's rate. They left twice that. They do hide an upload's first six seconds, which rank 0.69 today by a faint delay, and 0.56 when cut.
+
+**What the rate tells the service.** One rate for all tells it nothing. A share of the timed link tells it that link's speed, which it reads off the packets' numbers. If it can sort its suspects by speed, k classes of equal size give log₂ k bits,
+and a rank of 1 − 1/2k with no timing at all. That is 0.75 for two classes and 0.83 for three, as much as a faint delay gives today. This is reckoned, and not run: the lab's town has one speed.
+
+**What it would cost.** These are 300 simulated documents of `newsday`'s sizes, one at a time. Real runs are slower: 43 where this has 49.
+
+| packets a second | 40 | 20 | 12.5 | 12.5, after 400 at 40 | 4 | 2.2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `upload_kib_s.p10`, which must be 32 | 49 | 38 | 25 | 37 | 10 | 7 |
+| seconds for 5 MB, where the drain is 120 | 63 | 117 | 175 | 164 | 527 | 802 |
+
+**So the default stays,** and that is a judgement. No rate closed the leak. Four a second would name a seventh as many, and keep a source online for 35 minutes to send 20 MB, and 15 hours for 500.
+The other attacks were not run at that rate. A source who wants that trade has `constant` pacing, which sends at the same rate.
+
 ## What is left
 
 Nothing makes the signal zero but sending the same whatever happens, which is `constant` pacing. Short of that, the evidence grows with the root of the time, or of a document's size.

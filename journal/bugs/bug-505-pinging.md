@@ -44,6 +44,8 @@ That attack is granted each address's exact idle delay, which a real line would 
 The controls were named as they should be in `patient` and `beat` at 2 and 20 Mbit/s (7 or 8 of 8, by patience or a beat). In `volleys` and `upload` 0 to 5 were, and at 100 Mbit/s at most 2, so those cells prove less.
 The machine had a load of 100 to 300, and the attacks a high priority. Uploads felt it: today's added 925 µs to a ping at 20 Mbit/s, against 256 on a quiet machine. A constant source's document was 100 KB, which takes about as long as the others' 5 MB.
 
+Slower uploads and smaller pieces were [tried later](../pinging.md#slower-uploads-and-smaller-pieces). They shrink the leak, and none closes it.
+
 ## On a slow link, nothing opens until the source agrees
 
 Before a source sends the service anything, it times three pings to a gateway, and then up to three more, each behind three packets. If those always add over 40 ms, which is 2.8 Mbit/s up,
