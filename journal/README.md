@@ -62,6 +62,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [quick-takeover](quick-takeover.md): signs of life that touch no disk tell gone from slow; a takeover takes 0.5 s, and loading must give way to commits.
 - [sick-desks](sick-desks.md): a node withdraws for a trouble that another is spared, and is judged by its own syncs and not by its commits; one verdict feeds every check.
+- [a-desk-returns](a-desk-returns.md): a desk that was cut off catches its shelf up before it takes shards; and why a start still takes 3 s.
 - [distant-desks](distant-desks.md): several groups in flight, a central leader, a second write for a session and a quicker beat take a confirmation from 0.9 s to under 0.4.
 - [overload](overload.md): a limit from cores and memory keeps p99 at 2.1 s with twice as many offered; slow commits close the line only after 30 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.

@@ -64,4 +64,4 @@ etcd kept 2,000 entries, half a minute of a full line. A desk that was killed fo
 Now `trimLog` alone decides. While a voter is unheard, and for 30 s after, every node keeps the log from just before it went. It must be every node, since a return changes the leader.
 It gives that up once the log is more to send than the spool, or passes 256 MiB, or ten minutes. The last keeps what has been deleted from lingering on a quiet line.
 
-With all nodes there, as much is kept as before. Less would save some 100 MiB, but a follower with a slow disk would then be sent the spool, which is the last thing that it needs.
+With all nodes there, 24 MiB is kept, where it was 96. A follower with a slow disk must not be sent the spool, so the leader also keeps what the slowest lacks.

@@ -41,9 +41,9 @@ func (c *networkStatus) Run(ctx context.Context) error {
 	return deploy.Status(ctx, c.Network, c.Wait, os.Stdout)
 }
 
-type networkReplace struct{ hostsArg }
+type networkReplace struct{ networkInit }
 
-func (c *networkReplace) Run() error { return deploy.Replace(c.Hosts, os.Stdout) }
+func (c *networkReplace) Run() error { return deploy.Replace(c.Hosts, c.Root, os.Stdout) }
 
 type networkApprove struct {
 	Proposal string `arg:"" help:"The replacement.toml that you were sent. Your approval is added to it."`

@@ -150,7 +150,7 @@ func shell(t *testing.T, dir, script string) string {
 var bucket = s3mem.New()
 
 // makeInternet gives every host of the guide an address, and serves the bucket.
-func makeInternet(t *testing.T) {
+func makeInternet(t *testing.T, more ...string) {
 	shell(t, ".", `
 		mount -t proc proc /proc
 		mount -t tmpfs -o mode=755 tmpfs /run
@@ -163,7 +163,7 @@ func makeInternet(t *testing.T) {
 		ip link add internet address 02:00:00:00:00:01 up type bridge
 		ip address add 192.0.2.1/24 dev internet`)
 	hosts := "127.0.0.1 localhost\n192.0.2.1 s3." + testnet.WebDomain + "\n"
-	listed := shell(t, "../../../docs", "cat deploy.md deploy/hosts.toml") + `"gate3.example.org"`
+	listed := shell(t, "../../../docs", "cat deploy.md deploy/hosts.toml") + quoteHosts(append(more, "gate3"))
 	for _, name := range regexp.MustCompile(`["@](\w+)\.example\.`).FindAllStringSubmatch(listed, -1) {
 		if !strings.Contains(hosts, " "+name[1]+".") {
 			hosts += fmt.Sprintf("192.0.2.%d %s.%s\n", strings.Count(hosts, "\n"), name[1], testnet.WebDomain)
@@ -263,6 +263,7 @@ func followGuide(t *testing.T, checkout string) {
 	do(t, "head -c -$(wc -c <~/cell1/stanza.toml) hosts.toml >rest && mv rest hosts.toml")
 	m.follow(t, "Cells", 1, "desk1 desk2 desk4")
 	checkMistakes(t)
+	delete(m.blocks, "Three sites") // see TestALostSiteIsReplaced
 	for heading, left := range m.blocks {
 		if len(left) > 0 {
 			t.Errorf("%d blocks under %q have not been run", len(left), heading)

@@ -55,8 +55,8 @@ func (p *proposal) save(path string) error {
 
 // Replace is Init for a list in which one authority has given way to another, or has a new key or
 // address. If this folder has too few of the authorities' keys, it writes a proposal for the others.
-func Replace(hostsPath string, out io.Writer) error {
-	f, plan, err := prepare(hostsPath, "", out)
+func Replace(hostsPath, root string, out io.Writer) error {
+	f, plan, err := prepare(hostsPath, root, out)
 	if err != nil {
 		return err
 	}
