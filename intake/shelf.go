@@ -6,12 +6,15 @@ package intake
 import (
 	"context"
 	"errors"
+	"iter"
 	"path/filepath"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/shelf"
 )
 
@@ -27,19 +30,36 @@ var (
 	errWentBack    = errors.New("a relay has seen a reply that the spool knows nothing of, as after a restore or disks that were put back")
 )
 
-// openShelf opens the place where the sessions' reply blocks are kept for their next owners. It needs a view.
+// openShelf opens the place where the sessions' reply blocks are kept. It needs a view.
 func (n *Node) openShelf() (err error) {
 	n.protocol.Era = n.store.Era()
 	n.shelf, err = shelf.Open(shelf.Config{
 		Dir: filepath.Join(n.cfg.Dir, "shelf"), Places: supply.Places(n.protocol.Capacity), Size: session.ShelvedSize,
 		Keep: n.port.BlockLifetime(), Now: n.Now, Others: n.store.Others, Witness: n.askRelays, Methods: &n.methods, Log: n.log,
+		Serves: n.serves,
 	})
 	if err != nil {
 		return err
 	}
+	n.protocol.Shelf = func(id session.ID, first, end int) iter.Seq[session.Row] { return n.shelf.Rows(n.ctx, id, first, end) }
 	n.shelfName.Store(new(n.shelf.Name()))
 	n.port.BeatNow()
 	return nil
+}
+
+// serves reports whether a session is in this node's memory.
+func (n *Node) serves(id shelf.ID) bool {
+	sh := n.shards[store.ShardOf(id[:])].Load()
+	if sh == nil {
+		return false
+	}
+	r, _ := sh.find(id)
+	return r != nil
+}
+
+// rows yields copies of the whole of a session's row.
+func (n *Node) rows(id wick.SessionID) iter.Seq[session.Row] {
+	return n.shelf.Rows(n.ctx, id, 0, supply.Places(n.protocol.Capacity))
 }
 
 // opensShelf returns a check of whether the node is still to keep out of the view for that.

@@ -77,13 +77,21 @@ func Route(message []byte) (id ID, hello bool, trimmed []byte, err error) {
 // repeat one.
 type key [chacha20poly1305.KeySize]byte
 
-// seal returns a message whose content is clear, a nonce, and plain encrypted.
-func (k *key) seal(kind byte, id ID, clear, plain []byte) []byte {
+// seal returns a message whose content is clear, a nonce, and the parts of plain encrypted.
+func (k *key) seal(kind byte, id ID, clear []byte, plain ...[]byte) []byte {
 	aead, _ := chacha20poly1305.NewX(k[:]) // the key's size is right
+	size := len(clear) + sealSize
+	for _, part := range plain {
+		size += len(part)
+	}
 	var nonce [chacha20poly1305.NonceSizeX]byte
 	rand.Read(nonce[:])
-	message := append(append(envelop(kind, id, len(clear)+sealSize+len(plain)), clear...), nonce[:]...)
-	return aead.Seal(message, nonce[:], plain, []byte{kind})
+	message := append(append(envelop(kind, id, size), clear...), nonce[:]...)
+	whole := message[len(message):]
+	for _, part := range plain {
+		whole = append(whole, part...)
+	}
+	return aead.Seal(message, message[len(message)-len(nonce):], whole, message[:1]) // in place
 }
 
 // open returns a reader of what seal encrypted, which has failed if that cannot be had.

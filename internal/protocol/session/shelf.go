@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -27,35 +28,102 @@ const (
 // A Row is some of a session's sealed blocks, by place. The other places are nil.
 type Row = [][]byte
 
+// A Shelf yields copies of a session's row, the nearest first, with at least the places from first to before end.
+type Shelf func(id ID, first, end int) iter.Seq[Row]
+
+// A shelving is the blocks that one batch puts on the shelf.
+type shelving struct {
+	intake  *Intake
+	life    life
+	numbers []supply.Number
+}
+
+// park frees their memory, unless the source has since given their numbers to others.
+func (p shelving) park() {
+	if s := p.intake; s != nil && s.life == p.life && s.config.Shelf != nil {
+		s.stock.Park(p.numbers)
+	}
+}
+
 // shelfKey comes from the session's own secret, so deleting the session voids its blocks on every shelf. Each life
 // has its own key, since it numbers its blocks afresh. So has each era, since the bequest in a backup may
 // have been spent since (promise 2).
 func (s *Intake) shelfKey() cipher.AEAD {
-	info := binary.BigEndian.AppendUint64([]byte("shelf"), s.config.Era)
-	info = binary.BigEndian.AppendUint32(info, uint32(s.life))
-	secret, _ := hkdf.Expand(sha256.New, s.bond[:], string(info), chacha20poly1305.KeySize) // the sizes are right
-	aead, _ := chacha20poly1305.New(secret)
+	if s.shelfSecret == (key{}) {
+		info := binary.BigEndian.AppendUint64([]byte("shelf"), s.config.Era)
+		info = binary.BigEndian.AppendUint32(info, uint32(s.life))
+		secret, _ := hkdf.Expand(sha256.New, s.bond[:], string(info), chacha20poly1305.KeySize) // the sizes are right
+		s.shelfSecret = key(secret)
+	}
+	aead, _ := chacha20poly1305.New(s.shelfSecret[:])
 	return aead
 }
 
 // shelve returns the blocks that have yet to go on the shelf.
-func (s *Intake) shelve() Row {
+func (s *Intake) shelve() (Row, shelving) {
 	placed := s.stock.Place()
 	if len(placed) == 0 {
-		return nil
+		return nil, shelving{}
 	}
 	aead := s.shelfKey()
 	row := make(Row, placed[len(placed)-1].Place+1)
-	plain := make([]byte, shelvedPlainSize)
-	for _, b := range placed {
-		binary.BigEndian.PutUint32(plain, uint32(b.Number))
-		binary.BigEndian.PutUint64(plain[4:], uint64(b.Expiry))
-		copy(plain[12:], b.Block[:])
-		nonce := make([]byte, aead.NonceSize(), ShelvedSize)
+	numbers := make([]supply.Number, len(placed))
+	all := make([]byte, len(placed)*ShelvedSize)
+	for i, b := range placed {
+		nonce := all[i*ShelvedSize:][:aead.NonceSize():ShelvedSize]
 		rand.Read(nonce)
-		row[b.Place] = aead.Seal(nonce, nonce, plain, nil)
+		plain := binary.BigEndian.AppendUint32(nonce[len(nonce):], uint32(b.Number))
+		plain = append(binary.BigEndian.AppendUint64(plain, uint64(b.Expiry)), b.Block[:]...)
+		row[b.Place] = aead.Seal(nonce, nonce, plain, nil) // in place
+		numbers[i] = b.Number
 	}
-	return row
+	return row, shelving{s, s.life, numbers}
+}
+
+// unpark reads the blocks of the drafts from the shelf. A draft whose block is on no copy of that is lost, as
+// any reply may be. The stock then gives up whatever else is missing, so that its snapshots call for more.
+func (s *Intake) unpark() {
+	first := supply.Places(s.config.Capacity)
+	end := 0
+	for i := range s.drafts {
+		if d := &s.drafts[i]; d.Parked {
+			first = min(first, d.Place)
+			end = max(end, d.Place+1)
+		}
+	}
+	if end == 0 {
+		return
+	}
+	aead := s.shelfKey()
+	for row := range s.config.Shelf(s.id, first, end) {
+		if s.unparkFrom(aead, row) {
+			return
+		}
+	}
+	s.drafts = slices.DeleteFunc(s.drafts, func(d draft) bool { return d.Parked })
+	for row := range s.config.Shelf(s.id, 0, supply.Places(s.config.Capacity)) {
+		s.discarded(s.stock.Audit(openRow(aead, row)))
+		break
+	}
+}
+
+// unparkFrom reports whether every draft now has its block.
+func (s *Intake) unparkFrom(aead cipher.AEAD, row Row) (whole bool) {
+	whole = true
+	buffer := make([]byte, 0, shelvedPlainSize)
+	for i := range s.drafts {
+		d := &s.drafts[i]
+		if !d.Parked {
+			continue
+		}
+		if b, ok := openPlace(aead, row, d.Place, buffer); ok && b.Number == d.Number {
+			d.Block = *b.Block
+			d.Parked = false
+		} else {
+			whole = false
+		}
+	}
+	return whole
 }
 
 // inherit looks through copies of the session's row until it has found the whole bequest. If some of that is
@@ -68,6 +136,7 @@ func (s *Intake) inherit(now time.Time, bequest supply.Set, rows iter.Seq[Row]) 
 	for row := range rows {
 		stocked, whole := s.stock.Inherit(bequest, openRow(aead, row))
 		s.emit(Event{Kind: Stocked}, stocked...)
+		shelving{s, s.life, stocked}.park()
 		if whole {
 			return
 		}
@@ -83,17 +152,25 @@ func (s *Intake) inherit(now time.Time, bequest supply.Set, rows iter.Seq[Row]) 
 // openRow leaves out what does not open: it is damaged, or from another life or era.
 func openRow(aead cipher.AEAD, row Row) []supply.Placed {
 	blocks := make([]supply.Placed, 0, len(row))
-	buffer := make([]byte, 0, shelvedPlainSize)
-	for place, sealed := range row {
-		if len(sealed) != ShelvedSize {
-			continue
-		}
-		plain, err := aead.Open(buffer, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], nil)
-		if err == nil {
-			number := supply.Number(binary.BigEndian.Uint32(plain))
-			expiry := int64(binary.BigEndian.Uint64(plain[4:]))
-			blocks = append(blocks, supply.Placed{Place: place, Number: number, Expiry: expiry, Block: sphinx.Block(plain[12:])})
+	buffers := make([][shelvedPlainSize]byte, len(row))
+	for place := range row {
+		if b, ok := openPlace(aead, row, place, buffers[place][:0]); ok {
+			blocks = append(blocks, b)
 		}
 	}
 	return blocks
+}
+
+// openPlace returns a block that points into buffer.
+func openPlace(aead cipher.AEAD, row Row, place int, buffer []byte) (b supply.Placed, ok bool) {
+	if place >= len(row) || len(row[place]) != ShelvedSize {
+		return b, false
+	}
+	plain, err := aead.Open(buffer, row[place][:aead.NonceSize()], row[place][aead.NonceSize():], nil)
+	if err != nil {
+		return b, false
+	}
+	number := supply.Number(binary.BigEndian.Uint32(plain))
+	expiry := int64(binary.BigEndian.Uint64(plain[4:]))
+	return supply.Placed{Place: place, Number: number, Expiry: expiry, Block: (*sphinx.Block)(plain[12:])}, true
 }

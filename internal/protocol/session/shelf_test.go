@@ -82,3 +82,25 @@ func TestSimulationWithAnOldShelf(t *testing.T) {
 		})
 	}
 }
+
+// A running owner's row loses some of its places, or goes back to what they had.
+func TestSimulationWithAShelfThatFailsUnderItsOwner(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 8 {
+		simulateWith(t, seed, func(w *world) {
+			var old map[string][]byte
+			for i := range 6 {
+				w.After(time.Duration(i+1)*20*time.Second, func() {
+					disk := w.ends[stream.Intake].disk
+					now := maps.Clone(disk)
+					for place := range w.config.Capacity {
+						if place%3 <= int(seed%3) && now[shelfKey(place)] != nil {
+							disk[shelfKey(place)] = old[shelfKey(place)]
+						}
+					}
+					old = now
+				})
+			}
+		})
+	}
+}

@@ -242,7 +242,7 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, state, numbers []byte) {
 		var row []Placed
 		for place, number := range numbers {
-			row = append(row, Placed{Place: place, Number: Number(number), Expiry: p.net.Expiry().Unix()})
+			row = append(row, Placed{Place: place, Number: Number(number), Expiry: p.net.Expiry().Unix(), Block: new(sphinx.Block)})
 		}
 		p := newPair(4)
 		stocked, _ := p.stock.Inherit(p.stock.Restore(wire.NewReader(state)), row)

@@ -35,7 +35,8 @@ func newCell(t *testing.T, size int) (nodes []*node) {
 	for range size {
 		n := new(node)
 		n.cfg = Config{
-			Dir: t.TempDir(), Places: 4, Size: 1, Keep: time.Hour, Methods: new(peer.Mux), Others: n.ways,
+			Dir: t.TempDir(), Places: 4, Size: 1, Keep: time.Hour, Serves: func(id ID) bool { return id == servedID },
+			Methods: new(peer.Mux), Others: n.ways,
 			Witness: func() error { return errors.New("no relay answers") },
 			Now:     func() time.Time { return time.Unix(1e9+clock.Add(1), 0) },
 			Log:     slog.New(slog.NewTextHandler(&n.log, nil)),
@@ -102,7 +103,7 @@ func spell(row [][]byte) string { return strings.ReplaceAll(string(bytes.Join(ro
 
 func (n *node) want(t *testing.T, id byte, letters string) {
 	t.Helper()
-	if got := spell(n.row(ID{id})); got != letters {
+	if got := spell(n.row(ID{id}, 0, n.cfg.Places)); got != letters {
 		t.Errorf("row %d is %q, and not %q", id, got, letters)
 	}
 }
@@ -179,7 +180,7 @@ func TestARowIsPutTogetherFromTheLatestOfEachPlace(t *testing.T) {
 	cell[1].away.Store(false)
 	cell[2].away.Store(false)
 	var rows []string
-	for row := range cell[0].Rows(t.Context(), ID{1}) {
+	for row := range cell[0].Rows(t.Context(), ID{1}, 0, cell[0].cfg.Places) {
 		rows = append(rows, spell(row))
 	}
 	if len(rows) != 3 || rows[0] != "abcd" || rows[2] != "AXYd" {
@@ -258,7 +259,7 @@ func TestANodeCatchesUpThoughItsFirstCallsFail(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	var wg sync.WaitGroup
 	wg.Go(func() { cell[1].Run(ctx) })
-	for cell[1].read(ID{1}) == nil && ctx.Err() == nil {
+	for cell[1].read(ID{1}, 0, cell[1].cfg.Places) == nil && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	cancel()
@@ -379,4 +380,26 @@ func TestAPowerCutLeavesNoTimeInARowThatNoSessionHas(t *testing.T) {
 			return len(bytes.Trim(must.Get(os.ReadFile(file.Name()))(t), "\x00")) > 0
 		})
 	})
+}
+
+var servedID = ID{200}
+
+func TestARowInUseIsNeverSwept(t *testing.T) {
+	n := newCell(t, 1)[0]
+	if !n.Put(servedID, [][]byte{{'a'}}) {
+		t.Fatal("the shelf did not take it")
+	}
+	n.Shelf.cfg.Keep = -time.Hour
+	n.sweep()
+	if n.read(servedID, 0, 1) == nil {
+		t.Error("the row is gone")
+	}
+}
+
+func TestPutSaysThatItHasFailed(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.racks[0].Close()
+	if n.Put(ID{1}, [][]byte{{'a'}}) {
+		t.Error("a block that is not on the disk would leave the memory")
+	}
 }
