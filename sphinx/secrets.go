@@ -6,9 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 
-	"golang.org/x/crypto/chacha20"
-	"lukechampine.com/adiantum"
-	"lukechampine.com/adiantum/hbsh"
+	"example.org/wick/internal/base/ciphers"
 )
 
 // Every use of the hash has its own name, all of one length.
@@ -27,13 +25,7 @@ func hash(name string, parts ...[]byte) [32]byte {
 }
 
 // expand fills each of outs, which must be zero, in turn from key's stream.
-func expand(key [32]byte, outs ...[]byte) {
-	var nonce [chacha20.NonceSize]byte
-	c, _ := chacha20.NewUnauthenticatedCipher(key[:], nonce[:]) // the sizes are right
-	for _, out := range outs {
-		c.XORKeyStream(out, out)
-	}
-}
+func expand(key [32]byte, outs ...[]byte) { ciphers.Expand(&key, outs...) }
 
 // hopSecrets is what a sender and one hop both derive from their exchange.
 type hopSecrets struct {
@@ -72,22 +64,11 @@ func (s *hopSecrets) mac(route []byte) [macSize]byte {
 // A layerKey is the key of one layer of a payload's encryption.
 type layerKey [layerKeySize]byte
 
-func (k *layerKey) cipher() *hbsh.HBSH {
-	key := hash(nameLayer, k[:])
-	return adiantum.New(key[:])
-}
-
 // encrypt works in place.
-func (k *layerKey) encrypt(payload []byte) {
-	k.cipher().Encrypt(payload, nil)
-	tidyRegisters()
-}
+func (k *layerKey) encrypt(payload []byte) { ciphers.Encrypt(new(hash(nameLayer, k[:])), payload) }
 
 // decrypt works in place.
-func (k *layerKey) decrypt(payload []byte) {
-	k.cipher().Decrypt(payload, nil)
-	tidyRegisters()
-}
+func (k *layerKey) decrypt(payload []byte) { ciphers.Decrypt(new(hash(nameLayer, k[:])), payload) }
 
 // seedSecrets is what a sender derives from a seed.
 type seedSecrets struct {

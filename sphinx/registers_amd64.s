@@ -1,8 +1,0 @@
-//go:build !purego
-
-#include "textflag.h"
-
-// func zeroUpper()
-TEXT ·zeroUpper(SB), NOSPLIT, $0-0
-	VZEROUPPER
-	RET
