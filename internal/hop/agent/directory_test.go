@@ -604,3 +604,21 @@ func TestASourceThatSkipsAnEditionGetsOnlyTheChanges(t *testing.T) {
 		t.Errorf("two crashes took %d bytes; the whole directory takes %d", size, whole)
 	}
 }
+
+// Every node does this for every opinion.
+func BenchmarkOpinionAtANode(b *testing.B) {
+	bench := newBench(b, 50, time.Hour)
+	_, l, _ := bench.source()
+	bench.send(l)
+	for b.Loop() {
+		b.StopTimer()
+		bench.nodes[0].Strikes++
+		next := l.told
+		next.Opinions[0] = bench.book(0).Opinion
+		body := update.Encode(next, l.told)
+		b.StartTimer()
+		if _, err := l.Apply(bench.now, body); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

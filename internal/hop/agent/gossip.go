@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"log/slog"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	hoplimits "example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/limits"
 	"example.org/wick/internal/network/link"
@@ -36,6 +38,7 @@ type gossip struct {
 	endpoint link.Endpoint
 	log      *slog.Logger
 	heard    chan directory.Bulletin
+	seed     maphash.Seed // of its sample
 
 	mu       sync.Mutex
 	latest   *Edition
@@ -53,7 +56,16 @@ func newGossip(cfg Config) *gossip {
 	}
 	g.latest = g.latest.Next(directory.Bulletin{})
 	g.endpoint.Gossip = true
+	g.seed = maphash.MakeSeed()
 	return g
+}
+
+// sample reorders gateways, and returns those that this node dials. They stay the same until it restarts.
+func (g *gossip) sample(gateways []directory.Peer) []directory.Peer {
+	slices.SortFunc(gateways, func(a, b directory.Peer) int {
+		return cmp.Compare(maphash.Comparable(g.seed, a.Identity), maphash.Comparable(g.seed, b.Identity))
+	})
+	return gateways[:min(len(gateways), hoplimits.GossipPeers)]
 }
 
 // post replaces the bulletin, if b is any different.

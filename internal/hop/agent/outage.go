@@ -46,7 +46,7 @@ func (a *Agent) mostUnreachable() bool {
 	return possible < a.cfg.Network.Majority()
 }
 
-// gossipPeers returns the nodes to dial. In an outage, relays and gateways dial every gateway. An
+// gossipPeers returns the nodes to dial. In an outage, relays and gateways dial gateways. An
 // intake node must never deal with the sources' side of the network, so the last layer dials it.
 func (a *Agent) gossipPeers() (peers []directory.Peer) {
 	n := a.Network()
@@ -59,17 +59,20 @@ func (a *Agent) gossipPeers() (peers []directory.Peer) {
 	}
 	identity := a.cfg.Endpoint.Identity.Key()
 	if v == nil {
-		return slices.DeleteFunc(slices.Clone(n.Gateways), func(p directory.Peer) bool { return p.Identity == identity })
+		return a.gossip.sample(slices.DeleteFunc(slices.Clone(n.Gateways), func(p directory.Peer) bool { return p.Identity == identity }))
 	}
 	self, _ := v.Lookup(identity)
+	var gateways []directory.Peer
 	for _, node := range v.Roster() {
 		gateway := outage && node.Tier == directory.GatewayTier && node != self
 		intake := self.Tier == directory.Layers-1 && node.Tier == directory.IntakeTier && (outage || !v.Listed(node.ID))
-		if gateway || intake {
+		if gateway {
+			gateways = append(gateways, node.Peer())
+		} else if intake {
 			peers = append(peers, node.Peer())
 		}
 	}
-	return peers
+	return append(peers, a.gossip.sample(gateways)...)
 }
 
 // Gossip serves a link that another node has opened for the directory.

@@ -3,11 +3,13 @@ package agent
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/hop/keyring"
 	"example.org/wick/internal/hop/limits"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 )
 
@@ -35,5 +37,28 @@ func TestTheTimeThatKeysTakeToMakeIsNoOutage(t *testing.T) {
 	}
 	if waited := time.Since(since); waited < limits.OutageAfter {
 		t.Errorf("it gave the authorities %v", waited)
+	}
+}
+
+func TestAnOutageLinksEachNodeToAFewOfManyGateways(t *testing.T) {
+	network := *newBench(t, 1, time.Hour).network
+	network.Gateways = nil
+	for i := range 128 {
+		network.Gateways = append(network.Gateways, directory.Peer{Identity: link.Key{byte(i), 1}})
+	}
+	dialled := make(map[directory.Peer]bool)
+	for range 300 {
+		a := New(Config{Network: &network, Endpoint: link.Endpoint{Identity: link.NewIdentity()}})
+		a.keeper.outage = true
+		peers := a.gossipPeers()
+		if len(peers) != limits.GossipPeers || !slices.Equal(peers, a.gossipPeers()) {
+			t.Fatalf("a node dials %d gateways, or others each time", len(peers))
+		}
+		for _, peer := range peers {
+			dialled[peer] = true
+		}
+	}
+	if len(dialled) != len(network.Gateways) {
+		t.Errorf("only %d gateways are dialled", len(dialled))
 	}
 }

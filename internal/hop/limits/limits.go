@@ -22,6 +22,9 @@ const (
 	// OutageAfter is how long a node hears no majority before it turns to the gateways.
 	// It is longer than a broken link to a running authority takes to mend.
 	OutageAfter = time.Second
+	// GossipPeers is how many gateways it then dials, which pass news on to the rest. If 300 nodes each
+	// dialled 128, the handshakes would keep the authorities late, and so the outage going.
+	GossipPeers = 12
 )
 
 // Of a gateway.

@@ -3,6 +3,7 @@ package directory
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/base/intern"
@@ -56,7 +57,7 @@ var (
 func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters Charters) *View {
 	network := n.id()
 	all := binary.BigEndian.AppendUint64(network[:], uint64(epoch))
-	all = charters.Append(append(all, loss), nil)
+	all = slices.Grow(charters.Append(append(all, loss), nil), len(entries)*usualEntrySize)
 	for i := range entries {
 		all = entries[i].Append(all, HasNode|HasAssessment|HasKey|HasReport)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -153,10 +152,20 @@ func (r *reader) replacements(n *directory.Network) (*directory.Network, error) 
 }
 
 func (r *reader) entries(base []directory.Entry) []directory.Entry {
-	entries := byID(base)
+	const removed = -1 // is no tier
+	entries := slices.Clone(base)
+	places := make(map[sphinx.NodeID]int, len(base)) // of those that have not been removed
+	for i := range base {
+		places[base[i].ID] = i
+	}
 	for n := r.count(2 * limits.Nodes); n > 0 && !r.bad; n-- {
 		id := sphinx.NodeID(r.count(math.MaxUint16))
-		e, known := entries[id]
+		_, known := places[id]
+		if !known {
+			places[id] = len(entries)
+			entries = append(entries, directory.Entry{})
+		}
+		e := &entries[places[id]]
 		parts := r.byte(directory.HasNode | directory.HasAssessment | directory.HasKey | directory.HasReport)
 		if parts&directory.HasNode != 0 {
 			e.Node = directory.Node{ID: id, Identity: link.Key(r.hash()), Tier: int(r.byte(directory.IntakeTier))}
@@ -182,12 +191,14 @@ func (r *reader) entries(base []directory.Entry) []directory.Entry {
 		if !e.Status.Listed() {
 			e.Key = directory.MixingKey{} // no signature covers it
 		}
-		entries[id] = e
 		if parts == 0 {
-			delete(entries, id)
+			delete(places, id)
+			e.Tier = removed
 		}
 	}
-	return slices.SortedFunc(maps.Values(entries), func(a, b directory.Entry) int { return int(a.ID) - int(b.ID) })
+	entries = slices.DeleteFunc(entries, func(e directory.Entry) bool { return e.Tier == removed })
+	slices.SortFunc(entries, func(a, b directory.Entry) int { return int(a.ID) - int(b.ID) })
+	return entries
 }
 
 func (r *reader) report() directory.Report {
