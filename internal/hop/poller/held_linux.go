@@ -4,10 +4,17 @@ package poller
 // work that came before. A service would so find the gateway that is unwrapping its volley of replies.
 // So all that is done at the start of the next tick, before any of that tick's work.
 
-import "golang.org/x/sys/unix"
+import (
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
 
 // firstHeld is what a link may keep for the next tick without asking whether the kernel will have room: a reply and some news.
 const firstHeld = 8 << 10
+
+// heldBuffers are lent to links that have something held.
+var heldBuffers = sync.Pool{New: func() any { return new([firstHeld]byte) }}
 
 // StartTick writes what strangers have been sent since the last call, and closes their links that have ended.
 // From the first call on nothing else does, and only the polling goroutine may use a stranger's link.
@@ -49,6 +56,10 @@ func (l *polled) hold(b []byte, trickle bool) (n int) {
 		room = l.kernelRoom() - len(l.held)
 	}
 	n = min(len(b), max(room, 0))
+	if l.lent == nil {
+		l.lent = heldBuffers.Get().(*[firstHeld]byte)
+		l.held = l.lent[:0]
+	}
 	l.held = append(l.held, b[:n]...)
 	l.trickles = l.trickles || trickle
 	l.awaitTick()
@@ -71,6 +82,8 @@ func (l *polled) writeHeld() bool {
 	if l.blocked {
 		return false
 	}
+	heldBuffers.Put(l.lent)
+	l.lent = nil
 	l.held = nil
 	l.trickles = false
 	return true

@@ -78,6 +78,7 @@ type polled struct {
 	// These are for one that waits for the next tick.
 	due      bool
 	held     []byte
+	lent     *[firstHeld]byte // in which that began
 	trickles bool
 	hungUp   bool // on this side
 }
