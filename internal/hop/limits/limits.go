@@ -9,9 +9,13 @@ const (
 	// Held bounds the hold queue to about 80 MiB: 36,000 packets a second at a
 	// mean hold of 450 ms, which is more than one core can unwrap.
 	Held = 1 << 14
-	// Tags bounds the replay tags of all live keys to about 512 MiB: two hours
+	// Tags bounds an intake node's replay tags, of all live keys, to about 512 MiB: two hours
 	// of 9,000 packets a second. A node that has no room left refuses packets.
 	Tags = 1 << 26
+	// A relay or a gateway has room for a tag in each MemoryPerTag bytes, so its tags take a third of the memory at most.
+	// With MostTags, one fresh packet in 4,000 is taken for a replay.
+	MemoryPerTag = 32
+	MostTags     = 1 << 30
 	// Lag is how long a link may bring packets faster than a node unwraps
 	// them before it sheds that link's backlog. Old packets are worth less than new.
 	Lag = time.Second

@@ -37,6 +37,7 @@ type Role struct {
 	Unwrapped func(p *node.Packet, r *sphinx.Result)
 
 	// The rest are optional.
+	Tags    int                 // the most replay tags to keep, if not limits.Tags
 	Keyless node.Sink           // a packet for a key that this node does not have
 	Deliver node.Sink           // a final packet that is due
 	Tick    func(now time.Time) // once a tick
@@ -71,7 +72,8 @@ type Mixer struct {
 // New returns the Mixer for a network with that mean hold. It needs a view before its first tick.
 func New(n *node.Node, hold time.Duration, role Role, links Links) *Mixer {
 	m := &Mixer{counters: n.Counters, role: role, links: links, tick: min(max(hold/ticksPerHold, minTick), role.MaxTick)}
-	m.unwrapper = unwrapper{counters: n.Counters, next: role.Unwrapped, keyless: role.Keyless, tagRoom: limits.Tags}
+	m.unwrapper = unwrapper{counters: n.Counters, next: role.Unwrapped, keyless: role.Keyless, maxTags: cmp.Or(role.Tags, limits.Tags)}
+	m.unwrapper.setKeys(nil)
 	m.in = n.Hooks.Inbound(m.route)
 	m.out = n.Hooks.Outbound(m.Hold)
 	return m
@@ -91,7 +93,7 @@ func (m *Mixer) Full() bool { return m.unwrapper.full.Load() }
 
 // Fill returns how full the hold queue and the replay tags are, in percent.
 func (m *Mixer) Fill() (held, tags int) {
-	return 100 * len(m.held) / limits.Held, (limits.Tags - m.unwrapper.tagRoom) / (limits.Tags / 100)
+	return 100 * len(m.held) / limits.Held, (m.unwrapper.maxTags - m.unwrapper.tagRoom) / (m.unwrapper.maxTags / 100)
 }
 
 // Tick returns the time between two ticks.

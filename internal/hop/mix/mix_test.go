@@ -48,7 +48,7 @@ func packetFor(t testing.TB, key keyring.Key, hold time.Duration) *node.Packet {
 
 func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 	passed := false
-	m := Mixer{unwrapper: unwrapper{counters: new(node.Counters), next: func(*node.Packet, *sphinx.Result) { passed = true }}}
+	m := Mixer{unwrapper: unwrapper{maxTags: limits.Tags, counters: new(node.Counters), next: func(*node.Packet, *sphinx.Result) { passed = true }}}
 	u := &m.unwrapper
 	const pass node.Drop = -1
 	expect := func(what string, p *node.Packet, want node.Drop) {
@@ -212,7 +212,7 @@ func TestThreadsShareABatchAndMissNoPacket(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	key := keyring.Key{ID: 1, Private: sphinx.GenerateKey()}
 	var held []*node.Packet
-	u := unwrapper{counters: new(node.Counters), next: func(p *node.Packet, r *sphinx.Result) {
+	u := unwrapper{maxTags: limits.Tags, counters: new(node.Counters), next: func(p *node.Packet, r *sphinx.Result) {
 		p.Blinding = r.Blinding
 		held = append(held, clone(p))
 	}}
@@ -247,6 +247,7 @@ func TestIdleLanesBlindHeldPackets(t *testing.T) {
 		p.Due = time.Unix(9, 0)
 		m.Hold(p)
 	}
+	m.unwrapper.maxTags = limits.Tags
 	m.unwrapper.setKeys([]keyring.Key{key})
 	for _, arrivals := range []int{lanes, 3, 0} {
 		for range arrivals {
@@ -296,12 +297,12 @@ func TestEachLinkGetsItsPacketsTogetherAndNoneForAnEndedGeneration(t *testing.T)
 }
 
 func TestFill(t *testing.T) {
-	m := New(new(node.Node), time.Second, Role{}, nil)
+	m := New(new(node.Node), time.Second, Role{Tags: 4000}, nil)
 	if held, tags := m.Fill(); held != 0 || tags != 0 {
 		t.Errorf("with no keys yet, its tables are %d%% and %d%% full", held, tags)
 	}
 	m.held = make(queue, limits.Held/2)
-	m.unwrapper.tagRoom = limits.Tags / 4
+	m.unwrapper.tagRoom -= 3000
 	if held, tags := m.Fill(); held != 50 || tags != 75 {
 		t.Errorf("its tables are %d%% and %d%% full", held, tags)
 	}

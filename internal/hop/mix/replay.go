@@ -7,7 +7,7 @@ import (
 )
 
 // shardBits splits the table so that growing it never stalls the node. With the
-// 32 bits stored, a table of maxTags mistakes one fresh tag in 65,000.
+// 32 bits stored, a table of 2^26 tags mistakes one fresh tag in 65,000.
 const shardBits = 10
 
 // A tagSet remembers the packets seen under one mixing key. It may take a fresh

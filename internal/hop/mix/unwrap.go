@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"example.org/wick/internal/hop/keyring"
-	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/sphinx"
 )
@@ -33,6 +32,7 @@ type unwrapper struct {
 	keyless  node.Sink // may be nil
 
 	keys    map[sphinx.KeyID]*mixKey
+	maxTags int
 	tagRoom int
 	full    atomic.Bool // a packet has found no room since the keys last changed
 
@@ -47,7 +47,7 @@ func (u *unwrapper) setKeys(keys []keyring.Key) {
 	u.full.Store(false)
 	old := u.keys
 	u.keys = make(map[sphinx.KeyID]*mixKey, len(keys))
-	u.tagRoom = limits.Tags
+	u.tagRoom = u.maxTags
 	for _, k := range keys {
 		key := old[k.ID]
 		if key == nil || key.private != k.Private {

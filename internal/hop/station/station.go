@@ -73,6 +73,9 @@ func New(n *node.Node, role Role) (*Station, error) {
 	}
 	s := &Station{node: n, role: role, inlinks: make(map[link.Key]*link.Conn), outlinks: make(map[sphinx.NodeID]*outlink)}
 	s.memories = make(map[cellName]*watermark.Memory)
+	if !s.is(directory.IntakeTier) { // which needs its memory for sessions, and kills no block by taking new keys
+		role.Tags = tagsFor(usableMemory())
+	}
 	s.Mixer = mix.New(n, network.Hold, role.Role, s)
 	cfg := role.Agent
 	cfg.Network = network

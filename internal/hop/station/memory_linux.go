@@ -1,0 +1,14 @@
+package station
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// usableMemory returns the machine's memory in bytes, or GOMEMLIMIT if that is less.
+func usableMemory() uint64 {
+	var machine unix.Sysinfo_t
+	unix.Sysinfo(&machine) // fails only on a bad argument
+	return min(uint64(machine.Totalram)*uint64(machine.Unit), uint64(debug.SetMemoryLimit(-1)))
+}
