@@ -15,6 +15,7 @@ Each fetch also gave up its slower call, and so paid for a handshake. A shard ad
 With both, the slowest opening took 13.8 s, during the cut, and the p99 12.5 against a limit of 12. Replies had a p99 of 3.9 s (one run, seed 101, 8,000 sessions; the lost desk led). The two were not measured apart.
 
 In that run the election took 1.1 s. Each survivor had 0.1 s to stand alone, and an election between them takes 0.16. They now have 0.25. In 24 trials of each, the slowest took 1.33 and 0.65 s from the fault, and the medians were alike. That is weak evidence.
+A later run (seed 105, with other changes too) took over 0.5 s after it missed the leader, and had p99s of 3.9 s for replies and 9.1 for openings.
 
 ## The manual's steps for a lost site did not work
 
@@ -42,4 +43,4 @@ Reaching 2 s needs about half as many keys, or another engine.
 ## Proofs
 
 Each node's proof made both witnesses go through their whole copies, if a compaction had come between. On a busy cell that was three passes a period for each node, and 8% of its processor time.
-A witness now makes its own proof from the same pass. The gain was not measured.
+A witness now makes its own proof from the same pass. In two small runs of `site-lost`, a surviving node spent 4.6% on such passes before, and 3.0 and 3.7% after. It was not measured at full size.

@@ -50,4 +50,5 @@ A commit that the spool refuses for lack of room used to be reported later, so a
 ## The leader's place
 
 The calls that carry [vitals](sick-desks.md) time each link, and each node offers what the farthest node's commits would take under it.
-The seeded test found two faults in the first rule. The lead went to the first node that offered, and then on to the best. And a new leader handed it straight back to a slow node, whose offer it had yet to see withdrawn. A leader now waits 2 s for both.
+The seeded test found two faults in the first rule. The lead went to the first node that offered, and then on to the best. And a new leader handed it straight back to a slow node, whose offer it had yet to see withdrawn. `site-lost` found a third: the new leader tried to pass the lead to the desk that had just gone, which holds writes up.
+A leader now waits 4 s, which is longer than an offer lasts.

@@ -16,8 +16,8 @@ const (
 	gainShare = 10
 	// A node offers to lead once all have been linked for settleFor, in which one that was away has caught up.
 	settleFor = 15 * time.Second
-	// offersWithin is how long the leader waits for an offer to be bettered, or taken back.
-	offersWithin = 2 * time.Second
+	// offersWithin is how long the leader waits for an offer to be bettered or taken back. That of a node which has gone lapses sooner.
+	offersWithin = CallTimeout + time.Second
 	// A node that has been unfit to lead waits for unfitFor, so that a disk which is slow now and then does not keep moving the lead.
 	unfitFor = 2 * time.Minute
 )

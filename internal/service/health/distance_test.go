@@ -34,13 +34,13 @@ func TestTheCentralNodeLeadsAgainOnlyOnceItHasSettled(t *testing.T) {
 		for _, n := range central.blocked {
 			n.blocked = []*node{central}
 		}
-		w.pass(CallTimeout + time.Second)
-		w.leader = other
+		w.leader = other // by an election
 		w.pass(time.Minute)
+		w.expect(w.moves == 1, "its last offer has not been taken up")
 		w.mend()
 		w.pass(settleFor - time.Second)
 		w.expect(w.leader == other, "it has time to catch up")
-		w.pass(5 * time.Second)
+		w.pass(offersWithin + 3*time.Second)
 		w.expect(w.leader == central, "it leads again")
 	})
 }

@@ -80,7 +80,7 @@ func (n *logNeed) tick(anyAway bool, applied uint64) uint64 {
 	case anyAway:
 		n.away += trimEvery
 		n.back = 0
-	case n.away > 0 && n.back < catchUpWithin:
+	case n.away > 0 && n.back < catchUpWithin && n.whole[len(n.whole)-1] > 0: // for one that started late, no place is known
 		n.back += trimEvery
 	default:
 		*n = logNeed{whole: [...]uint64{applied, n.whole[0], n.whole[1]}}

@@ -107,3 +107,14 @@ func TestTheLogIsKeptOnlyWhileItIsNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLogIsKeptForANodeThatStartedLateAndSoonLeaves(t *testing.T) {
+	var need logNeed
+	var got uint64
+	for applied, away := range []bool{true, false, false, false, true} {
+		got = need.tick(away, uint64(applied))
+	}
+	if got != 1 {
+		t.Errorf("the log is needed from %d", got)
+	}
+}
