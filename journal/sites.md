@@ -66,3 +66,9 @@ At full size, on 32 AMD EPYC threads. Every promise held in all three.
 
 So nobody now waits for the site to come back, and the limit of 6 s is still far off. What is left is a crowd: 40,000 sources replace three quarters of their stocks at once, in the surge.
 A hold is 0.45 s, and the slowest replies spent up to 22 s crossing. The small run has the processors for that, and so hides it.
+
+## On separate machines
+
+One machine leaves two questions. Its sources share their processors with the nodes, and its partition is a hook in each process: what is the wait when sources have machines of their own, and the kernel's connections really go silent?
+And SIGKILL keeps the page cache: does a whole cell keep its blocks, and every confirmed write, through a real power cut?
+Nine machines are the fewest that answer at full size: three for the sources, and for each site one with its desk and one with its other nodes.
