@@ -35,6 +35,7 @@ type loan struct {
 
 	// These belong to the pass.
 	saving *wick.SessionID // the box whose records it saves
+	hinted *wick.SessionID // the box under which its shard lists it as the holder
 	kept   bool            // the session still has that afterwards
 }
 
@@ -90,6 +91,23 @@ func (l *loan) flush() {
 		l.box = nil
 	}
 	l.kept = l.box != nil
+}
+
+// hint has the shard list the session as the holder of a box, or of none.
+func (r *resident) hint(box *wick.SessionID) {
+	if box == r.hinted {
+		return
+	}
+	sh := r.shard
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if r.hinted != nil && sh.holders[*r.hinted] == r.id {
+		delete(sh.holders, *r.hinted)
+	}
+	if box != nil {
+		sh.holders[*box] = r.id
+	}
+	r.hinted = box
 }
 
 // ownerOf returns the ID under which a record is kept, by a session that has a box or none.
@@ -202,6 +220,14 @@ func (sh *shard) checkUnlent(box wick.SessionID) error {
 
 // update takes a step in the session that an ID names, or that is attached to the box which it names.
 func (sh *shard) update(ctx context.Context, restore restorer, id wick.SessionID, step func(*driver.Tx) error) error {
+	sh.mu.Lock()
+	holder, hinted := sh.holders[id]
+	sh.mu.Unlock()
+	if hinted {
+		if err := sh.updateHolder(ctx, holder, id, step); err != errLent {
+			return err
+		}
+	}
 	for {
 		err := sh.tryUpdate(ctx, restore, id, step)
 		if err != errLent {

@@ -24,7 +24,14 @@ const (
 // idDigits is the length of a session's ID in a key.
 const idDigits = 2 * len(wick.SessionID{})
 
-func shardPrefix(shard int) string { return fmt.Sprintf("%s%02d/", stateSpace, shard) }
+var shardPrefixes = func() (prefixes [store.Shards]string) {
+	for shard := range prefixes {
+		prefixes[shard] = fmt.Sprintf("%s%02d/", stateSpace, shard)
+	}
+	return prefixes
+}()
+
+func shardPrefix(shard int) string { return shardPrefixes[shard] }
 
 func statePrefix(id wick.SessionID) string {
 	return shardPrefix(store.ShardOf(id[:])) + id.String() + "/"

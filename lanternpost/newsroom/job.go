@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/base/stack"
 )
 
 const (
@@ -52,6 +53,7 @@ func (n *Newsroom) start(j job, permits chan struct{}, fn func(context.Context) 
 	n.jobs[j] = false
 	n.countMover(j, 1)
 	n.working.Go(func() {
+		stack.Grow()
 		select {
 		case <-n.started:
 		case <-n.ctx.Done():

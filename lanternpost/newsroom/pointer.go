@@ -95,7 +95,7 @@ func (n *Newsroom) follow(ctx context.Context, lookup lanternpost.ID) (pointer, 
 	}
 	h, err := n.savedHead(ctx, p.Box)
 	if err == nil && h.Stage == conversation.Claiming && h.Lookup == lookup {
-		h, err = callClaimed.ask(ctx, n, p.Box, none{})
+		h, err = n.welcome(ctx, p.Box)
 	}
 	if err != nil || !h.Leads(lookup) {
 		return p, nil, unlessAbsent(err)

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -95,12 +96,27 @@ func (k *key) seal(kind byte, id ID, clear []byte, plain ...[]byte) []byte {
 }
 
 // open returns a reader of what seal encrypted, which has failed if that cannot be had.
-func (k *key) open(kind byte, sealed []byte) *wire.Reader {
+func (k *key) open(kind byte, sealed []byte) *wire.Reader { return k.openInto(nil, kind, sealed) }
+
+// A scratch is the memory of one packet while it is read. Most packets are blocks that the intake does not need.
+type scratch struct {
+	plain  [bodyRoom]byte
+	blocks [BlocksPerPacket]sphinx.Block
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// openForward returns a source's packet, which points into the scratch.
+func (s *scratch) openForward(k *key, sealed []byte) (*body, error) {
+	return parseBodyInto(s.blocks[:0], k.openInto(s.plain[:0], kindForward, sealed), false)
+}
+
+func (k *key) openInto(buffer []byte, kind byte, sealed []byte) *wire.Reader {
 	var plain []byte
 	err := ErrForged
 	if len(sealed) >= sealSize {
 		aead, _ := chacha20poly1305.NewX(k[:])
-		plain, err = aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], []byte{kind})
+		plain, err = aead.Open(buffer, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], []byte{kind})
 	}
 	r := wire.NewReader(plain)
 	r.Require(err == nil)
@@ -149,7 +165,9 @@ func (p *body) appendHeader(b []byte, reply bool) []byte {
 	return wire.AppendUints(b, uint64(p.life))
 }
 
-func parseBody(r *wire.Reader, reply bool) (*body, error) {
+func parseBody(r *wire.Reader, reply bool) (*body, error) { return parseBodyInto(nil, r, reply) }
+
+func parseBodyInto(blocks []sphinx.Block, r *wire.Reader, reply bool) (*body, error) {
 	var supplied bool
 	p := new(body)
 	r.Flags(&p.ask, &supplied, &p.unread.waiting, &p.unread.cut)
@@ -157,7 +175,7 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 	p.number = r.Max(2*maxPacketNumber - 1)
 	r.Require(!supplied || !reply)
 	if supplied {
-		p.supply = new(supply.Supply)
+		p.supply = &supply.Supply{Blocks: blocks}
 		p.supply.Parse(r)
 	}
 	if reply {

@@ -365,17 +365,17 @@ func (s *Intake) useNextKeys(now time.Time) {
 }
 
 // openForward opens a source's packet under the present key, the next or the last.
-func (s *Intake) openForward(now time.Time, sealed []byte) (*body, error) {
+func (s *Intake) openForward(now time.Time, sealed []byte, room *scratch) (*body, error) {
 	k := &s.rekey
-	p, err := parseBody(s.keys.forward.open(kindForward, sealed), false)
+	p, err := room.openForward(&s.keys.forward, sealed)
 	if err != nil && k.next != nil {
-		p, err = parseBody(k.next.forward.open(kindForward, sealed), false)
+		p, err = room.openForward(&k.next.forward, sealed)
 		if err == nil {
 			s.useNextKeys(now)
 		}
 	}
 	if err != nil && k.previous.key != nil {
-		return parseBody(k.previous.key.open(kindForward, sealed), false)
+		return room.openForward(k.previous.key, sealed)
 	}
 	return p, err
 }

@@ -30,6 +30,8 @@ const (
 	maxIdleConns = 8
 	// maxCalls may be under way to one node: one for each session that it has.
 	maxCalls = 50_000
+	// requestBuffer holds most batches of packets or blocks. For a longer request, net/http makes a buffer each time.
+	requestBuffer = 64 << 10
 	// maxErrorText is far above any error's.
 	maxErrorText = 64 << 10
 	// checkIdleAfter is how long the shared connection may be silent before it is tested.
@@ -86,6 +88,7 @@ func NewClient(seed []byte, dial Dial) (*Client, error) {
 	p.calls.ForceAttemptHTTP2 = true
 	p.calls.MaxConnsPerHost = 1
 	p.calls.HTTP2 = &http.HTTP2Config{SendPingTimeout: checkIdleAfter, PingTimeout: StallTimeout}
+	p.requests.WriteBufferSize = requestBuffer
 	p.Streams.DisableKeepAlives = true
 	p.Spools.DisableKeepAlives = true
 	p.Spools.ExpectContinueTimeout = syncTimeout

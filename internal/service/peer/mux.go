@@ -4,8 +4,11 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
+
+	"example.org/wick/internal/base/stack"
 )
 
 const (
@@ -25,7 +28,20 @@ type Mux struct {
 	// Stopping, if set, reports that the node is stopping. Whatever fails then is [ErrNotReady].
 	Stopping func() bool
 
-	methods sync.Map // handlers and streamHandlers, by name
+	methods   sync.Map // handlers and streamHandlers, by name
+	borrowers sync.Map // the names of those that keep nothing of a request
+}
+
+// spareRequests are buffers for those.
+var spareRequests = sync.Pool{New: func() any { return new([]byte) }}
+
+// ServeBorrowed is [Method.Serve] for a busy method that has no answer. take may not keep the request, whose memory is used again.
+func ServeBorrowed(mux *Mux, m Method[[]byte, None], take func([]byte)) {
+	mux.borrowers.Store(string(m), nil)
+	m.Serve(mux, func(_ context.Context, request []byte) (None, error) {
+		take(request)
+		return None{}, nil
+	})
 }
 
 // Send is the [Send] to this node itself. Its errors have the shape that they have from another
@@ -50,6 +66,7 @@ func (mux *Mux) Send(ctx context.Context, method string, request []byte) ([]byte
 
 // ServeHTTP answers a request whose path begins with [Path].
 func (mux *Mux) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	stack.Grow()
 	method := req.URL.Path[len(Path):]
 	found, _ := mux.methods.Load(method)
 	if serve, ok := found.(streamHandler); ok {
@@ -60,7 +77,13 @@ func (mux *Mux) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		refuse(w, ErrTooLarge)
 		return
 	}
-	request := make([]byte, req.ContentLength)
+	buffer := new([]byte)
+	if _, borrows := mux.borrowers.Load(method); borrows {
+		buffer = spareRequests.Get().(*[]byte)
+		defer spareRequests.Put(buffer)
+	}
+	*buffer = slices.Grow(*buffer, int(req.ContentLength))
+	request := (*buffer)[:req.ContentLength]
 	if _, err := io.ReadFull(req.Body, request); err != nil {
 		w.WriteHeader(http.StatusBadRequest)
 		return

@@ -123,6 +123,7 @@ func (o *outbox) add(shard int, packet []byte) {
 }
 
 func (s *Store) drain(o *outbox, address string) {
+	var spare []byte // the batch before, if nothing can still be reading it
 	for {
 		select {
 		case <-o.wake:
@@ -132,14 +133,16 @@ func (s *Store) drain(o *outbox, address string) {
 		next := s.replica.NextBeat(time.Now().Add(sendAhead)).Add(-sendAhead)
 		o.mu.Lock()
 		batch := o.batch
-		o.batch = make([]byte, 0, len(batch)*5/4)
+		o.batch = spare[:0]
 		o.mu.Unlock()
+		spare = batch
 		if len(batch) == 0 {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, sendTimeout)
 		if _, err := packetsMethod.Ask(ctx, s.way(address, s.replica.Peers().Apart), batch); err != nil {
 			s.cfg.Log.Debug("dropped packets", "to", address, "why", err)
+			spare = nil
 		}
 		cancel()
 		time.Sleep(time.Until(next))
@@ -159,14 +162,13 @@ func packets(batch []byte) iter.Seq2[int, []byte] {
 	}
 }
 
-func (s *Store) takePackets(_ context.Context, batch []byte) (peer.None, error) {
+func (s *Store) takePackets(batch []byte) {
 	r := s.routes.Load()
 	for shard, packet := range packets(batch) {
 		if sh := r.owned(shard); sh != nil {
 			r.handler.Packet(sh, packet)
 		}
 	}
-	return peer.None{}, nil
 }
 
 // Owner returns the way to a shard's owner, which may be this node. A method that finds that its node
