@@ -24,7 +24,7 @@ Relays with a sixth of the packets took 5.9 ms a second against 20.4. So about 3
 ## Kept
 
 **The ciphers in AVX2 (ead4a6e8).** A library that is made for lasting keys allocated 1.9 KB for each layer, and its hash left the registers dirty eight times ([registers](registers.md)).
-The price is 190 lines of assembly and 200 of Go, which tests hold to the libraries' bytes at every length. We chose AVX2 over AVX-512 since Zen 3 has it too.
+The price is 200 lines of assembly and 200 of Go, which tests hold to the libraries' bytes at every length. We chose AVX2 over AVX-512 since Zen 3 has it too.
 
 | warm, in µs; one run | before | after |
 | --- | --- | --- |
@@ -70,7 +70,7 @@ A key for each hop in the header would halve the curve, and make a block 96 byte
 So on one machine the authorities need their share. The three changes stay, since each removes work that grows with the square of the network, but none was shown to be enough.
 **Notices still grow so:** every node verifies every gateway's signature on each. That is 15 ms at a node with a machine of its own, and 4 s where 281 share one.
 
-**A gateway with 15,600 links** and 50 relays on either side took 347 MiB at most, over two minutes in which its keys changed four times. 150 MiB were live, of which TLS had 120. It had 15,720 descriptors, and the units allow a million. We changed nothing.
+**A gateway with 15,600 links** and 50 relays on either side took 347 MiB at most, over about 100 s, with new keys every 30. 150 MiB were live, of which TLS had 120. It had 15,720 descriptors, and the units allow a million. We changed nothing.
 
 **Replay tags** now follow the memory, at 32 bytes for each. The old 2²⁶ is what 2 GiB get. It was more than a small machine could hold, and had a large one restart at 9,000 packets a second.
 
