@@ -56,8 +56,9 @@ Then 2,500 bare ports, two gateways and 38 relays on two threads, with the gatew
 
 A prepared handshake is `crypto/tls`'s own, paused at its first write. Nothing of it has been sent, and it is used once, so it links nothing.
 
-The run of 8,800 again, at abbb1e75, which also has cheaper sources in the lab: half of the first links were back after **1.5 s,** and all after 3.0. Replies that waited over 7.5 s fell from 91 to 42, where the limit allows 26.
+The run of 8,800 again, at abbb1e75, which also has cheaper sources in the lab: half of the first links were back after **1.5 s,** and all after 3.0. Replies that waited over 7.5 s fell from 91 to 42. At that scale the whole scenario's limit allows about 108, for both its faults.
 In it the three gateways were signed in two pulses, and the last waited out the gap until 1.18 s. So a gateway's return now keeps no gap. The authorities' limit of six generations a minute still bounds those editions.
+With that, on another seed at 6963b9e3, all were published at 0.43 s. Half of the first links took 1.8 s, all took 3.0, and 49 replies waited over 7.5 s. So the handshakes decide, and that change showed no gain.
 
 ### Not built
 
