@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"example.org/wick/internal/base/porch"
@@ -55,11 +54,6 @@ type Client struct {
 	tls      *tls.Config
 	requests *http.Transport // ours, which each bring a deadline
 	calls    *http.Transport // HTTP/2, so that no burst of calls, or of giving up, costs a handshake
-
-	open      context.Context // ends with Close
-	close     context.CancelFunc
-	mu        sync.Mutex
-	pipelines map[string]*pipeline // the latest to each address
 }
 
 // NewClient takes the 32 bytes from which a cell's nodes make their key for TLS.
@@ -83,8 +77,6 @@ func NewClient(seed []byte, dial Dial) (*Client, error) {
 			return nil
 		},
 	}}
-	p.open, p.close = context.WithCancel(context.Background())
-	p.pipelines = map[string]*pipeline{}
 	multiplexed := p.tls.Clone()
 	multiplexed.NextProtos = []string{"h2"}
 	p.requests = transport(dial, p.tls, false)
@@ -150,7 +142,6 @@ func (p *Client) Secure(l net.Listener) net.Listener { return tls.NewListener(ti
 
 // Close releases the connections.
 func (p *Client) Close() {
-	p.close()
 	p.requests.CloseIdleConnections()
 	p.calls.CloseIdleConnections()
 	p.Messages.CloseIdleConnections()
@@ -234,12 +225,8 @@ func (r route) post(ctx context.Context, method string, body io.Reader) (io.Read
 	text, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorText))
 	code, _ := strconv.Atoi(resp.Header.Get(codeHeader))
 	if err == nil && code != 0 {
-		return nil, errorFrom(r.address, Code(code), text)
+		// Whoever reads it may otherwise replace the caller's sound disk.
+		return nil, &Error{Code(code), strings.ReplaceAll(string(text), "this node's copy", "the copy at "+r.address)}
 	}
 	return nil, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
-}
-
-// errorFrom returns another node's error. It names that node, or whoever reads it may replace the caller's sound disk.
-func errorFrom(address string, code Code, text []byte) *Error {
-	return &Error{code, strings.ReplaceAll(string(text), "this node's copy", "the copy at "+address)}
 }

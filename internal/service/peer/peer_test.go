@@ -18,15 +18,14 @@ import (
 var errGone = &Error{NoSession, "gone"}
 
 // ways returns the ways to a mux: from its own node, and from another.
-func ways(t testing.TB, mux *Mux) map[string]Send {
+func ways(t *testing.T, mux *Mux) map[string]Send {
 	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	server := NewServer(mux, slog.New(slog.DiscardHandler))
 	go server.Serve(client.Secure(l))
 	t.Cleanup(func() { server.Close() })
 	t.Cleanup(client.Close)
-	address := l.Addr().String()
-	return map[string]Send{"here": mux.Send, "shared": client.Shared(address), "apart": client.Apart(address), "pipelined": client.Pipelined(address)}
+	return map[string]Send{"here": mux.Send, "shared": client.Shared(l.Addr().String()), "apart": client.Apart(l.Addr().String())}
 }
 
 func TestErrorsKeepTheirNumbersAndTexts(t *testing.T) {

@@ -208,11 +208,7 @@ func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method str
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.tenancy[shard], cancel)()
-	direct := s.replica.Peers().Pipelined
-	if s.Level() < peer.PipelineLevel {
-		direct = s.replica.Peers().Shared
-	}
-	return s.way(r.remote[shard], direct)(ctx, method, request)
+	return s.way(r.remote[shard], s.replica.Peers().Shared)(ctx, method, request)
 }
 
 // way returns the way to another node, which leads through a third while the link is broken.
