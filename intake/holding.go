@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/base/stack"
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
@@ -49,7 +48,6 @@ func (r *resident) BulkRoom() int64 { return r.shard.node.pressure.AnswersRoom()
 
 // Begin tells the streams what they may take of this pass's packets.
 func (r *resident) Begin(time.Time) {
-	stack.Grow()
 	if !r.isTomb() {
 		r.machine.Streams.SetRoom(r.shard.node.pressure.Room(&r.account))
 	}
