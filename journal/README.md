@@ -176,6 +176,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [registers](registers.md): a missing instruction in a library tripled a hop's cryptography on Intel; and what more threads give a relay.
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
 - [editors-calls](editors-calls.md): frames of our own would save 2% of the intake, and went; one line of the audit log now covers ten minutes.
+- [intake-costs](intake-costs.md): what an opening and a reply cost the intake; blocks left the heap, and its CPU was not halved.
 - [smaller](smaller.md): what went to make the code smaller, and what it cost.
 
 ## Bugs
