@@ -51,7 +51,7 @@ The third row also has the store's rarer proofs, and the last the hops' quicker 
 - **Parking blocks.** The owner had each block twice: on its heap, and in the kernel's cache of its shelf. It now keeps 24 bytes, and reads the block when it spends it, for 0.7% of the CPU.
   By itself that made the collector run more often, since garbage was allowed in proportion to the heap. Parking only quiet sessions was dropped on paper: failing relays wake them all, so the peak would have stayed.
 - **One encapsulation.** Every copy of a hello that came before its session was made was tested by a whole encapsulation, and opening did another. Hellos went from 1.45 ms an opening to 0.9 and 1.2.
-- **Garbage** may now be three times the live heap, within the same 1 GiB. That is most of the fourth row's gain.
+- **Garbage** was let grow to three times the live heap, within the same 1 GiB, which is most of the fourth row's gain. Twice is shipped, since `soak` allows a node only 1,024 MiB in all.
 - **Fewer copies.** A supplied block was copied eleven times. Four of those buffers are now used again.
 - **The link** is remembered, which took a read from each call. The catalogue touches three trees' nodes for a head in place of seven, which did not show.
 - **Stacks** of requests and jobs grow once, at their start. With passes too, growing fell from 1.6 s to 0.7, but `BenchmarkSubmit` stayed at 1,220 to 1,240 µs. Passes were left out again, since thousands may wait at once.
