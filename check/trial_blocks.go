@@ -165,3 +165,34 @@ var blackHoles = trial{name: "a layer is a black hole", keyLifetime: time.Hour, 
 	}
 	return nil
 }}
+
+// shelvesRot damages the shelves of running nodes, which have no other copy of the blocks that they are to spend.
+// Every second time it damages them all. Otherwise one keeps its shelf, and is cut off from the rest for a while.
+var shelvesRot = trial{name: "shelves rot under their owners", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	harms := []func(*machine) error{
+		func(m *machine) error { return flipBits(filepath.Join(m.shelf(), "*"), 100) },
+		func(m *machine) error { return shell(`truncate -s 0 $1/*`, m.shelf()) },
+		func(m *machine) error { return shell(`cp $1/* $2`, m.oldShelf(), m.shelf()) }, // into the files that are open
+	}
+	sleep(ctx, 10*time.Second)
+	for round := range 2 * len(harms) {
+		w.copyShelves()
+		harmed := w.find("intake")
+		spared := draw(dice, harmed)
+		w.owe(everything, func() {
+			sleep(ctx, 10*time.Second)
+			w.announce("shelves rot")
+			for _, m := range without(harmed, spared) {
+				w.must(harms[round/2](m))
+			}
+			if round%2 == 1 {
+				w.must(harms[round/2](spared))
+			} else {
+				w.strike(ctx, blow{faultKind: faultKind{name: "cut", do: cut(true, true)}, targets: []*machine{spared}, others: without(harmed, spared), lasts: 10 * time.Second})
+			}
+			sleep(ctx, 10*time.Second)
+		})
+	}
+	w.owe(everything, func() { sleep(ctx, stallLimit+10*time.Second) })
+	return w.heal(ctx)
+}}
