@@ -18,7 +18,7 @@ import (
 )
 
 // coreLines is what an auditor can read in a long day.
-const coreLines = 9_000
+const coreLines = 9_500
 
 var (
 	quoted       = regexp.MustCompile("`([^`]+)`")

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`newsday`'s network was to take 0.70 of 085e5acd's cores. Relays are two fifths of it. **We got 0.95 of a relay,** since most of one is cryptography that may not be weakened, and one write.
+`newsday`'s network was to take 0.70 of 085e5acd's cores. Relays are two fifths of it. **A relay costs what it did,** since most of one is cryptography that may not be weakened, and one write.
 
 ## Where a relay's time goes
 
@@ -23,8 +23,14 @@ Relays with a sixth of the packets took 5.9 ms a second against 20.4. So about 3
 
 ## Kept
 
+**An opinion at a node** takes 0.47 ms for 0.86, and a third of the garbage (`BenchmarkOpinionAtANode`, 161 nodes). Decoding and tallying had copied every entry through maps. It matters only while the view churns.
+
+**A gateway's waiting frames** borrow their buffer. Each reply had allocated 4 KB, and the collector was 6% of a gateway. Not measured by itself.
+
+## Lost
+
 **The ciphers in AVX2 (ead4a6e8).** A library that is made for lasting keys allocated 1.9 KB for each layer, and its hash left the registers dirty eight times ([registers](registers.md)).
-The price is 200 lines of assembly and 200 of Go, which tests hold to the libraries' bytes at every length. We chose AVX2 over AVX-512 since Zen 3 has it too.
+The price was 200 lines of assembly and 200 of Go, which tests held to the libraries' bytes at every length. We chose AVX2 over AVX-512 since Zen 3 has it too.
 
 | warm, in µs; one run | before | after |
 | --- | --- | --- |
@@ -36,18 +42,13 @@ The price is 200 lines of assembly and 200 of Go, which tests hold to the librar
 
 Old and new relays in one network, for 20 s, in ms a second: 27.5 and 26.0, then 26.0 and 25.0. Without IFMA: 37.8 and 36.7, then 38.9 and 36.3. **That is 3 to 6%,** where the profile had promised 7 to 10.
 Three of the eight relays failed to restart in those runs, so each figure is of one to four, with more packets. No AMD processor was at hand.
+We took it out again: some 2% of the network's cores does not pay for ciphers of our own, which every auditor would have to read.
 
-**An opinion at a node** takes 0.47 ms for 0.86, and a third of the garbage (`BenchmarkOpinionAtANode`, 161 nodes). Decoding and tallying had copied every entry through maps. It matters only while the view churns.
-
-**A gateway's waiting frames** borrow their buffer. Each reply had allocated 4 KB, and the collector was 6% of a gateway. Not measured by itself.
-
-## Lost
-
-f4a80168 has the patches. The first three were measured at 085e5acd, three times each, on a tenth of `newsday`.
+f4a80168 has the other patches. The first three were measured at 085e5acd, three times each, on a tenth of `newsday`.
 
 | | result | |
 | --- | --- | --- |
-| the ciphers in AVX-512 | a saturated relay: 24.1, 22.7, 23.0 µs became 18.0, 19.7, 20.7 | AVX2 was kept in its place. The two were not compared on one machine. |
+| the ciphers in AVX-512 | a saturated relay: 24.1, 22.7, 23.0 µs became 18.0, 19.7, 20.7 | Our own cipher code. It was not compared with AVX2 on one machine. |
 | packets of 2,304 bytes | cover's bytes fell 44%, and a saturated relay took 20.6, 17.2, 17.7 µs. `newsday`'s cores did not change. | The p99 rose to 2.22, 2.11, 2.02 s, uploads fell from 58 to 32 KiB/s, and the slowest opening took 11 to 22 s for 7. |
 | a ping every two minutes | no gain, in two noisy runs | |
 | the ladder's 19 by a shift and additions, to spare Intel's one multiplier | 32 products: 283 to 305 µs, against 309 to 324 | Under 2% of a relay, and more instructions on an AMD. |

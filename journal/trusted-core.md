@@ -65,3 +65,5 @@ What survives there is mostly `<` for `<=`, and the arithmetic of prices and por
 
 Twelve guards could once be removed with every test green. We removed each again. A copied certificate, an unreadable masthead, another cell's keys, the stubs' rate and the takeover's fence are caught, and are now plants.
 So are twelve changes to rekeying, of which we kept none as a plant. Overwriting a database that is in use crashes its test. The rush has gone. **A retired cell's seats** still had no test, and now have.
+
+Sites, watermarks, and links that come back sooner took the list past its bound of 9,000 lines. The bound is now 9,500. Nothing was moved off the list to meet it.

@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 
-	"example.org/wick/internal/base/ciphers"
+	"golang.org/x/crypto/chacha20"
+	"lukechampine.com/adiantum"
+	"lukechampine.com/adiantum/hbsh"
 )
 
 // Every use of the hash has its own name, all of one length.
@@ -25,7 +27,13 @@ func hash(name string, parts ...[]byte) [32]byte {
 }
 
 // expand fills each of outs, which must be zero, in turn from key's stream.
-func expand(key [32]byte, outs ...[]byte) { ciphers.Expand(&key, outs...) }
+func expand(key [32]byte, outs ...[]byte) {
+	var nonce [chacha20.NonceSize]byte
+	c, _ := chacha20.NewUnauthenticatedCipher(key[:], nonce[:]) // the sizes are right
+	for _, out := range outs {
+		c.XORKeyStream(out, out)
+	}
+}
 
 // hopSecrets is what a sender and one hop both derive from their exchange.
 type hopSecrets struct {
@@ -64,11 +72,22 @@ func (s *hopSecrets) mac(route []byte) [macSize]byte {
 // A layerKey is the key of one layer of a payload's encryption.
 type layerKey [layerKeySize]byte
 
+func (k *layerKey) cipher() *hbsh.HBSH {
+	key := hash(nameLayer, k[:])
+	return adiantum.New(key[:])
+}
+
 // encrypt works in place.
-func (k *layerKey) encrypt(payload []byte) { ciphers.Encrypt(new(hash(nameLayer, k[:])), payload) }
+func (k *layerKey) encrypt(payload []byte) {
+	k.cipher().Encrypt(payload, nil)
+	tidyRegisters()
+}
 
 // decrypt works in place.
-func (k *layerKey) decrypt(payload []byte) { ciphers.Decrypt(new(hash(nameLayer, k[:])), payload) }
+func (k *layerKey) decrypt(payload []byte) {
+	k.cipher().Decrypt(payload, nil)
+	tidyRegisters()
+}
 
 // seedSecrets is what a sender derives from a seed.
 type seedSecrets struct {
