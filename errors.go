@@ -127,3 +127,14 @@ func diagnoseLink(err error) error {
 	}
 	return ErrUnreachable
 }
+
+// explainWait adds what is known of the cause to the error of an opening that ran out of time.
+func explainWait(status Status, err error) error {
+	switch {
+	case status.Trouble != nil:
+		return fmt.Errorf("%w (%w)", status.Trouble, err)
+	case status.Gateways == 0:
+		return fmt.Errorf("no gateway could be reached; check the connection and the network file: %w", err)
+	}
+	return err
+}

@@ -15,6 +15,9 @@ import (
 // The zero value is ready for [Config.Links]. Each Dial takes the connections from the session before, which
 // can then send nothing. One with another pacing, address, Key or GatewayDraw closes them first.
 // All must have the same Network and the same way to it.
+//
+// Connections that a [Config.Reader] has made are kept whatever the pacing, and pass to a session with any Key. That session then
+// keeps to the reader's gateways. Only one whose folder knows of newer authorities than the reader does dials again.
 type Links struct {
 	owner sync.Mutex // held while the port changes hands
 	port  *port.Client
@@ -32,8 +35,9 @@ type Links struct {
 // A linksPurpose is what chooses the gateways.
 type linksPurpose struct {
 	address Address
-	key     [32]byte
+	key     [32]byte // zero for a reader's
 	draw    uint64
+	pacing  Pacing
 }
 
 // Close hangs up. Leave the moment to a person. The next Dial connects again.
@@ -48,6 +52,7 @@ func (l *Links) hangUp() {
 		l.port.Close()
 	}
 	l.port = nil
+	l.of = linksPurpose{}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.holder = nil
@@ -63,16 +68,22 @@ func (l *Links) take(cfg Config, config *port.ClientConfig) *heldPort {
 	}
 	l.owner.Lock()
 	defer l.owner.Unlock()
-	purpose := linksPurpose{config.Service, cfg.Key, cfg.GatewayDraw}
-	if !config.Padded || purpose != l.of {
+	purpose := linksPurpose{address: config.Service, draw: cfg.GatewayDraw, pacing: cfg.Pacing}
+	readers := cfg.Reader || l.port != nil && purpose == l.of && len(l.port.Network().Replacements) >= len(config.Network.Replacements)
+	if !readers {
+		purpose.key = cfg.Key
+	}
+	if purpose != l.of {
 		l.hangUp()
 	}
-	if !config.Padded {
+	if !config.Padded && !readers {
 		return &heldPort{Client: port.NewClient(*config)}
 	}
 	l.of = purpose
 	l.handTo(config)
 	if l.port == nil {
+		l.gateways = config.Gateways // the port reports only changes
+		l.absences = config.Absences
 		l.port = port.NewClient(l.forwarding(*config))
 	}
 	return &heldPort{l.port, l, config}

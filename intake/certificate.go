@@ -68,16 +68,24 @@ func (c *keyring) ownCells(v *directory.View) (cells []directory.Cell) {
 }
 
 // openHello tries the key that the view has sources use, and then this node's own, which they use next.
-func (n *Node) openHello(message []byte) (*session.Hello, error) {
+func (n *Node) openHello(message []byte) (hello *session.Hello, err error) {
+	for _, key := range n.handshakeKeys() {
+		hello, err = session.ParseHello(key, message)
+		if err == nil {
+			break
+		}
+	}
+	return hello, err
+}
+
+// handshakeKeys returns those to try, in order.
+func (n *Node) handshakeKeys() (keys []hpke.PrivateKey) {
 	c := &n.keyring
 	inUse := n.port.View().Cell(n.address, uint8(n.cfg.Cell)).Handshake()
 	if inUse != nil && *inUse != c.certificate.Handshake && c.handshakes[*inUse] != nil {
-		hello, err := session.ParseHello(c.handshakes[*inUse], message)
-		if err == nil {
-			return hello, nil
-		}
+		keys = append(keys, c.handshakes[*inUse])
 	}
-	return session.ParseHello(c.handshakes[c.certificate.Handshake], message)
+	return append(keys, c.handshakes[c.certificate.Handshake])
 }
 
 // Card returns the card that sources see, or the one in this node's file if that is later.

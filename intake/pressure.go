@@ -78,6 +78,7 @@ func (n *Node) timeCommit() {
 	began := time.Now()
 	if some != nil && some.commit(n.ctx, nil) == nil {
 		wait = time.Since(began)
+		n.readers.saveTime.Store(int64(wait))
 	}
 	n.pressure.Time(wait, settling)
 }

@@ -138,6 +138,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [thieves-and-retirements](thieves-and-retirements.md): a restart of the authorities undid a revocation and a cell's retirement, so each now keeps its last opinion.
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
 - [strangers](strangers.md): messages that arrive together share a record; a flood pays for its size; a quota for each conversation does little until it shrinks.
+- [readers](readers.md): the same state machines with no disk; a ticket in every packet; quiet sources are answered on their newest blocks.
 - [pressure](pressure.md): one machine with no clock; strangers share a rate, and the price follows the rate of openings, so both end with the attack.
 - [check](check.md): a check from the outside found seven faults that every other test had passed; none lost an acknowledged byte.
 - [wider-check](wider-check.md): long faults, changes of members and a judge of progress find what the first check missed, and a lost document in its mends; then several cells, and seven more faults.

@@ -18,7 +18,7 @@ import (
 // Config is what a source needs to open a conversation.
 type Config struct {
 	// Wick is the configuration of its sessions. Its Dir holds the whole conversation, and its Cell is only for
-	// the first. Open sets Key, Returning, CellOrder, Shard, Replace and Handle.
+	// the first. Open sets Key, Returning, CellOrder, Shard, Replace, Reader and Handle.
 	Wick   wick.Config
 	Secret Secret
 	// Return asks for the conversation that the newsroom already has under the secret, and ends its old session.
@@ -31,6 +31,8 @@ type Config struct {
 	// could then get a second conversation. See journal/used-secrets.md.
 	Fresh  bool
 	Events Events
+
+	released func() error // gives a [Reader] its connections back
 }
 
 // Events are told what has just become durable, in order. Any may be nil. They
@@ -257,5 +259,8 @@ func (c *Conversation) Close() (err error) {
 	c.workers.Wait()
 	hangUp() // a move may have ended with a new one
 	c.links.Close()
+	if c.cfg.released != nil {
+		err = errors.Join(err, c.cfg.released())
+	}
 	return err
 }

@@ -11,3 +11,9 @@ func SetFirstPatience(t *testing.T, patience time.Duration) {
 	firstPatience = patience
 	t.Cleanup(func() { firstPatience = usual })
 }
+
+func SetReopenAfter(t testing.TB, after time.Duration) {
+	before := reopenAfter
+	reopenAfter = after
+	t.Cleanup(func() { reopenAfter = before })
+}

@@ -60,6 +60,7 @@ func (c *Conversation) dial(ctx context.Context, route device.Route, replace boo
 	wc.Key = c.cfg.Secret.folderKey()
 	wc.Returning = route.Return
 	wc.Replace = replace
+	wc.Reader = false
 	wc.Cell = (*wick.Cell)(route.Cell)
 	wc.CellOrder = c.cfg.Secret.derive("cells")
 	wc.Shard = (*wick.Shard)(route.Shard)

@@ -128,7 +128,7 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 		return nil
 	})
 	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" && n.Paused == "" }
-	if len(s.cells) == 1 || !slices.ContainsFunc(status.nodes, serving) {
+	if !slices.ContainsFunc(status.nodes, serving) {
 		return status
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -151,6 +151,7 @@ func (c cellStatus) printAlone(w io.Writer) error {
 		return c.err
 	}
 	well := printNodes(w, c.nodes)
+	c.printReaders(w)
 	if c.Admission == directory.Closed {
 		fmt.Fprintf(w, "New sessions are refused, until `wick cluster open` is run for cell %d.\n", c.Number)
 	}
@@ -175,8 +176,15 @@ func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 		fmt.Fprintf(w, "Cell %d: not serving\n", c.Number)
 	default:
 		fmt.Fprintf(w, "Cell %d: %v, %d sessions\n", c.Number, c.state.Admission, c.state.Sessions)
+		c.printReaders(w)
 	}
 	return printNodes(w, c.nodes) && c.state != nil
+}
+
+func (c cellStatus) printReaders(w io.Writer) {
+	if c.state != nil && c.state.Readers > 0 {
+		fmt.Fprintf(w, "Readers: about %d\n", c.state.Readers)
+	}
 }
 
 func printNodes(w io.Writer, nodes []replica.NodeStatus) (well bool) {

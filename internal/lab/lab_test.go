@@ -29,6 +29,7 @@ import (
 var program string
 
 func TestMain(m *testing.M) {
+	child.PlayIfAsked(newsroomVariable, runNewsroom)
 	dir, err := os.MkdirTemp("", "wick-lab-test-")
 	if err != nil {
 		panic(err)

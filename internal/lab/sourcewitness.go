@@ -56,14 +56,16 @@ func (w *sourceWitness) trace() *wick.Trace {
 		Arrived:     w.arrived,
 		Gone:        w.gone,
 		Credentials: func(_ wick.SessionID, bytes int) { w.meter.Add(record.Sample{CredentialBytesMax: bytes}) },
-		Sent: func(_ wick.SessionID, cover bool) {
-			s := record.Sample{Forward: 1}
-			if cover {
-				s.Cover = 1
-			}
-			w.meter.Add(s)
-		},
+		Sent:        w.countSent,
 	}
+}
+
+func (p *process) countSent(_ wick.SessionID, cover bool) {
+	s := record.Sample{Forward: 1}
+	if cover {
+		s.Cover = 1
+	}
+	p.meter.Add(s)
 }
 
 func labelKey(label [16]byte) uint64 { return binary.BigEndian.Uint64(label[:]) }

@@ -21,7 +21,7 @@ var slowAttacks = slices.Concat(pingingAttacks, namingAttacks)
 
 // All returns the other attacks, in the order of the threat model.
 func All() []Attack {
-	anonymity := []Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, phaseAttack, crowdingAttack, lossyAttack, layersAttack}
+	anonymity := []Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, phaseAttack, crowdingAttack, lossyAttack, layersAttack, readersAttack}
 	return append(anonymity, hostileAttacks...)
 }
 

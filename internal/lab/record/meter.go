@@ -26,11 +26,13 @@ type Sample struct {
 	PeakRSS int64 `json:"peak_rss"`
 	Written int64 `json:"written,omitempty"` // bytes that its disk took, from any process
 
-	Forward           int `json:"forward,omitempty"` // packets that sources sent, cover included
+	Forward           int `json:"forward,omitempty"` // packets that sources and readers sent, cover included
 	Cover             int `json:"cover,omitempty"`
 	DroppedByFault    int `json:"dropped_by_fault,omitempty"`
 	DroppedByOverload int `json:"dropped_by_overload,omitempty"`
-	Issued            int `json:"issued,omitempty"` // blocks that sources made
+	Issued            int `json:"issued,omitempty"`  // blocks that sources made
+	Readers           int `json:"readers,omitempty"` // how many more are open
+	ReadersEnded      int `json:"readers_ended,omitempty"`
 
 	// The most for any one session.
 	HeldMax            int   `json:"held_max,omitempty"`
@@ -57,6 +59,8 @@ func (m *Meter) Add(s Sample) {
 	c.DroppedByFault += s.DroppedByFault
 	c.DroppedByOverload += s.DroppedByOverload
 	c.Issued += s.Issued
+	c.Readers += s.Readers
+	c.ReadersEnded += s.ReadersEnded
 	c.LagMax = max(c.LagMax, s.LagMax)
 	c.HeldMax = max(c.HeldMax, s.HeldMax)
 	c.CredentialBytesMax = max(c.CredentialBytesMax, s.CredentialBytesMax)

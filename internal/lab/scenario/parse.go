@@ -134,6 +134,10 @@ func (s *Scenario) readSessions(t *table) Sessions {
 	if t.has("blocks_per_reply") {
 		sessions.BlocksPerReply = t.integer("blocks_per_reply", 1, cmp.Or(sessions.Capacity, limits.MaxCapacity))
 	}
+	if t.has("readers") {
+		sessions.Readers = t.integer("readers", 0, maxSessions)
+		s.limitDraw(t, "readers", float64(sessions.Readers), maxSessions, "readers")
+	}
 	if t.has("admit") {
 		sessions.Admit = t.integer("admit", 1, maxSessions)
 	}

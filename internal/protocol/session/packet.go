@@ -25,6 +25,7 @@ const (
 	kindReply              // intake to source, under the session's key
 	kindVerdict            // intake to source, for a session that it does not hold
 	kindRekey              // intake to source: new keys, in answer to a knock
+	kindReader             // reader to intake: a hello or a forward packet, and all that a node needs to take the session up
 )
 
 const (
@@ -68,7 +69,7 @@ func unwrap(message []byte) (kind byte, id ID, content []byte, ok bool) {
 // returns it without its padding. It needs no key, so that any intake node can pass it on.
 func Route(message []byte) (id ID, hello bool, trimmed []byte, err error) {
 	kind, id, content, ok := unwrap(message)
-	if !ok || kind != kindHello && kind != kindForward {
+	if !ok || kind != kindHello && kind != kindForward && kind != kindReader {
 		return id, false, nil, ErrForged
 	}
 	return id, kind == kindHello, message[:envelopeSize+len(content)], nil

@@ -61,6 +61,9 @@ func (s *Intake) shelfKey() cipher.AEAD {
 
 // shelve returns the blocks that have yet to go on the shelf.
 func (s *Intake) shelve() (Row, shelving) {
+	if s.reader {
+		return nil, shelving{}
+	}
 	placed := s.stock.Place()
 	if len(placed) == 0 {
 		return nil, shelving{}

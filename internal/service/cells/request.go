@@ -20,4 +20,5 @@ const (
 type State struct {
 	Admission directory.Admission
 	Sessions  int
+	Readers   int // estimated, from those of the node that answers
 }
