@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/protocol/cloak"
 	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/sim"
 )
@@ -253,6 +255,18 @@ func TestAFloodKeepsToTheMemoryAndPushesOutNoEarlierReader(t *testing.T) {
 	table.Keep(func(id session.ID) bool { return id == earlier[0] })
 	if table.Counts().Readers != 1 || table.overflow.Len() > 0 {
 		t.Errorf("%+v", table.Counts())
+	}
+}
+
+func TestGoldenHelloAndProbeEachOpenAReader(t *testing.T) {
+	r := record(t, 1, 3*time.Minute)
+	create := func() [][]byte { return [][]byte{r.arrivals[0].message, r.arrivals[len(r.arrivals)-1].message} }
+	for _, message := range slices.Concat(golden.Values(t, "reader", version.Format{Newest: 1}, create)...) {
+		table := newTable(1<<20, 0, sendNothing)
+		give(table, sim.Genesis, r.view, 0, message)
+		if table.Counts().Readers != 1 {
+			t.Errorf("a packet of %d bytes is not taken", len(message))
+		}
 	}
 }
 
