@@ -41,7 +41,7 @@ type shelving struct {
 // park frees their memory, unless the source has since given their numbers to others.
 func (p shelving) park() {
 	if s := p.intake; s != nil && s.life == p.life && s.config.Shelf != nil {
-		s.stock.Park(p.numbers)
+		s.stock.Shelved(p.numbers)
 	}
 }
 
@@ -84,8 +84,8 @@ func (s *Intake) shelve() (Row, shelving) {
 }
 
 // unpark reads the blocks of the drafts from the shelf. A draft whose block is on no copy of that is lost, as
-// any reply may be. The stock then gives up whatever else is missing, so that its snapshots call for more.
-func (s *Intake) unpark() {
+// any reply may be. The stock then gives up whatever else is missing, and the source is sent a snapshot at once.
+func (s *Intake) unpark(now time.Time) {
 	first := supply.Places(s.config.Capacity)
 	end := 0
 	for i := range s.drafts {
@@ -108,6 +108,9 @@ func (s *Intake) unpark() {
 		s.discarded(s.stock.Audit(openRow(aead, row)))
 		break
 	}
+	s.reserve.lift()
+	s.receiptAt = now
+	s.receiptMiss = missUrgent
 }
 
 // unparkFrom reports whether every draft now has its block.

@@ -104,3 +104,15 @@ func TestSimulationWithAShelfThatFailsUnderItsOwner(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOwnerWhoseRowIsGoneWaitsForNoProbe(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(t, seed, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.run(5 * time.Minute)
+		for place := range w.config.Capacity {
+			delete(w.ends[stream.Intake].disk, shelfKey(place))
+		}
+		w.require(w.until(15*time.Second, w.say(stream.Intake, id, 30_000)), "the reply has not come")
+	}
+}
