@@ -1,7 +1,7 @@
 package station
 
 import (
-	"runtime/debug"
+	"runtime/metrics"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,5 +10,7 @@ import (
 func usableMemory() uint64 {
 	var machine unix.Sysinfo_t
 	unix.Sysinfo(&machine) // fails only on a bad argument
-	return min(uint64(machine.Totalram)*uint64(machine.Unit), uint64(debug.SetMemoryLimit(-1)))
+	limit := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(limit)
+	return min(uint64(machine.Totalram)*uint64(machine.Unit), limit[0].Value.Uint64())
 }
