@@ -14,7 +14,7 @@ const idleWorkers = 4
 // A Queue has the timers of thousands of sessions. They fire in the order of their times, and never early.
 //
 // Distant timers wait for a common beat, since to wake the process, with a cold cache, costs more than a timer's work does.
-// And due timers are started one by one. So if the process cannot keep up they wait here, and not in front of every socket.
+// If the process cannot keep up, timers queue like its other work, as those of [AfterFunc] do.
 type Queue struct {
 	beat    time.Duration
 	distant time.Duration
@@ -38,9 +38,15 @@ func (q *Queue) Run(ctx context.Context, late func(time.Duration)) {
 	for ctx.Err() == nil {
 		f, wait := q.takeDue()
 		if f != nil {
-			late(-wait)
-			q.start(f)
-			runtime.Gosched()
+			due := time.Now().Add(wait)
+			q.start(func() {
+				late(time.Since(due))
+				f()
+			})
+			// One worker can then take timer after timer. But a busy process would start only one in each round of its work.
+			if -wait < q.beat {
+				runtime.Gosched()
+			}
 			continue
 		}
 		alarm.Reset(wait)
