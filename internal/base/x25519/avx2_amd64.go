@@ -10,5 +10,8 @@ func stepAVX2(s *[9][5][8]uint64, swaps *[8]uint64, bit uint64)
 // combAddAVX2 adds to each lane's point the entry of that lane's row that the low byte of its digits names, and shifts that byte out.
 func combAddAVX2(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint64)
 
+// combAddWideAVX2 adds to each lane's point the entry of the one row that its digit names.
+func combAddWideAVX2(s *[14][5][8]uint64, row *[4][3][5][8]uint64, digits *[8]uint64)
+
 // combDoubleAVX2 doubles each lane's point.
 func combDoubleAVX2(s *[14][5][8]uint64)

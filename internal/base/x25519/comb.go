@@ -45,12 +45,21 @@ var twoD = func() *field.Element {
 
 func newTable(p *edwards25519.Point) *table {
 	t := new(table)
-	var overZ [rows * entries]fraction
-	for i := range t {
+	for i, a := range addends(p, rows, teeth, passes) {
+		t[i/entries][i%entries] = a
+	}
+	return t
+}
+
+// addends returns the table of p for a comb of any shape, row after row. It changes p.
+func addends(p *edwards25519.Point, rows, teeth, passes int) []addend {
+	sums := make([]edwards25519.Point, 1<<(teeth-1))
+	twice := make([]edwards25519.Point, teeth)
+	all := make([]addend, rows*len(sums))
+	overZ := make([]fraction, len(all))
+	for row := range rows {
 		// Start with every tooth but the last subtracted. To add one instead
 		// is to add it twice.
-		var sums [entries]edwards25519.Point
-		var twice [teeth]edwards25519.Point
 		sums[0].Set(edwards25519.NewIdentityPoint())
 		for tooth := range teeth {
 			if tooth < teeth-1 {
@@ -63,50 +72,62 @@ func newTable(p *edwards25519.Point) *table {
 				p.Double(p)
 			}
 		}
-		for j := range entries {
+		for j := range sums {
 			if j > 0 {
 				sums[j].Add(&sums[j&(j-1)], &twice[bits.TrailingZeros(uint(j))])
 			}
 			x, y, z, xy := sums[j].ExtendedCoordinates()
-			t[i][j].yPlusX.Add(y, x)
-			t[i][j].yMinusX.Subtract(y, x)
-			t[i][j].xy2d.Multiply(xy, twoD)
-			overZ[i*entries+j].above.One()
-			overZ[i*entries+j].below = *z
+			k := row*len(sums) + j
+			all[k].yPlusX.Add(y, x)
+			all[k].yMinusX.Subtract(y, x)
+			all[k].xy2d.Multiply(xy, twoD)
+			overZ[k].above.One()
+			overZ[k].below = *z
 		}
 	}
-	divideAll(overZ[:])
-	for k := range overZ {
-		a := &t[k/entries][k%entries]
+	divideAll(overZ)
+	for k := range all {
+		a := &all[k]
 		a.yPlusX.Multiply(&a.yPlusX, &overZ[k].above)
 		a.yMinusX.Multiply(&a.yMinusX, &overZ[k].above)
 		a.xy2d.Multiply(&a.xy2d, &overZ[k].above)
 	}
-	return t
+	return all
 }
 
 // digits is a scalar as the comb reads it: a word for each pass, highest first, with a
 // byte for each row. A digit's low three bits name an entry, and the fourth says to subtract it.
 type digits [passes]uint64
 
-// With its bits read as -1 and +1, b stands for 2b - (2^256 - 1).
-var allOnes, _ = new(edwards25519.Scalar).SetUniformBytes(append(bytes.Repeat([]byte{255}, 32), make([]byte, 32)...))
+// ones returns the number that has so many bytes, with all their bits set.
+func ones(size int) *edwards25519.Scalar {
+	s, _ := new(edwards25519.Scalar).SetUniformBytes(append(bytes.Repeat([]byte{255}, size), make([]byte, 64-size)...))
+	return s
+}
+
+var allOnes = ones(32)
+
+// putSigns writes the b whose bits, read as -1 and +1, stand for s. Read so, they are 2b - ones.
+func putSigns(b []byte, s, ones *edwards25519.Scalar) {
+	var half edwards25519.Scalar
+	copy(b, half.Multiply(half.Add(s, ones), oneHalf).Bytes())
+}
 
 func (d *digits) set(s *edwards25519.Scalar) {
-	var half edwards25519.Scalar
-	b := half.Multiply(half.Add(s, allOnes), oneHalf).Bytes()
+	var b [32]byte
+	putSigns(b[:], s, allOnes)
 	var byTooth [teeth]uint64 // a byte for each row
 	for i, octet := range b {
 		byTooth[i%teeth] |= uint64(octet) << (i / teeth * 8)
 	}
-	const ones = 0x0101010101010101
+	const lowBits = 0x0101010101010101
 	for pass := range passes {
 		var signs uint64
 		for tooth, word := range byTooth {
-			signs |= (word >> (passes - 1 - pass) & ones) << tooth
+			signs |= (word >> (passes - 1 - pass) & lowBits) << tooth
 		}
-		negative := ^signs >> 3 & ones
-		d[pass] = (signs^7*negative)&(7*ones) | negative<<3
+		negative := ^signs >> 3 & lowBits
+		d[pass] = (signs^7*negative)&(7*lowBits) | negative<<3
 	}
 }
 

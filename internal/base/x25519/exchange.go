@@ -65,24 +65,26 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func ExchangeAll(exchanges []Exchange) {
 	w := workspaces.Get().(*workspace)
 	for batch := range slices.Chunk(exchanges, maxShared/2) {
-		ms := w.multiples[:2*len(batch)]
 		us := w.results[:2*len(batch)]
-		for i := range batch {
-			public := &ms[2*i]
-			shared := &ms[2*i+1]
-			public.digits.set(&batch[i].eighth)
-			public.base = generator
-			shared.base = batch[i].Peer
-			shared.digits = public.digits
+		// The results are all the public points, and then all the shared ones. The first, so far as they fill the lanes, are wide.
+		wide := 0
+		for ; fastest != nil && wide+fastest.lanes <= len(batch); wide += fastest.lanes {
+			fastest.wideComb(us[wide:], batch[wide:])
 		}
-		combAll(us, ms)
+		for i := range batch {
+			shared := &w.multiples[len(batch)+i]
+			shared.base = batch[i].Peer
+			shared.digits.set(&batch[i].eighth)
+			w.multiples[i] = multiple{generator, shared.digits}
+		}
+		combAll(us[wide:], w.multiples[wide:len(us)])
 
 		// No point has low order, and no X25519 key is a multiple of the group's
 		// order. So no result is the identity.
 		divideAll(us)
 		for i := range batch {
-			copy(batch[i].Public[:], us[2*i].above.Bytes())
-			copy(batch[i].Shared[:], us[2*i+1].above.Bytes())
+			copy(batch[i].Public[:], us[i].above.Bytes())
+			copy(batch[i].Shared[:], us[len(batch)+i].above.Bytes())
 		}
 	}
 	*w = workspace{}

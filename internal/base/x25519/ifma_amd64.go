@@ -10,5 +10,8 @@ func stepIFMA(s *[9][5][8]uint64, swaps *[8]uint64, bit uint64)
 // combAddIFMA adds to each lane's point the entry of that lane's row that the low byte of its digits names, and shifts that byte out.
 func combAddIFMA(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint64)
 
+// combAddWideIFMA adds to each lane's point the entry of the one row that its digit names.
+func combAddWideIFMA(s *[14][5][8]uint64, row *[4][3][5][8]uint64, digits *[8]uint64)
+
 // combDoubleIFMA doubles each lane's point.
 func combDoubleIFMA(s *[14][5][8]uint64)

@@ -15,9 +15,10 @@ type engine struct {
 	lanes  int // how many multiplications it does at once
 	fewest int // with fewer busy lanes than this, its ladder is slower than circl's
 
-	step   func(l *ladder, swaps *[maxLanes]uint64, bit uint64)
-	add    func(s *sum, rows *[maxLanes]*laneRow, digits *[maxLanes]uint64)
-	double func(s *sum)
+	step    func(l *ladder, swaps *[maxLanes]uint64, bit uint64)
+	add     func(s *sum, rows *[maxLanes]*laneRow, digits *[maxLanes]uint64)
+	addWide func(s *sum, row *wideRow, digits *[maxLanes]uint64)
+	double  func(s *sum)
 }
 
 // fastest is the engine in use, or nil if the processor can run none.
@@ -104,9 +105,10 @@ type scratch struct {
 	ladder *ladder
 	swaps  [4][maxLanes]uint64
 
-	sum    *sum
-	rows   [rows][maxLanes]*laneRow
-	digits [passes][maxLanes]uint64
+	sum        *sum
+	rows       [rows][maxLanes]*laneRow
+	digits     [passes][maxLanes]uint64
+	wideDigits wideDigits
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{ladder: new(ladder), sum: new(sum)} }}
@@ -164,21 +166,41 @@ func (t *table) transpose() *laneTable {
 	l := new(laneTable)
 	for i := range t {
 		for j, a := range t[i] {
-			for k, v := range [3]field.Element{a.yPlusX, a.yMinusX, a.xy2d} {
-				setLane(&l[i][k], j, (*[32]byte)(v.Bytes()))
-			}
+			a.setLane(&l[i], j)
 		}
 	}
 	return l
 }
 
+func (a *addend) setLane(row *laneRow, entry int) {
+	for k, v := range [3]field.Element{a.yPlusX, a.yMinusX, a.xy2d} {
+		setLane(&row[k], entry, (*[32]byte)(v.Bytes()))
+	}
+}
+
+// startSum sets every lane's point, which is blank, to the identity.
+func (s *scratch) startSum() {
+	for lane := range maxLanes {
+		s.sum[pointY][0][lane] = 1
+		s.sum[pointZ][0][lane] = 1
+	}
+}
+
+// takeSum sets us to the points of the first lanes, and blanks them all.
+func (s *scratch) takeSum(us []fraction) {
+	for lane := range us {
+		p := point{y: getLane(&s.sum[pointY], lane), z: getLane(&s.sum[pointZ], lane)}
+		us[lane] = p.montgomery()
+	}
+	clear(s.sum[:])
+}
+
 // comb is [table.multiply] for as many multiples as there are lanes, or fewer.
 func (e *engine) comb(us []fraction, multiples []multiple) {
 	s := scratches.Get().(*scratch)
+	s.startSum()
 	for lane := range e.lanes {
 		m := &multiples[min(lane, len(multiples)-1)] // an idle lane needs a table too
-		s.sum[pointY][0][lane] = 1
-		s.sum[pointZ][0][lane] = 1
 		t := m.base.laneTable()
 		for row := range rows {
 			s.rows[row][lane] = &t[row]
@@ -195,12 +217,8 @@ func (e *engine) comb(us []fraction, multiples []multiple) {
 			e.add(s.sum, &s.rows[row], &s.digits[pass])
 		}
 	}
-	for lane := range multiples {
-		p := point{y: getLane(&s.sum[pointY], lane), z: getLane(&s.sum[pointZ], lane)}
-		us[lane] = p.montgomery()
-	}
+	s.takeSum(us[:len(multiples)])
 	clear(s.rows[:])
 	clear(s.digits[:])
-	clear(s.sum[:])
 	scratches.Put(s)
 }

@@ -125,6 +125,17 @@ func TestCombAtExtremes(t *testing.T) {
 				fill(&rows[lane][i], limbMask)
 			}
 		}
+		// Every part of the wide row is another lane's row.
+		var wide wideRow
+		var wideDigits [maxLanes]uint64
+		for part := range wide {
+			wide[part] = *rows[part]
+		}
+		for lane := range e.lanes {
+			wideDigits[lane] = uint64(r.IntN(2 * wideEntries))
+		}
+		addedWide := before
+		e.addWide(&addedWide, &wide, &wideDigits)
 		added := before
 		doubled := before
 		e.add(&added, &rows, new(digits))
@@ -138,13 +149,18 @@ func TestCombAtExtremes(t *testing.T) {
 					checkLane(t, name, &got[i], lane, &want)
 				}
 			}
-			var row [entries]addend
-			for j := range row {
-				row[j] = addend{getLane(&rows[lane][0], j), getLane(&rows[lane][1], j), getLane(&rows[lane][2], j)}
+			add := func(from *laneRow, digit uint64) func(*point) {
+				var row [entries]addend
+				for j := range row {
+					row[j] = addend{getLane(&from[0], j), getLane(&from[1], j), getLane(&from[2], j)}
+				}
+				var a addend
+				a.lookup(&row, uint8(digit))
+				return func(p *point) { p.add(&a) }
 			}
-			var a addend
-			a.lookup(&row, uint8(digits[lane]))
-			check("the sum", &added, func(p *point) { p.add(&a) })
+			check("the sum", &added, add(rows[lane], digits[lane]))
+			d := wideDigits[lane]
+			check("the wide sum", &addedWide, add(&wide[d%wideEntries/entries], d%entries+d/wideEntries*entries))
 			check("the double", &doubled, (*point).double)
 		}
 	})

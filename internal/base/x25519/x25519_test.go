@@ -224,7 +224,7 @@ func FuzzExchange(f *testing.F) {
 			t.Fatalf("the public key of %x is not %x", first, got)
 		}
 		if peer, err := NewBase(u); err == nil {
-			checkChain(t, int(n%maxLanes), peer, first, second)
+			checkChain(t, int(n%(2*maxLanes)), peer, first, second)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
@@ -210,4 +211,22 @@ func (avx2) lookup(at int, rows reg.Register, digits value) {
 			build.VMOVDQU(blend(byBit0, last, first), address(state, at+e, i))
 		}
 	}
+}
+
+// AVX2 permutes only halves of words by a register, so digit d asks for halves 2d and 2d+1.
+func (avx2) permuter(digits value) func(value) value {
+	halves := build.YMM()
+	build.VPSHUFD(operand.U8(0xa0), plus(digits, digits), halves)
+	build.VPOR(constant(1<<32), halves, halves)
+	return func(words value) value {
+		v := build.YMM()
+		build.VPERMD(words, halves, v)
+		return v
+	}
+}
+
+func (avx2) blender(digits value, bit int) func(ifSet, ifClear value) value {
+	mask := build.YMM()
+	build.VPSLLQ(operand.U8(bits.LeadingZeros64(uint64(bit))), digits, mask)
+	return func(ifSet, ifClear value) value { return blend(mask, ifSet, ifClear) }
 }

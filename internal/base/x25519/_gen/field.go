@@ -42,6 +42,11 @@ type instructionSet interface {
 	// lookup stores, from the element at onwards, the entry of each lane's row
 	// that the low three bits of its digit name. It reads every row whole.
 	lookup(at int, rows reg.Register, digits value)
+
+	// permuter returns what gives each lane the word of a vector that the low bits of its digit name.
+	permuter(digits value) func(words value) value
+	// blender returns what chooses between two registers in each lane, by one bit of its digit.
+	blender(digits value, bit int) func(ifSet, ifClear value) value
 }
 
 // A chooser returns one of two elements in each lane, having read both.

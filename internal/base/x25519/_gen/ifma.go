@@ -139,3 +139,20 @@ func (ifma) lookup(at int, rows reg.Register, digits value) {
 		store(at+e, addend[e])
 	}
 }
+
+func (ifma) permuter(digits value) func(value) value {
+	return func(words value) value {
+		v := build.ZMM()
+		build.VPERMQ(words, digits, v)
+		return v
+	}
+}
+
+func (ifma) blender(digits value, bit int) func(ifSet, ifClear value) value {
+	set := build.K()
+	build.VPTESTMQ(constant(uint64(bit)), digits, set)
+	return func(ifSet, ifClear value) value {
+		build.VPBLENDMQ(ifSet, ifClear, set, ifClear)
+		return ifClear
+	}
+}

@@ -29,6 +29,7 @@ func main() {
 	build.ConstraintExpr("!purego")
 	step()
 	combAdd()
+	combAddWide()
 	combDouble()
 	build.Generate()
 }
@@ -133,8 +134,40 @@ func combAdd() {
 	build.VPSRLQ(operand.U8(8), digits, rest)
 	isa.move(rest, words)
 	isa.lookup(yPlusX, pointee("rows").Base, digits)
-	negative := isa.where(digits, constant(8))
+	addAddend(isa.where(digits, constant(8)))
+}
 
+func combAddWide() {
+	begin("combAddWide", "func(s *[14][5][8]uint64, row *[4][3][5][8]uint64, digits *[8]uint64)",
+		"adds to each lane's point the entry of the one row that its digit names.")
+	const entries = 32
+	digits := inRegister(pointee("digits"))
+	row := pointee("row").Base
+	lanes := int(isa.register().Size()) / 8
+	permute := isa.permuter(digits)
+	blends := map[int]func(ifSet, ifClear value) value{}
+	for bit := lanes; bit < entries; bit *= 2 {
+		blends[bit] = isa.blender(digits, bit)
+	}
+	for element := range 3 {
+		for limb := range limbs {
+			// pick reads count entries from first on. A digit's low bits choose within a vector, and the others among vectors.
+			var pick func(first, count int) value
+			pick = func(first, count int) value {
+				if count == lanes {
+					return permute(address(row, first/8*3+element, limb).Offset(first % 8 * 8))
+				}
+				half := count / 2
+				return blends[half](pick(first+half, half), pick(first, half))
+			}
+			isa.move(pick(0, entries), address(state, yPlusX+element, limb))
+		}
+	}
+	addAddend(isa.where(digits, constant(entries)))
+}
+
+// addAddend ends a function by adding the addend that it has looked up.
+func addAddend(negative chooser) {
 	// To negate the addend is to exchange yPlusX with yMinusX, and F with G.
 	x := stored[loose](pointX)
 	y := stored[loose](pointY)
