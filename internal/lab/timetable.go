@@ -10,6 +10,10 @@ import (
 	"example.org/wick/internal/lab/scenario"
 )
 
+// drawAhead is how far a plan that may yet change is drawn beyond what is firm. Every process draws
+// it each second while sessions open late, which is when the machine has the least time to spare.
+const drawAhead = 5 * time.Second
+
 // A roll is the attendance as the board has taken it so far.
 type roll struct {
 	Attendance *scenario.Attendance // nil until the warm-up ends; never changed, only replaced
@@ -27,22 +31,24 @@ type timetable struct {
 type edition struct {
 	roll
 	plan     *scenario.Plan
+	horizon  time.Duration // of plan
 	outdated chan struct{} // closed once there is a later edition
 }
 
 // newTimetable starts with the warm-up, which depends on no attendance.
 func newTimetable(s *scenario.Scenario) *timetable {
 	t := &timetable{scenario: s}
-	t.latest.Store(&edition{plan: s.Draw(nil), outdated: make(chan struct{})})
+	t.latest.Store(&edition{plan: s.Draw(nil), horizon: scenario.Never, outdated: make(chan struct{})})
 	return t
 }
 
 // extend takes a later roll. It is for one goroutine.
 func (t *timetable) extend(r roll) {
 	last := t.latest.Load()
-	next := &edition{r, last.plan, make(chan struct{})}
-	if !reflect.DeepEqual(r.Attendance, last.Attendance) {
-		next.plan = t.scenario.Draw(r.Attendance)
+	next := &edition{r, last.plan, last.horizon, make(chan struct{})}
+	if r.Until > last.horizon || !reflect.DeepEqual(r.Attendance, last.Attendance) {
+		next.horizon = min(r.Until, scenario.Never-drawAhead) + drawAhead
+		next.plan = t.scenario.DrawUntil(r.Attendance, next.horizon)
 	}
 	t.latest.Store(next)
 	close(last.outdated)

@@ -107,8 +107,11 @@ type Attendance struct {
 // Draw makes the plan. Traffic goes to open sessions only, so it takes the
 // attendance, which is nil if nobody is missing. A late session changes nothing
 // that comes before its time, so a run can follow a plan and draw it again.
-func (s *Scenario) Draw(a *Attendance) *Plan {
-	d := &drawer{s: s, plan: Plan{District: s.District}, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
+func (s *Scenario) Draw(a *Attendance) *Plan { return s.DrawUntil(a, Never) }
+
+// DrawUntil is Draw for what begins before a time, which is quicker.
+func (s *Scenario) DrawUntil(a *Attendance, until time.Duration) *Plan {
+	d := &drawer{s: s, until: min(until, s.Duration), plan: Plan{District: s.District}, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
 	d.perhapsFaulty = map[string]time.Duration{}
 	d.openSessions(cmp.Or(a, new(Attendance)))
 
@@ -178,6 +181,7 @@ type drawer struct {
 	s      *Scenario
 	plan   Plan
 	trip   time.Duration
+	until  time.Duration // nothing begins from then on
 	steps  []step
 	ranks  []seat
 	busy   []time.Duration          // as plan.Sessions: until when it may have work under way
@@ -199,7 +203,7 @@ type seat struct {
 }
 
 func (d *drawer) at(at time.Duration, do func()) {
-	if at < d.s.Duration {
+	if at < d.until {
 		d.steps = append(d.steps, step{at, do})
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 const folder = "../../../scenarios/"
 
-func load(t *testing.T, name string, scale float64, sets ...string) *Scenario {
+func load(t testing.TB, name string, scale float64, sets ...string) *Scenario {
 	t.Helper()
 	s, err := Load(folder+name+".toml", scale, sets)
 	if err != nil {
