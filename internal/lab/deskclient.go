@@ -36,6 +36,9 @@ const (
 	signInPause   = 250 * time.Millisecond
 	// connectTimeout ends a dial, a handshake or a ping that a lost host will never answer.
 	connectTimeout = 2 * time.Second
+	// maxDials bounds the connections to one desk that are being made, or have room. Go would otherwise make one
+	// for every request that finds the others full. Those that are full do not count.
+	maxDials = 16
 )
 
 // A deskClient speaks the desk's HTTP API, as docs/desk.md describes it, to the nodes of one cell.
@@ -74,6 +77,7 @@ func newDeskClient(l *Layout, nodes *pool, accounts *[staff]account) (*deskClien
 		TLSClientConfig:     &tls.Config{RootCAs: trusted, ServerName: deskName},
 		TLSHandshakeTimeout: connectTimeout,
 		ForceAttemptHTTP2:   true,
+		MaxConnsPerHost:     maxDials,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

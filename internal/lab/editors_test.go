@@ -146,6 +146,23 @@ func (shelf) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), err
 }
 
+func TestAnEditorWhoIsLongRefusedAsksSeldomAndStillGetsThrough(t *testing.T) {
+	for outage, slack := range map[time.Duration]time.Duration{9 * time.Second: retryPause, 5 * time.Minute: longestPause} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			a, err := askIntake(t.Context(), newPool(make([]Process, 3)), func(context.Context, Process) (bool, error) {
+				if time.Since(began) < outage {
+					return false, errors.New("busy")
+				}
+				return true, nil
+			})
+			if late := time.Since(began) - outage; err != nil || late > slack || a.tries > 300 {
+				t.Errorf("after an outage of %v, answered %v late, at try %d: %v", outage, late, a.tries, err)
+			}
+		})
+	}
+}
+
 func TestASessionThatTheBoardHasNotHeardOfIsReadBack(t *testing.T) {
 	const (
 		opened = iota

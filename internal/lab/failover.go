@@ -18,7 +18,17 @@ const (
 	healthTimeout = 2 * time.Second
 	// retryPause keeps an editor from spinning when every node refuses at once.
 	retryPause = 50 * time.Millisecond
+	// An editor is prompt for longer than a cell takes to restart. After that its pauses grow, up to longestPause.
+	promptFor    = 10 * time.Second
+	longestPause = 5 * time.Second
 )
+
+// pauseAfter returns the pause of an editor who has been trying since a time. Thousands who went on at
+// the least would keep the desks too busy ever to answer them.
+func pauseAfter(since time.Time, least time.Duration) time.Duration {
+	grown := min((time.Since(since)-promptFor)/4, longestPause)
+	return max(least, grown)
+}
 
 // A pool is the intake nodes as an editor's program sees them. It knows only what any client could:
 // which nodes have answered lately. It is never told of the faults.
@@ -167,6 +177,7 @@ func askIntake[T any](ctx context.Context, p *pool, ask func(context.Context, Pr
 		answers <- answer[T]{value: value, node: n, took: took, err: err}
 	}
 
+	began := time.Now()
 	for tries := 0; ctx.Err() == nil; {
 		if n := r.another(); n != nil {
 			r.with[n] = true
@@ -183,9 +194,9 @@ func askIntake[T any](ctx context.Context, p *pool, ask func(context.Context, Pr
 			delete(r.with, a.node)
 			r.failed[a.node] = true
 			if tries >= len(p.nodes) {
-				sleep(ctx, retryPause)
+				sleep(ctx, pauseAfter(began, retryPause))
 			}
-		case <-time.After(retryPause):
+		case <-time.After(pauseAfter(began, retryPause)):
 		case <-ctx.Done():
 		}
 	}

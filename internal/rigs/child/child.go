@@ -93,7 +93,7 @@ func (p *Process) live(l *life, started chan<- error) {
 		started <- err
 		return
 	}
-	if p.Niceness > 0 {
+	if p.Niceness != 0 {
 		syscall.Setpriority(syscall.PRIO_PGRP, l.cmd.Process.Pid, p.Niceness) // the group, so as to reach every thread; best effort
 	}
 	p.latest.Store(l)
