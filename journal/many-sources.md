@@ -55,6 +55,21 @@ That is a gentler crowd than the scenario asks for, whenever the machine is shor
 **Editors.** Each waiting message looked round or tried again every 50 ms, for ever. Its pauses now grow after ten seconds. And Go dials a connection for every request that finds the others full:
 700 requests at once, to a test server with the desk's 32 streams, made about 1,500 connections in 4 s. With four dials at a time they made 35, in 1.4 s. The lab allows sixteen.
 
+## Towards a quarter of `crowd`
+
+Its 281 nodes did not come up on seven cores in 170 s: the mesh's handshakes starved the authorities, and the gateways' gossip kept them so. With the authorities at niceness -10, and fewer gossip links, they come up in about 20 s.
+
+A hundredth of it then ran there, on the whole network, with a warm-up of 120 s and 150 s of traffic. All 10,000 opened and every promise held. It missed its p99, with 4.5 s, and its openings', with 9.9.
+As ten relays failed, the gateways took over three cores for six seconds, and the sources fell 5.4 s behind. Why was not looked into.
+
+| | measured | a quarter, by proportion |
+| --- | --- | --- |
+| sources and readers at rest | 0.34 cores, 1.7 GiB | 8.5 cores, 42 GiB |
+| while they open | 2.7 cores, at 125 a second | 13 cores, at 625 |
+| the history, as of 2,500 sources | 39 lines and 4 KB each | 1 GB, or 150 MB packed |
+
+So memory should fit. Late in the warm-up, with the network's share, 32 such cores are borderline. A quarter has not been run.
+
 ## A gateway that goes silent
 
 When a view drops it, a source stops using it at once, and with three equal sites its other link brings that view. If no view says so, only pings do. On a virtual clock, 100 sources, median and longest:
