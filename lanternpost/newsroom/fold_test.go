@@ -248,3 +248,27 @@ func TestAFirstSegmentThatWasNeverListedGoesWithItsConversation(t *testing.T) {
 	must.Succeed(t, r.Rooms[0].Delete(t.Context(), s.ID))
 	testnet.Eventually(t, "the archive is empty", func() bool { return len(files(folder)) == 0 })
 }
+
+func TestManySegmentsAreReadInOrderFromAnyPosition(t *testing.T) {
+	t.Parallel()
+	r, archive := startFolding(t, 1)
+	c := &talk{Source: r.Begin(), t: t}
+	for i := range 48 {
+		c.source = append(c.source, fmt.Sprint(i, strings.Repeat(".", lanternpost.MaxText-2)))
+		c.Say(c.source[i])
+	}
+	c.fold(r.Rooms[0])
+	if archive.parts() < 8 {
+		t.Fatalf("there are only %d segments", archive.parts())
+	}
+	for from := 0; from < len(c.source); from += 9 {
+		var texts []string
+		for e, err := range r.Rooms[0].Log(t.Context(), c.Box(), from) {
+			must.Succeed(t, err)
+			texts = append(texts, string(e.Text))
+		}
+		if strings.Join(texts, " ") != strings.Join(c.source[from:], " ") {
+			t.Errorf("from %d, %d other entries were read", from, len(texts))
+		}
+	}
+}
