@@ -22,8 +22,6 @@ const (
 	maxPorch = 2048
 	// maxStreams is the most requests at once on one connection.
 	maxStreams = 32
-	// maxSending is the most requests with messages that a node has on their way to one shard. That allows 6,000 a second, between distant desks.
-	maxSending = 16
 	// pageSize is the most conversations on one page of the inbox, or of the API.
 	pageSize = 50
 	// threadSize is the most entries on one page.
