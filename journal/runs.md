@@ -375,3 +375,24 @@ The network takes 0.72, **0.79** and 0.69 of its old cores, where the target on 
 **That does not show the target met.** The host was busy, and starved the old code more; only the middle pair was treated alike. On a quieter day, 6dc7c98's p99 was 1.80 to 1.86 s.
 
 An earlier run (e71ba26) stood still for ten seconds after the surge. [One sync of the whole shelf](shelf.md) is the suspect, and has gone.
+
+## Before and after the work on a lost site
+
+32 threads of a shared EPYC without IFMA, one run each. No promise was broken. The last column is the seconds for which the host kept the processors waiting: above a few hundred, a run shows the host as much as the code.
+
+| commit | scenario | seed | p99 | slowest | network's cores | exit | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d8513899 | `site-lost` | 71000 | 12.0 | 60.7 | 8.5 | 3 | 207 |
+| | `three-sites` | 71001 | never: 34,327 undelivered | | 5.7 | 3 | 1,871 |
+| | `sick-leader` | 71002 | 32.9 | 84.2 | 10.8 | 3 | 1,178 |
+| | `worst-minute` | 71003 | 2.66 | 43.6 | 7.3 | 3 | 315 |
+| | `deep-stock` | 71004 | 3.48 | 74.8 | 7.8 | 3 | 59 |
+| | `newsday` | 71005 | 19.6 | 32.2 | 8.8 | 3 | 1,358 |
+| 4a881933 | `site-lost` | 72000 | 4.9 | 59.6 | 9.3 | 3 | 516 |
+| | `three-sites` | 72001 | 1.96 | 6.2 | 6.6 | 0 | 56 |
+| | `sick-leader` | 72002 | 2.00 | 7.0 | 6.7 | 3 | 51 |
+| | `worst-minute` | 72003 | 2.02 | 6.8 | 6.6 | 0 | 36 |
+| | `blackout` | 72004 | 9.8 | 13.3 | 6.0 | 3 | 26 |
+| | `newsday` | 72005 | never: 81,868 undelivered | | 9.3 | 3 | 3,911 |
+
+In the first seven, the warm-up's openings left a backlog that spoiled the first 15 to 90 s. Two runs never recovered. [Many sources](many-sources.md) has the feedbacks that were found.

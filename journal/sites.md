@@ -72,3 +72,13 @@ A hold is 0.45 s, and the slowest replies spent up to 22 s crossing. The small r
 One machine leaves two questions. Its sources share their processors with the nodes, and its partition is a hook in each process: what is the wait when sources have machines of their own, and the kernel's connections really go silent?
 And SIGKILL keeps the page cache: does a whole cell keep its blocks, and every confirmed write, through a real power cut?
 Nine machines are the fewest that answer at full size: three for the sources, and for each site one with its desk and one with its other nodes.
+
+Both ran on 68d5824b, with the mends of the lab's sources up to 82e0de93. The machines had 8 EPYC cores with IFMA, and the desks 6. Every promise held in both, and everything arrived.
+
+| | seed | p99 | slowest | the desk's p99 | |
+| --- | --- | --- | --- | --- | --- |
+| `site-lost` with 51 relays a layer; one site's two machines are cut off | 73001 | 3.52 s | **50.6 s** | 0.60 s | meets its other 14 limits |
+| `blackout`; the three desks' machines lose power | 73002 | **8.98 s** | **45.1 s** | 7.8 s | the cell kept its blocks, and opened in 3.6 s |
+
+So the sources' processors were most of the wait on one machine. The slowest replies have one shape in both runs, in two sessions each. A burst spends a whole stock in about a second, and none of it arrives.
+The source is quiet and believes its stock sound, so the next block comes 18 to 48 s later. In `blackout` the gateways died with those replies. In `site-lost` we did not find why all 45 blocks were lost.
