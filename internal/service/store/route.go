@@ -25,7 +25,7 @@ const (
 	// firstCallPause comes before a call is made again, and then doubles.
 	firstCallPause = 20 * time.Millisecond
 	// maxCallPause keeps thousands of waiting calls from swamping a node that is
-	// already struggling. A change of owner cuts the pause short.
+	// already struggling. A change of owner cuts the pause short, and the pauses begin anew.
 	maxCallPause = time.Second
 	// packetHeader is a shard and a length.
 	packetHeader = 3
@@ -42,6 +42,7 @@ type routes struct {
 	handler Handler
 	local   [Shards]*Shard
 	remote  [Shards]string // the owner's address
+	owners  [Shards]string // and its tenure, which is new after a restart
 	// A shard's tenancy ends when it gets another owner, so that calls to the old one can give up.
 	tenancy [Shards]context.Context
 	end     [Shards]context.CancelFunc
@@ -51,7 +52,7 @@ type routes struct {
 func (s *Store) publish(r *routes) {
 	old := s.routes.Load()
 	for i := range Shards {
-		if old != nil && old.local[i] == r.local[i] && old.remote[i] == r.remote[i] {
+		if old != nil && old.local[i] == r.local[i] && old.owners[i] == r.owners[i] {
 			r.tenancy[i] = old.tenancy[i]
 			r.end[i] = old.end[i]
 			continue
@@ -176,7 +177,7 @@ func (s *Store) takePackets(batch []byte) {
 // ends, so it may be served more than once.
 func (s *Store) Owner(shard int) peer.Send {
 	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
-		for pause := firstCallPause; ; pause = min(2*pause, maxCallPause) {
+		for pause := firstCallPause; ; {
 			r := s.routes.Load()
 			var answer []byte
 			var err error
@@ -190,7 +191,9 @@ func (s *Store) Owner(shard int) peer.Send {
 			}
 			select {
 			case <-r.tenancy[shard].Done():
+				pause = firstCallPause // the new owner may learn of the move a moment later
 			case <-time.After(pause/2 + rand.N(pause)):
+				pause = min(2*pause, maxCallPause)
 			case <-ctx.Done():
 			}
 			if s.ctx.Err() != nil {

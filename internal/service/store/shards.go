@@ -303,7 +303,7 @@ func (k *keeper) observe(tab *table, tick bool) {
 // follow opens the shards that have become ours, and publishes the routes.
 func (k *keeper) follow(ctx context.Context, tab *table) {
 	s := k.tenure.store
-	r := &routes{handler: k.handler}
+	r := &routes{handler: k.handler, owners: tab.owners}
 	gained := 0
 	for i, owner := range tab.owners {
 		if owner == k.tenure.name && k.owned[i] != nil {
