@@ -12,8 +12,11 @@ const (
 	// It is slow if it adds leastSlow, and slowTimes as much as a majority needs. A reply waits for about six syncs.
 	leastSlow = 75 * time.Millisecond
 	slowTimes = 4
-	// slowAfter rides out a compaction, or the writing of a large file.
-	slowAfter = 2 * time.Second
+	// That is trouble once it has lasted for slowSyncs of its syncs, but for no less than leastSlowAfter and no more than
+	// slowAfter. So a compaction, or the writing of a large file, may hold up a few syncs for long, or all for a second.
+	slowSyncs      = 5
+	leastSlowAfter = time.Second + TickEvery
+	slowAfter      = 2 * time.Second
 
 	// A process that waits leastStall for a processor at stalls of its last stallTicks is hardly running. The ticks between
 	// may be on time, since they fall in the moments in which it does run. A shorter wait is only load.
@@ -34,7 +37,8 @@ type delay struct {
 	seen    time.Duration
 	stalled bool
 
-	slower spell
+	slower   spell
+	patience time.Duration // of that spell, as of the last tick at which it held
 	// The second is there so that this trouble ends sooner than it began.
 	tooSlow, tooSlowLately spell
 }
@@ -60,7 +64,10 @@ func (d *delay) tick(signs Signs, others []time.Duration, majority int) (slower 
 		d.seen = d.own
 		d.stalled = stalled
 	}
-	d.slower.tick(slower, slowAfter)
+	if slower {
+		d.patience = min(slowSyncs*d.own, slowAfter)
+	}
+	d.slower.tick(slower, max(d.patience, leastSlowAfter))
 	d.tooSlow.tick(disk >= tooSlow, tooSlowAfter)
 	d.tooSlowLately.tick(disk >= tooSlow, slowAfter)
 	return slower

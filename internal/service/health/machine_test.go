@@ -55,6 +55,21 @@ func TestASlowLeaderPassesTheLeadBeforeItsShards(t *testing.T) {
 	})
 }
 
+func TestADiskWhoseEverySyncIsSlowIsLeftAfterASecond(t *testing.T) {
+	eachWorld(t, func(w *world, sick, _ *node) {
+		for range 20 {
+			sick.sync = 150 * time.Millisecond
+			w.pass(time.Second)
+			sick.mend()
+			w.pass(time.Second)
+		}
+		w.expectWithdrawn()
+		sick.sync = 150 * time.Millisecond
+		w.pass(time.Second + TickEvery)
+		w.expectWithdrawn(sick)
+	})
+}
+
 func TestNodesThatAreEquallySickGoOnServing(t *testing.T) {
 	for _, ill := range local {
 		t.Run(fmt.Sprint("kind ", ill.kind), func(t *testing.T) {
