@@ -44,6 +44,39 @@ That still misses: p99 was 8.9 s against 7.5, with the gateways' outage adding a
 
 **A wrong guess:** that opening values was the dear part of a pass. Without it, one took 0.9 core-seconds and not 1.2.
 
+## With 355,000 keys
+
+`blackout` needs a start of about 1.5 s, and it took 3.1. **It is now about a tenth shorter, which still misses.**
+
+A made-up spool has 355,000 keys in 550,000 records, and 326 MB. A lone node opened it in a new process. Of 6.3 core-seconds:
+
+| | |
+| --- | --- |
+| etcd's index, on one thread | 2.5, of which 1.7 is in its tree |
+| etcd's reading of the records, meanwhile | 0.75 |
+| our examination | 0.85 on all cores, and 0.43 on one |
+| the collector, in 60 to 90 runs | 0.6 |
+| the log: our pass, and etcd's two | 0.15 and 0.22 |
+| opening bbolt | 0.03 |
+
+So none of etcd's settings matters. The tree waits for memory, and a node got its huge pages only once it served. `garbage.Opening` now steers the start too.
+These are five starts each, in turns, on seven threads of a busy machine. The peak memory was the same, 630 to 660 MiB.
+
+| | median | range | etcd's median |
+| --- | --- | --- | --- |
+| before | 3.47 s | 3.35 to 4.12 | 2.56 |
+| 128 MiB of garbage, as a starting gateway has | 3.34 | 3.24 to 3.78 | 2.54 |
+| huge pages gathered ten times a second | 3.32 | 3.10 to 3.56 | 2.37 |
+| **both** | 3.07 | 2.97 to 3.63 | 2.17 |
+
+On two threads, with no collection below 700 MiB, a start took 3.85 s for 4.08, and 340 MiB more. With `MADV_HUGEPAGE` on the heap beforehand, and more garbage, it took 3.3 s and 240 MiB more.
+That advice cannot be undone without forbidding huge pages, so it was not kept. To halve the start still needs half the records, or another store.
+
+**The backlog slept.** With 2,500 sessions the last node served 6.5 s after the kill, and the waiting replies left evenly between 6.8 and 7.6 s.
+A call to a shard's owner pauses for longer after each failure, up to 1.5 s. A new owner cut that short, but a node that came back at its address was no new owner.
+And a call that came a moment before the owner knew of its shard began a pause twice as long. Now a new tenure cuts it short, and the pauses begin anew, so a test's call follows within 40 ms.
+The one run with it showed no gain, since one node started a second later: the replies left between 6.6 and 8.2 s, and that node served at 7.3. Neither change has been run at full size.
+
 ## Stopping
 
 etcd's own stop hands the leadership to whichever follower has been connected longest, and waits 7 s if that has just stopped too. A node now asks its heir first, as it does when it admits another.

@@ -48,7 +48,7 @@ The signs of life could not carry this: their format has no room, and a node tha
 Three grades were too few. With every desk's view stale, a desk without its bucket was no worse than the rest. Now a node's troubles are a set of bits, the gravest highest, and sets compare as numbers.
 What they share cancels out, and the node with the least number never withdraws, so somebody always serves.
 
-The lead moves after two ticks, and the shards after ten. A slow leader costs every reply, and a change of leader only one pause.
+The lead moves after two ticks, and the shards after six to ten. A slow leader costs every reply, and a change of leader only one pause.
 
 **Flapping.** A trouble goes on counting for 10 s after it ends, and that doubles up to ten minutes. The checks are green meanwhile, since the node does work. It takes shards at once if no other can.
 A new tenure used to begin with a blank fence, so a node that had just been fenced for slowness was handed shards again. It now begins with its condition, and a node that the roll call misses is handed none.
@@ -59,6 +59,20 @@ A new tenure used to begin with a blank fence, so a node that had just been fenc
 
 - A broken link moved the lead as soon as it showed. The nodes see one closed port at different ticks, so the lead went round. Now another node must have been spared it for 3 s.
 - "Every disk is too slow" took as long to clear as to show, 10 s.
+
+## Sooner
+
+`sick-leader` at full size had 4.29 s in its worst ten seconds, against 4. A node waited 2 s to withdraw, whether that was one sync or ten. It now waits for five of its syncs, and for 1.2 to 2 s.
+These are three seeds each, with 500 sessions on two threads of a busy machine, and syncs of 0.2 s. The counts are of 1,355 replies, by the wait for their session's next packet.
+
+| | the lead has moved | it withdraws | over 1 s | over 2 s | longest |
+| --- | --- | --- | --- | --- | --- |
+| before | 1.2 to 1.5 s | 2.4 to 2.6 s | 88 | 19 | 2.9 s |
+| five syncs | 1.5 | 1.7 | 64 | 4 | 3.8 |
+| and [calls that follow at once](restart.md#with-355000-keys) | 1.3 to 1.5 | 1.6 to 1.7 | 95 | 4 | 2.6 |
+
+Only the time of the withdrawal is beyond the noise. It has not been run at full size.
+A least wait of 1 s flapped: in the seeded test of a central node that is slow for a second each minute, that node withdrew four times.
 
 ## Not done
 

@@ -72,7 +72,9 @@ func (c runCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
+	opened := garbage.Opening(ctx)
 	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: archive, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Watched: true, Log: log})
+	opened()
 	if err != nil && ctx.Err() != nil { // it was stopped while it waited, which is no failure
 		return nil
 	}

@@ -24,6 +24,17 @@ func TestBoundSteersTheCollectorUntilItEnds(t *testing.T) {
 	testnet.Eventually(t, "Go's default to be back", func() bool { return percentNow() == 100 })
 }
 
+func TestAnOpeningNodeMayHaveMoreGarbageUntilItHasOpened(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	opened := Opening(t.Context())
+	testnet.Eventually(t, "the collector to be let off", func() bool { return percentNow() > 100 })
+	opened()
+	if percentNow() != 100 {
+		t.Error("it is left at", percentNow())
+	}
+}
+
 func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
 	c := crew{threads: 32, least: leastThreads, most: 32}
 	for _, step := range []struct {

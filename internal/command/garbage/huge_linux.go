@@ -12,19 +12,15 @@ import (
 	"example.org/wick/internal/base/when"
 )
 
-const (
-	hugePage = 2 << 20
-	// gatherEvery is seldom, since a stretch stays one page until the runtime gives part of it back.
-	gatherEvery = 10 * time.Second
-)
+const hugePage = 2 << 20
 
 // hugePages has the kernel back the heap with huge pages until ctx ends, unless GODEBUG has disablethp=1.
 // A node wakes with a cold cache, and then spends up to a tenth of its time on finding its pages.
-func hugePages(ctx context.Context, parts int) {
+func hugePages(ctx context.Context, parts int, every time.Duration) {
 	heap := uintptr(unsafe.Pointer(unsafe.SliceData(inTheHeap))) &^ (hugePage - 1)
 	for {
 		select {
-		case <-when.Beat(gatherEvery):
+		case <-when.Beat(every):
 		case <-ctx.Done():
 			return
 		}

@@ -2,9 +2,12 @@
 
 package garbage
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // hugePages needs Linux, as nodes do.
-func hugePages(context.Context, int) {}
+func hugePages(context.Context, int, time.Duration) {}
 
 func slackenTimers() {}

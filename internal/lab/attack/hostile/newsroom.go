@@ -57,7 +57,9 @@ func (s *deskSettings) serve() error {
 	if err != nil {
 		return err
 	}
+	opened := garbage.Opening(context.Background())
 	room, err := newsroom.Open(context.Background(), newsroom.Config{Intake: cfg})
+	opened()
 	if err != nil {
 		return err
 	}
