@@ -74,6 +74,10 @@ Each pair ran side by side, at a load of 70 to 180 on 32 cores, so compare only 
 We had guessed that the desks spent their time on requests that were given up. **They spent 28 to 30% on TLS handshakes.** A connection takes 32 requests, and Go's client dials another for each request that finds all full, and gives it up after 2 s.
 So the bound was taken back. Any script with thousands of requests at once can do the same: the desk does not ration handshakes.
 
+**That is not the whole cure.** In those pairs only 3,700 sessions had opened in time. With all 6,000, and the third row's program, the cell had not recovered 65 s after the starving ended: 18,000 requests failed, and no promise broke.
+Handshakes were down to 11%. The desks, still on their one core, took each other for dead twelve times, and seven times gave up their shards with no reason in the log. Each move loads the sessions again,
+and each failed request tries to write its outcome to the audit log. The bound was not tried on that run. Next we would try it again, and have a node that is itself behind wait longer before it takes another for dead.
+
 ## The desk, small and large
 
 One run each, on two busy cores.
