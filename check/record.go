@@ -69,6 +69,7 @@ const (
 	ready    = "ready"    // and the newsroom has its conversation
 	named    = "named"    // it has been told that editors know the conversation by the ID Text
 	knocked  = "knocked"  // a stranger is about to begin, and may leave before it is told that
+	reading  = "reading"  // a source is about to open on the connections of a reader that is open
 	ending   = "ending"   // it has asked for the session to end in good order
 	left     = "left"     // it has given up the session, and what that had not delivered
 	denied   = "denied"   // it was told that its codename is unknown
@@ -98,6 +99,7 @@ const (
 
 	bucketFile    = "bucket"     // while it is there, the bucket fails in the way that it names
 	returnFile    = "return"     // while it is there, sources keep dropping their folders and returning
+	readerFile    = "reader"     // once it is there, sources are readers between their sessions
 	greetFile     = "greet"      // an intake node writes to each session as soon as it learns of it
 	lastVisitFile = "last-visit" // no more visitors will be ordered
 	lateFile      = "late"       // the sources that begin late may do so

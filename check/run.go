@@ -37,7 +37,7 @@ type load struct {
 }
 
 type runCmd struct {
-	Seeds []string `arg:"" default:"80001,70001,60001-60003,30001-30007,5001-5010,7001-7005,2001-2017,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
+	Seeds []string `arg:"" default:"90001,80001,70001,60001-60003,30001-30007,5001-5010,7001-7005,2001-2017,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
 	Bin   string   `help:"A folder that 'check build' made. With it, neither Go nor the repository is needed."`
 	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
