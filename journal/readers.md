@@ -53,8 +53,18 @@ The source is a new session. Turning the reader's into one would save a round tr
 
 ## Measured
 
-`crowd` at a fortieth, on one cell, 30 relays and 12 gateways, with a warm-up of 120 s, on seven threads of a shared Xeon: 24,000 readers and 1,000 sources met every limit through the death of an intake node and a gateway.
-No reader ended, the sources' p99 was 1.94 s, and the three nodes took 0.45 cores and at most 263 MiB.
+Parts of `crowd`, on one cell and 30 relays, on a shared Xeon. In each an intake node and a gateway died, no reader ended, and every promise held.
+
+| readers | threads | openings a second | gateways | sources' p99 | their openings' p99 | a node's MiB | a gateway's MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 24,000 | 7 | 310 | 12 | **1.94 s** | 5.4 s | 263 | 213 |
+| 48,000 | 7 | 500 | 7 | 12.6 s | 46 s | 494 | 370 |
+| 9,600 | 2 | 100 | 12 | 3.8 s | 11 s | 349 | 165 |
+| the same again | 2 | 100 | 12 | 6.0 s | 19 s | 339 | 165 |
+
+Only the first met every limit. The other three were of a later commit, on a machine with a load of 50 to 160. In the two that we looked into, the threads were full from the first seconds, and the warm-up's backlog lasted into the run or through it.
+Even the first filled its threads while readers opened, which comes to some 20 ms for an opening, in all processes together. Once they were open it took 2 cores, and 3.3 in the surge and the deaths, with 3% more packets.
+**So openings, and not quiet readers, are what a crowd must be sized for.** We did not profile them.
 
 ## What it does not buy
 
