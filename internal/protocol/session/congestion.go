@@ -261,6 +261,14 @@ func (j *jam) observe(now time.Time, took, unloaded time.Duration) {
 	}
 }
 
+// answered is observe, for an answer that has come. A quick one after a long silence shows loss, and no jam.
+func (j *jam) answered(now time.Time, took, unloaded time.Duration) {
+	if took < 2*unloaded && j.roundTrip > 4*unloaded {
+		*j = jam{}
+	}
+	j.observe(now, took, unloaded)
+}
+
 func (j *jam) holds(now time.Time) bool {
 	if !now.Before(j.until) {
 		j.roundTrip = 0
