@@ -44,6 +44,8 @@ const (
 	MinCapacity = 4
 	// MaxCapacity bounds what an intake may advertise.
 	MaxCapacity = 4096
+	// PlainCapacity carries any burst of replies safely. What a stock has beyond that goes to speed.
+	PlainCapacity = 64
 	// MaxTarget is the most that a source keeps in stock, whatever the intake advertises.
 	MaxTarget = 192
 	// MaxSpan bounds the numbers from the oldest live block to the newest, and so the memory for

@@ -86,10 +86,13 @@ func threeSites() conditions {
 func models() map[string]model {
 	tight := lossy()
 	tight.config = IntakeConfig{Capacity: 16, BlocksPerReply: 2}
+	deep := lossy()
+	deep.config.Capacity = 128
 	all := map[string]model{
 		"newsday": {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail}},
 		// A fifth of newsday's traffic, with fewer of the sessions that have none.
 		"newsday-dense": {conditions: lossy(), sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
+		"deep-stock":    {conditions: deep, sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
 		"worst-minute":  {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
 		"blackout":      {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
 		"site-lost":     {conditions: threeSites(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{siteLost}},
@@ -139,6 +142,19 @@ func TestNewsdayStaysInItsBands(t *testing.T) {
 			if got := figures[name]; got < band[0] || got > band[1] {
 				t.Errorf("seed %d: %s is %.4g, outside %v", seed, name, got, band)
 			}
+		}
+	}
+}
+
+func TestADeepStockBuysSpeedForFewMorePackets(t *testing.T) {
+	if *seeds < usualSeeds {
+		t.Skip("this is a short run")
+	}
+	t.Parallel()
+	figures := models()["deep-stock"].run(t, 1<<32)
+	for name, most := range map[string]float64{"p99": 1.5, "blocks/message": 9.4, "receipts/s": 170} {
+		if got := figures[name]; got > most {
+			t.Errorf("%s is %.4g, over %v", name, got, most)
 		}
 	}
 }

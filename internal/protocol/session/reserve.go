@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/protocol/supply"
 )
 
-// reserveShare is the part of the capacity that is spent a pair at a time, unless the source is watching.
+// reserveShare is the part of a plain capacity that is spent a pair at a time, unless the source is watching.
 const reserveShare = 3.0 / 16
 
 // A reserve keeps one burst from taking the whole stock with it if it is lost. A source whose last snapshot showed a
@@ -23,7 +25,7 @@ func (r *reserve) lift() { *r = reserve{watched: true} }
 
 // shown takes the stock in a snapshot. The source overlooks a small shortfall.
 func (r *reserve) shown(held, full int) {
-	if full-held <= max(full/floorShare, minCopies) {
+	if float64(full-held) <= supply.Overlooked(full) {
 		r.watched = false
 	}
 }
@@ -40,20 +42,23 @@ func (r *reserve) size(full int) int {
 	if r.watched {
 		return 0
 	}
-	return int(float64(full) * reserveShare)
+	return int(float64(min(full, limits.PlainCapacity)) * reserveShare)
 }
+
+// reached reports whether the next pair would take from the reserve.
+func (r *reserve) reached(usable, full int) bool { return usable < r.size(full)+minCopies }
 
 // keeps returns how many of the usable blocks are not to be spent now.
 func (r *reserve) keeps(usable, full int) int {
-	if r.nextAt.IsZero() {
+	if r.nextAt.IsZero() && r.reached(usable, full) {
 		return min(r.size(full), usable) - minCopies
 	}
 	return r.size(full)
 }
 
-// spent takes what a flight has left. If that took a pair of the reserve, the next must wait.
+// spent takes what a flight has left. If that is only the reserve, the next pair must wait.
 func (r *reserve) spent(now time.Time, usable, full int, wait time.Duration) {
-	if usable < r.size(full) {
+	if r.reached(usable, full) {
 		r.nextAt = now.Add(wait)
 	}
 }
