@@ -78,7 +78,7 @@ func (l *Lookout) Back() (opened bool) {
 		l.openings++
 	}
 	l.weigh(opened)
-	l.watching = l.closed > 0 || l.strayed > 0 && !opened
+	l.watching = l.closed > 0 || l.strayed > 0
 	return opened
 }
 
@@ -93,6 +93,9 @@ func (l *Lookout) weigh(opened bool) {
 		l.lossy = lossyFor
 	default:
 		l.strayed = max(l.strayed, 1)
+	}
+	if opened {
+		l.strayed = 0
 	}
 	l.deficit = max(l.deficit-loopsPerReturn, 0)
 }
