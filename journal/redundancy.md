@@ -45,3 +45,19 @@ would give its gateways away. A message never takes more than a quarter of the s
 
 **Not tried.** A governor over all sessions could spend exactly 6.0 and reach about 1.73 s. It would couple
 sessions, for 4%.
+
+## A deep stock
+
+In the simulation, one seed each. Receipts are for 4,000 sessions.
+
+| each on top of the last | p99 | blocks a message | receipts a second |
+| --- | --- | --- | --- |
+| a capacity of 64 | 1.80 s | 5.5 | 160 |
+| 128, and 1.6 times the copies | 1.41 | 9.0 | 176 |
+| a refill begins at three tenths short, and goes on until full | 1.47 | 8.9 | 112 |
+| the reserve stays at 12 blocks | 1.41 | 9.1 | not measured |
+
+Five copies at once in a burst, a slower trickle, extra copies from a leaner stock, and no early receipt for a full supply each gained nothing.
+`deep-stock` at a tenth, for 90 s, gave 1.56 s on 8.75 blocks (seed 301).
+
+**The default stays 64.** An opening makes 203 blocks at 128, for 116, and openings are what overloads a machine. `layers` and `watcher` have not been run on ten copies.

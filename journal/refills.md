@@ -35,7 +35,8 @@ At a fifth (8,000 sessions, twelve relays a layer, 70 s of traffic, seed 101, on
 | after | 2.5 | none | 4.85, 13.4 | 3.43 |
 
 **What it costs.** With processors to spare, a storm is quicker: at 2,500 sessions on 150 relays, the 50 s round the fault had a p99 of 3.6 s before, and 6.2 s after. A burst now waits a round trip for its blocks.
-By estimate, one full run in ten or twenty still has a reply over 30 s. The simulation showed one: 14 working blocks and then four supplies were all lost.
+At full size the p99 was 4.9 s on one machine, and 3.5 s on nine. But there one session lost its whole stock and waited 50.6 s for a supply, for no cause that was shown. The simulation had one of 34 s, by plain bad luck.
+So survivors now stand in for one supply fewer, which by arithmetic makes that three times rarer. The figures above are from before that.
 
 **What it shows of a source** (argued). When it hurries depends on how many of its blocks passed the lost relays, which the service is told anyway, and on its slots. It never depends on its gateways:
 the sources that lost none could rest longer, and do not. The short forms of `outage`, `hoard` and `watcher` hold as before.

@@ -17,8 +17,8 @@ const (
 	thinShare = 2
 	// With less than one part in bareShare of its stock working, the intake may take all of it for [hopeless].
 	bareShare = 8
-	// longestGrace is the grace period of a source that lacks almost none of its first aid.
-	longestGrace = 28 * time.Second
+	// roundsGrace is the grace period that a whole round of first aid would earn.
+	roundsGrace = 28 * time.Second
 )
 
 // A grace is the time for which a quiet source with a dry stock does not hurry.
@@ -39,8 +39,9 @@ func (s *Supplier) survivors(c Conditions) int {
 	return held
 }
 
-// spared returns how many supplies of first aid the survivors stand in for.
-func (s *Supplier) spared(c Conditions) int { return s.survivors(c) / blocksPerSupply }
+// spared returns how many supplies of first aid the survivors stand in for. That is one fewer than they are worth, since
+// thousands of sessions may have to rely on them.
+func (s *Supplier) spared(c Conditions) int { return max(s.survivors(c)/blocksPerSupply-1, 0) }
 
 // planGrace works out the grace period. It grows with each survivor and each supply, so those most at risk hurry first.
 func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
@@ -55,7 +56,7 @@ func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
 		return
 	}
 	given := float64(s.survivors(c))/blocksPerSupply + float64(s.doubt.sent)
-	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * float64(longestGrace)))
+	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * float64(roundsGrace)))
 	if until.After(now) {
 		s.grace.until = until
 	}
