@@ -42,9 +42,9 @@ Up to three runs shared four cores, which were idle for 10 to 60% of most runs. 
 | 6963b9e3 | check 26457, 26498, 26503, 26512, 30144, 30145 | check 80001 |
 | 51b684c6 | record 7301 `cells`, 7302 `sites`, 7303 `cells-upgrade-restore`; check 26542, 26550, 26558, 26573, 26587, 26612, 60019, 80001, 90001 | |
 | 5d3471e1 | record 7304 `chores`; check 26551, 26567, 26578, 26581, 26617 | |
-| 0d1a6ba5, the last code | record 7401 `three`; check 26649 | |
+| 0d1a6ba5, the last code | record 7102 `sick`, 7401 `three`; check 26649, 26657, 60021, 90002 | |
 
-Record 4202, 4203 and 4506 had failed in [the tenth look](tenth-look.md). The other seeds were fresh. The attacks' short forms passed at 21901912, before readers and the last changes to refills.
+Record 4202, 4203 and 4506 had failed in [the tenth look](tenth-look.md). The other seeds were fresh. The attacks' short forms passed at 21901912, and in the CI on the last code.
 Not run: the record's `lone` shapes, `spool`, `twins`, `full`, `damage`, `large`, `salvage`, `upgrade`, `cells-restore` and `cells-chores`, and most of the check's.
 Of readers, only that they open and become sources under faults was checked (90001).
 
@@ -54,7 +54,7 @@ Of readers, only that they open and become sources under faults was checked (900
 | check 80001, a new trial | Blocks had just left the memory for the shelves. When all three shelves went back, two sessions of 215 waited a minute for a probe. | Mended: a few blocks stay in memory. The seed holds. |
 
 The record was wrong twice. It took the new sealed choices for parts left in the archive, which failed 7102 at e9181ecc. And its light sources could not send again what a conversion had held.
-Both are corrected. Nobody else has read those two changes, and `sick` was not run again.
+Both are corrected. Nobody else has read those two changes. 7102 then held.
 
 ## The planted bugs
 
