@@ -65,3 +65,11 @@ Now `trimLog` alone decides. While a voter is unheard, and for 30 s after, every
 It gives that up once the log is more to send than the spool, or passes 256 MiB, or ten minutes. The last keeps what has been deleted from lingering on a quiet line.
 
 With all nodes there, 24 MiB is kept, where it was 96. A follower with a slow disk must not be sent the spool, so the leader also keeps what the slowest lacks.
+
+## Two failures under the whole test suite
+
+A node that was stopped a fifth of a second after its start left with no witness, and could not start again. It had heard nobody yet, and so did not know that it was one of a bare majority. It now waits for the first signs of life.
+The test for that failed in eight runs of ten before, and in none of ten after.
+
+`wick cluster replace` failed once in seven runs, after a site's loss: a test write of the removal took over six seconds. **We did not find why.** The machine was overloaded, and etcd may also stand still while it closes its streams to a silent member.
+An operator's order is now given up to three times, and removing a node that is already out succeeds.

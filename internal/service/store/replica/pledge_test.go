@@ -155,3 +155,17 @@ func TestAWitnessThatHasRestartedVouchesForNothing(t *testing.T) {
 	openAside(t, configs[1])
 	expectWait(t, configs[1], configs[2].Address+" to answer")
 }
+
+func TestANodeThatIsStoppedBeforeItHasHeardTheOthersFindsAWitness(t *testing.T) {
+	t.Parallel()
+	nodes := startFaulty(t, create(t, 3))
+	nodes[2].Cut.Store(true)
+	nodes[1].updateRoll(func(roll *rollCall) {
+		clear(roll.others)
+		roll.ticks = 0
+	})
+	nodes[1].halt()
+	if !nodes[0].testify().Complete {
+		t.Error("it left with no witness, and so cannot start again")
+	}
+}

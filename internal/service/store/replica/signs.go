@@ -60,14 +60,26 @@ func (s *Replica) hears(m member) bool {
 	return s.signs.roll.hears(m.Address)
 }
 
-// awaitRoll returns once each other node has been heard again, or is missed. One may have gone a moment ago.
+// awaitRoll returns once each other node has been heard again, or is missed. One may have gone a moment ago,
+// and a node that has just started may not have heard any yet.
 func (s *Replica) awaitRoll() {
 	g := s.signs
 	g.mu.Lock()
 	since := g.roll.ticks
 	g.mu.Unlock()
-	for s.sleep(s.ctx, signEvery/5) == nil && !g.settledSince(since) {
+	for s.sleep(s.ctx, signEvery/5) == nil {
+		if g.settledSince(since) && !slices.ContainsFunc(votersOf(s.members()), s.awaitsFirstSign) {
+			return
+		}
 	}
+}
+
+func (s *Replica) awaitsFirstSign(m member) bool {
+	g := s.signs
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	unheard := m.Address != s.cfg.Address && g.roll.others[m.Address] == nil
+	return unheard && s.mayRun(m) && g.roll.ticks < mostPatience
 }
 
 func (g *signs) settledSince(tick int) bool {
