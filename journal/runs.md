@@ -396,3 +396,6 @@ An earlier run (e71ba26) stood still for ten seconds after the surge. [One sync 
 | | `newsday` | 72005 | never: 81,868 undelivered | | 9.3 | 3 | 3,911 |
 
 In the first seven, the warm-up's openings left a backlog that spoiled the first 15 to 90 s. Two runs never recovered. [Many sources](many-sources.md) has the feedbacks that were found.
+
+These replace three earlier rows. On machine B, in turn, `worst-minute` had a p99 of 1.92, 8.56 and 1.91 s at d0dd0ee (the second on a starved host), and 4.86, 4.62 and 5.04 at 6dc7c98.
+At 93b3e7d, on VMs, a real power cut of a whole cell of 10,000 sessions kept the slowest reply for 6.8 s.
