@@ -87,3 +87,8 @@ Six more had ceased to fit the code, and were fitted again.
 | The lab starts a warm-up's sessions in turn when it is short of processors. | No: that load is gentler, and a late session is given no messages. | Read a figure beside `sessions.late`. |
 | `TestAQuietSessionsBlocksOutliveEveryShelf`, which first waits for a fuller stock | Yes. | |
 | the transcript `aid-lost-whole` | Not in time: it runs for 14 s more, where 6 did, and the reply comes 5 s later. | The other transcripts that were written again were not read, nor was the slowing of the lab's editors. |
+
+## A second reading of the light sources
+
+4a881933 left the record weaker in two ways, which are not yet mended. `lightScreen` hides every replaced entry, where the real screen hides only missing or cancelled ones.
+And every failure of a light source is labelled `perhaps`, so P24 excuses a duplicate even of a message that is known not to have arrived.
