@@ -394,8 +394,15 @@ An earlier run (e71ba26) stood still for ten seconds after the surge. [One sync 
 | | `worst-minute` | 72003 | 2.02 | 6.8 | 6.6 | 0 | 36 |
 | | `blackout` | 72004 | 9.8 | 13.3 | 6.0 | 3 | 26 |
 | | `newsday` | 72005 | never: 81,868 undelivered | | 9.3 | 3 | 3,911 |
+| 6d32b169 | `site-lost` | 74000 | 3.20 | 20.0 | 7.1 | 0 | 17 |
+| | `site-lost` | 74002 | 3.26 | 22.9 | 7.0 | 0 | 69 |
+| | `site-lost` | 74004 | 3.20 | 16.3 | 6.9 | 0 | 75 |
+| 68d5824b | `newsday` | 74001 | 2.49 | 5.9 | 6.3 | 3 | 448 |
+| | `deep-stock`, before its extra copies | 74003 | 1.86 | 7.9 | 6.5 | 3 | 78 |
+| | `big-cell` | 74005 | never: 125,014 undelivered | | 10.4 | 3 | 136 |
 
-In the first seven, the warm-up's openings left a backlog that spoiled the first 15 to 90 s. Two runs never recovered. [Many sources](many-sources.md) has the feedbacks that were found.
+In the first seven, the warm-up's openings left a backlog that spoiled the first 15 to 90 s. Two runs never recovered. [Many sources](many-sources.md) has the feedbacks that were found. No run here has their mends.
+In `big-cell` the sources took 19.6 cores and made 68 million blocks, and the desks confirmed under half the replies.
 
 These replace three earlier rows. On machine B, in turn, `worst-minute` had a p99 of 1.92, 8.56 and 1.91 s at d0dd0ee (the second on a starved host), and 4.86, 4.62 and 5.04 at 6dc7c98.
 At 93b3e7d, on VMs, a real power cut of a whole cell of 10,000 sessions kept the slowest reply for 6.8 s.
