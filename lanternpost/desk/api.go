@@ -17,6 +17,7 @@ import (
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/search"
 )
 
 type conversationJSON struct {
@@ -49,7 +50,7 @@ func conversationOf(s newsroom.Summary, editor string) conversationJSON {
 	if !s.Restored.IsZero() {
 		restored = &restoredJSON{s.Restored, s.RestoredAt}
 	}
-	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
+	return conversationJSON{s.ID, search.Nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
 		preview(s.Preview), append([]string{}, s.Labels...), nameOf(s.Assignee), namesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored}
 }
 

@@ -22,6 +22,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/search"
 )
 
 const (
@@ -226,9 +227,9 @@ func TestAConversation(t *testing.T) {
 	must.Succeed(t, err)
 	must.Succeed(t, s.WaitSent(t.Context()))
 
-	c.await("/?view=unread", nickname(s.ID), true)
+	c.await("/?view=unread", search.Nickname(s.ID), true)
 	c.want(200, "GET", page, nil, "&lt;b&gt;harbour&lt;/b&gt; contract��[2J�", "Verified")
-	c.await("/?view=unread", nickname(s.ID), false)
+	c.await("/?view=unread", search.Nickname(s.ID), false)
 	c.want(200, "POST", page+"/file", url.Values{"do": {"unread"}})
 	c.want(200, "GET", page+"?shown=1", nil) // as the page that is being left does
 	if v, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil || v.Unread("ada") == 0 {
@@ -262,7 +263,7 @@ func TestAConversation(t *testing.T) {
 
 	c.want(204, "PATCH", api, map[string]any{"label": "port", "assignee": "ada"})
 	c.want(400, "PATCH", api, map[string]any{"assignee": "nobody"})
-	for _, path := range []string{"/?label=port", "/?view=mine", "/?q=HARBOUR+legal", "/?q=evil", "/?q=" + url.QueryEscape(nickname(s.ID))} {
+	for _, path := range []string{"/?label=port", "/?view=mine", "/?q=HARBOUR+legal", "/?q=evil", "/?q=" + url.QueryEscape(search.Nickname(s.ID))} {
 		c.await(path, `href="`+page, true)
 	}
 	c.await("/?q=harbour+airport", `href="`+page, false)
@@ -271,7 +272,7 @@ func TestAConversation(t *testing.T) {
 	c.want(200, "GET", api, nil)
 	c.want(204, "DELETE", api, nil)
 	c.want(404, "GET", page, nil)
-	c.await("/", nickname(s.ID), false)
+	c.await("/", search.Nickname(s.ID), false)
 	if log := c.want(200, "GET", "/audit", nil, "read", "downloaded", "wrote to the source", "deleted"); strings.Contains(log, "Which one") {
 		t.Error("a message is in the audit log")
 	}

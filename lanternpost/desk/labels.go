@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"example.org/wick/lanternpost"
@@ -21,7 +22,7 @@ func plainLabel(typed string) string {
 }
 
 func labelKey(label string) string {
-	return norm.NFKC.String(caseless.String(norm.NFKC.String(plainLabel(label))))
+	return norm.NFKC.String(cases.Fold().String(norm.NFKC.String(plainLabel(label))))
 }
 
 // spelling returns a label as it is among some, and whether it is.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/search"
 )
 
 // A browser may send a page or a field to its maker, to translate or to spell it, and keeps what was typed.
@@ -92,11 +93,11 @@ func TestLabelsAndNicknamesAreFoundHoweverTheyAreTyped(t *testing.T) {
 	ada.want(400, "PATCH", one, map[string]any{"label": strings.Repeat("я", 33)}, "32 of Russian")
 	ada.want(400, "POST", one+"/messages", map[string]any{"id": "1", "text": " \n\u00a0\u200b"}, "empty")
 
-	for _, typed := range []string{"urgent", bird(first.ID), shade(first.ID) + " harbour", first.ID.String()[:4]} {
+	for _, typed := range []string{"urgent", strings.Fields(search.Nickname(first.ID))[1], strings.Fields(search.Nickname(first.ID))[0] + " harbour", first.ID.String()[:4]} {
 		ada.want(200, "GET", "/?q="+url.QueryEscape(typed), nil, `href="/c/`+first.ID.String())
 		ada.want(400, "POST", "/bulk", url.Values{"do": {"spam"}, "all": {"on"}, "q": {typed}}, "Nothing was selected")
 	}
-	ada.lack("/?q=%22"+bird(first.ID)+"%22", `href="/c/`)
+	ada.lack("/?q=%22"+strings.Fields(search.Nickname(first.ID))[1]+"%22", `href="/c/`)
 	ada.want(204, "PATCH", one, map[string]any{"unlabel": "urgént", "spam": true})
 	ada.want(200, "GET", one, nil, `"labels":[]`)
 	ada.await("/?q=harbour", "Something in Spam", true)

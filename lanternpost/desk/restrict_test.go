@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/search"
 )
 
 // lack fails if a page has any of some texts.
@@ -43,7 +44,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 	bo.want(400, "PATCH", api, map[string]any{"assignee": "ada"}, "restricted")
 	bo.want(200, "GET", api, nil, `"assignee":"","editors":["bo","cy"]`)
 
-	secrets := []string{s.ID.String(), nickname(s.ID), "cabinet", "minister"}
+	secrets := []string{s.ID.String(), search.Nickname(s.ID), "cabinet", "minister"}
 	for node := range 2 {
 		c.at(node)
 		// Each answer is the one for a conversation that never was.
@@ -110,13 +111,13 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	cy.await("/?label=cabinet", "minister", true)
 	cy.await("/?q=minister", s.ID.String(), true)
 	cy.want(200, "GET", "/api/conversations?q=airport", nil)
-	cy.want(200, "GET", "/?view=spam&q="+url.QueryEscape(nickname(s.ID)), nil)
+	cy.want(200, "GET", "/?view=spam&q="+url.QueryEscape(search.Nickname(s.ID)), nil)
 
 	cy.await("/audit", "cabinet", true)
-	cy.want(200, "GET", "/audit", nil, nickname(s.ID), "cabinet", "searched (<bdi>minister")
+	cy.want(200, "GET", "/audit", nil, search.Nickname(s.ID), "cabinet", "searched (<bdi>minister")
 	ada.want(200, "GET", "/audit", nil, "(words withheld)", "labelled", "1 conversation deleted, or not yours to see")
 	for _, path := range []string{"/audit", "/api/audit"} {
-		ada.lack(path, s.ID.String(), nickname(s.ID), "early", "cabinet", "airport", "words_for")
+		ada.lack(path, s.ID.String(), search.Nickname(s.ID), "early", "cabinet", "airport", "words_for")
 	}
 	c.Stop(1)
 	ada.lack("/api/audit", s.ID.String(), "early")
@@ -125,7 +126,7 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	cy.want(204, "DELETE", api, nil)
 	cy.await("/", s.ID.String(), false)
 	ada.lack("/api/audit?action=labelled", "early")
-	ada.lack("/api/audit", s.ID.String(), "cabinet", "airport", nickname(s.ID))
+	ada.lack("/api/audit", s.ID.String(), "cabinet", "airport", search.Nickname(s.ID))
 	cy.want(200, "GET", "/api/conversations?q=railway", nil)
 	ada.want(200, "GET", "/audit", nil, "searched (<bdi>railway") // she has no secret any more
 }

@@ -18,6 +18,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/search"
 )
 
 func TestListsFollowTheFiling(t *testing.T) {
@@ -47,11 +48,11 @@ func TestASearchTakesNoBystanders(t *testing.T) {
 		"amber": false, "2027": false, "amber avocet 2028": false,
 		"amber avocet": true, "Amber Avocet 2027": true, id.String(): true,
 	} {
-		if parseSearch(typed).named(id) != want {
+		if search.Parse(typed).Names(id) != want {
 			t.Errorf("%q: want %t", typed, want)
 		}
 	}
-	if terms := parseSearch(`$$$ * ""`).terms; len(terms) > 0 {
+	if terms := search.Parse(`$$$ * ""`).Terms; len(terms) > 0 {
 		t.Errorf("terms that all would match: %v", terms)
 	}
 }
@@ -128,7 +129,7 @@ func TestSketchesChangeNoAnswer(t *testing.T) {
 	testnet.Eventually(t, "a deleted document's name leaves the sketch", func() bool {
 		s.sketch(d)
 		words, covered := d.sketches.get(d.catalogue.Card(one.ID), make([]byte, slotSize))
-		return covered == 3 && !words.mayHave(parseSearch("ledger").terms)
+		return covered == 3 && !words.mayHave(search.Parse("ledger").Terms)
 	})
 
 	must.Succeed(t, s.Rooms[0].Delete(t.Context(), one.ID))
@@ -183,7 +184,7 @@ func TestASearchGoesOnWhereItsPageEnded(t *testing.T) {
 }
 
 func TestWords(t *testing.T) {
-	got := slices.Collect(words("Über-Plan_2027.PDF\xff東京 x"))
+	got := slices.Collect(search.Words("Über-Plan_2027.PDF\xff東京 x"))
 	if want := []string{"uber", "plan", "2027", "pdf", "東", "京", "x"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
 	}
@@ -207,7 +208,7 @@ func FuzzStrangersText(f *testing.F) {
 		if plain := strings.NewReplacer(`"`, " ", "*", " ").Replace(s); !finds(plain, plain) || !finds(`"`+plain+`"`, plain) {
 			t.Error("a text does not find itself")
 		}
-		parseSearch(s)
+		search.Parse(s)
 		parseCursor(s)
 	})
 }

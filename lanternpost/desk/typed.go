@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"example.org/wick/lanternpost/invisible"
+	"example.org/wick/lanternpost/search"
 )
 
 func plainName(typed string) string {
@@ -24,6 +25,6 @@ func plainCode(typed string) string {
 		if !unicode.IsDigit(r) {
 			return -1
 		}
-		return valueOf(r)
+		return search.PlainDigit(r)
 	}, typed)
 }

@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/search"
 )
 
 // withToken returns an administrator who uses both the pages and the API.
@@ -231,7 +232,7 @@ func TestEditorsKeepAConversationWhoseSourceVoidsItsCodename(t *testing.T) {
 	api := "/api/conversations/" + s.ID.String()
 	version := ada.find(api, `"version":"([^"]+)"`)
 	must.Succeed(t, s.Void(t.Context()))
-	shown := ada.want(200, "POST", page+"/send", url.Values{"version": {version}, "id": {"1"}, "text": {"A draft"}}, nickname(s.ID), "has voided", "Not seen")
+	shown := ada.want(200, "POST", page+"/send", url.Values{"version": {version}, "id": {"1"}, "text": {"A draft"}}, search.Nickname(s.ID), "has voided", "Not seen")
 	if strings.Contains(shown, "returns") {
 		t.Error("the reply is said to wait for a return")
 	}

@@ -9,14 +9,15 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/search"
 )
 
 // finds is what a search does with one conversation: first its sketch, then its words.
 func finds(typed, text string) bool {
-	s := parseSearch(typed)
+	s := search.Parse(typed)
 	words := make(sketch, sketchSize)
 	words.add(text)
-	return words.mayHave(s.terms) && len(strike(s.terms, text)) == 0
+	return words.mayHave(s.Terms) && len(search.Strike(s.Terms, text)) == 0
 }
 
 func TestSearchIgnoresAccentsAndPlurals(t *testing.T) {

@@ -1,4 +1,4 @@
-package desk
+package search
 
 // What counts as the same word. Case and accents never count, nor does a plain plural, nor the keyboard that a letter or a
 // digit came from. A compound, such as "e-mail" or "1,200", counts both as its parts and as one word. Nothing says
@@ -97,8 +97,8 @@ func partsOf(compound string) []string {
 
 func joined(compound string) string { return strings.ReplaceAll(compound, joint, "") }
 
-// words yields the parts of a text's compounds.
-func words(text string) iter.Seq[string] {
+// Words yields the parts of a text's compounds.
+func Words(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for compound := range compounds(text) {
 			for _, part := range partsOf(compound) {
@@ -110,8 +110,8 @@ func words(text string) iter.Seq[string] {
 	}
 }
 
-// eachRoot calls fn with all that a text can be found by: the roots of its words, alone and joined to their neighbours in a compound.
-func eachRoot(text string, fn func(string)) {
+// EachRoot calls fn with all that a text can be found by: the roots of its words, alone and joined to their neighbours in a compound.
+func EachRoot(text string, fn func(string)) {
 	for compound := range compounds(text) {
 		if strings.IndexByte(compound, joint[0]) < 0 {
 			fn(root(compound))
@@ -146,8 +146,8 @@ func afterDigits(rest string) string {
 	return " "
 }
 
-// valueOf returns a digit of any script as one of ASCII. Unicode keeps each script's ten together, from zero.
-func valueOf(digit rune) rune {
+// PlainDigit returns a digit of any script as one of ASCII. Unicode keeps each script's ten together, from zero.
+func PlainDigit(digit rune) rune {
 	zero := digit
 	for unicode.IsDigit(zero - 1) {
 		zero--
@@ -193,7 +193,7 @@ func foldOne(character rune) string {
 		switch {
 		case unicode.Is(accents, r) && !unicode.IsPunct(r), invisible.Is(r) && unicode.In(r, unicode.Cf, unicode.Mn, unicode.Lo):
 		case unicode.IsDigit(r):
-			folded += string(valueOf(r))
+			folded += string(PlainDigit(r))
 		case unicode.In(r, unspaced...):
 			folded += " " + string(r) + " "
 		case unicode.IsLetter(r) || unicode.IsMark(r):

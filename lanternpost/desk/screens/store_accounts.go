@@ -1,0 +1,157 @@
+package screens
+
+import (
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+)
+
+// A Person is the latest holder of a name.
+type Person struct {
+	// ID names the person for good. It begins with the Name: see [NameOf].
+	ID, Name string
+	Admin    bool `json:",omitempty"`
+	// Removed says that the name is nobody's now, and Suspended that its holder needs a new invitation.
+	Removed, Suspended bool      `json:",omitempty"`
+	LastLogin          time.Time `json:",omitzero"`
+	// Version is what a form names of the account that its page showed.
+	Version string `json:",omitempty"`
+}
+
+// A Roster has everyone, by name.
+type Roster map[string]Person
+
+// Credentials are what an editor typed to sign in.
+type Credentials struct{ Name, Passphrase, Code string }
+
+// A Login is a sign-in.
+type Login struct {
+	Token   string
+	Expires time.Time
+	Editor  Person
+}
+
+// A Joining sets up an invited account. The code shows that the authenticator has the secret.
+type Joining struct{ Invitation, Version, Passphrase, Secret, Code string }
+
+// An Invitation lets someone set up an account. To ask for one takes only Name and Admin.
+type Invitation struct {
+	Name   string
+	Admin  bool
+	Issued time.Time
+	By     string // an editor's ID
+	Key    string // names it in an [AccountChange], and is of no use in its place
+}
+
+// An AccountChange is what an administrator does under People.
+type AccountChange struct {
+	// Do is "remove", "promote", "demote" or "settle", of a name, or "cancel", of an invitation's Key.
+	Do, Of  string
+	Version string // the account's, if it is known
+}
+
+// A Stranding is some conversations whose editors have all been removed.
+type Stranding struct {
+	Key, Names string
+	Count      int
+}
+
+// A HandOver restricts the conversations of a [Stranding]'s Key to one editor instead.
+type HandOver struct{ Key, Heir string }
+
+// A Reminder is how one channel's latest reminder stands.
+type Reminder struct {
+	Channel string
+	Due     time.Time
+	Sent    bool
+	Failure string
+}
+
+// Silence lists the cells that did not answer, in order.
+type Silence []wick.Cell
+
+// People is what administrators are shown of the newsroom.
+type People struct {
+	Roster      Roster
+	Invitations []Invitation
+	Stranded    []Stranding
+	Silent      Silence // cells that could not say what is stranded there
+	Reminders   []Reminder
+	// SourceAddress is the newsroom's, as sources give it to their programs.
+	SourceAddress string
+	// Warnings are the editors' program's own word.
+	Warnings []string `json:"-"`
+}
+
+// An AuditQuery picks lines of the audit log. It looks only at what the reader is shown, and so tells nothing more.
+type AuditQuery struct {
+	Editor       string // a name
+	Action       string // any part of one
+	Outcome      string
+	Conversation string
+	After        string // a cursor
+}
+
+// An AuditPage is some lines, newest first.
+type AuditPage struct {
+	Events []Event
+	Next   string
+	Silent Silence
+	Roster Roster
+	// Fingerprints are those of the sources of the conversations that the lines name. Only the editors' program knows them.
+	Fingerprints map[lanternpost.ID]lanternpost.ID `json:"-"`
+}
+
+// An Event is one line of the audit log, as a reader may see it.
+type Event struct {
+	Time          time.Time        `json:"time"`
+	From          string           `json:"from,omitempty"`
+	Action        string           `json:"action"`
+	Detail        string           `json:"detail,omitempty"`
+	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+	Outcome       string           `json:"outcome,omitempty"`
+	Reason        string           `json:"reason,omitempty"`
+	// Missed counts the conversations that an action on several is not known to have reached. NotDone names them.
+	Missed  int              `json:"missed,omitempty"`
+	NotDone []lanternpost.ID `json:"not_done,omitempty"`
+	Paged   bool             `json:"paged,omitempty"`
+	// Deleted counts the conversations that it no longer names, and Withheld those that this reader is not shown.
+	Deleted  int    `json:"deleted,omitempty"`
+	DayOnly  bool   `json:"day_only,omitempty"`
+	Withheld int    `json:"withheld,omitempty"`
+	Editor   string `json:"editor,omitempty"`
+	EditorID string `json:"editor_id,omitempty"`
+}
+
+// A Window is a stretch of time in which sessions opened. It includes Since, and not Until.
+type Window struct {
+	Since time.Time `json:"since"`
+	Until time.Time `json:"until"`
+}
+
+// Leavings counts what opened in a window. Each session is in one of the first five counts.
+type Leavings struct {
+	Window
+	Idle   int `json:"idle"`   // sessions with no conversation
+	Empty  int `json:"empty"`  // conversations in which nothing was sent
+	Spam   int `json:"spam"`   // those that an editor has marked so
+	Unread int `json:"unread"` // those that no editor has opened. A real tip could be among them.
+	Kept   int `json:"kept"`   // those that an editor has read, labelled, assigned or written in
+	// Bytes is about how much the sources of the spam and the unread have sent in messages.
+	Bytes     int64 `json:"bytes"`
+	Documents int   `json:"documents"` // likewise
+}
+
+// A Purge deletes what is idle, empty or spam in its window.
+type Purge struct {
+	Window
+	// Unread deletes the unread as well.
+	Unread bool `json:"unread"`
+}
+
+// Purged is what a Purge deleted.
+type Purged struct {
+	Sessions      int `json:"sessions"` // that had no conversation
+	Conversations int `json:"conversations"`
+}

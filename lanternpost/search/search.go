@@ -1,0 +1,201 @@
+// Package search says which texts an editor's search finds. It keeps no index: the desk and the editors' program each have their own.
+package search
+
+import (
+	"slices"
+	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+)
+
+// A Search is what an editor typed, ready to be matched.
+type Search struct {
+	// Terms must all be found. A search with none, such as "$$$", finds nothing.
+	Terms []Term
+	named func(lanternpost.ID) bool
+	// ByName also finds terms in a conversation's labels and nickname. It is not for what is then marked or deleted
+	// unseen: a flood of "silver" would take real tips with it.
+	ByName bool
+	// inNicknames says that some nickname has one of the terms. Mostly none does, and then none need be tried.
+	inNicknames bool
+}
+
+// A Term is what must be found in some entry, once that is flattened. It has two wordings: as typed, and with its compounds joined.
+type Term struct {
+	Wordings [2]Wording
+	Exact    bool // its words keep their endings
+	quoted   bool
+}
+
+// A Wording is one way to write a term.
+type Wording struct {
+	text  string
+	Roots []string // that [EachRoot] gives of any text that has it
+}
+
+func wordingOf(exact bool, words ...string) (r Wording) {
+	r.text = " "
+	for _, word := range words {
+		r.Roots = append(r.Roots, root(word))
+		if !exact {
+			word = root(word)
+		}
+		r.text += word + " "
+	}
+	return r
+}
+
+// exactly returns the term for a text's words, in their order and with their endings.
+func exactly(text string) (t Term, some bool) {
+	var whole []string
+	for compound := range compounds(text) {
+		whole = append(whole, joined(compound))
+	}
+	return Term{Wordings: [2]Wording{wordingOf(true, slices.Collect(Words(text))...), wordingOf(true, whole...)}, Exact: true}, len(whole) > 0
+}
+
+// Flatten returns a text's roots, or else its words in both wordings, with a space on either side of each.
+func Flatten(text string, exact bool) string {
+	var flat strings.Builder
+	flat.Grow(len(text) + 2)
+	add := func(word string) {
+		flat.WriteString(word)
+		flat.WriteByte(' ')
+	}
+	add("")
+	if !exact {
+		EachRoot(text, add)
+		return flat.String()
+	}
+	all := slices.Collect(compounds(text))
+	for _, compound := range all {
+		add(strings.Join(partsOf(compound), " "))
+	}
+	add("\n")
+	for _, compound := range all {
+		add(joined(compound))
+	}
+	return flat.String()
+}
+
+// plainQuotes undoes what phones, and some keyboards, make of a quotation mark.
+var plainQuotes = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`, "«", `"`, "»", `"`)
+
+// Parse reads what an editor typed.
+func Parse(typed string) Search {
+	s := Search{named: namedBy(slices.Collect(Words(typed)))}
+	// Between plain quotes, any others are the phrase's own.
+	unquoted := s.takePhrases(typed)
+	for _, part := range unquoted {
+		s.addWords(s.takePhrases(plainQuotes.Replace(part)))
+	}
+	others := Strike(slices.Clone(s.Terms), strings.Join(slices.Concat(shades, birds), " "))
+	s.inNicknames = len(others) < len(s.Terms) || slices.ContainsFunc(others, Term.mayBeDigits)
+	return s
+}
+
+// mayBeDigits reports that the term could be found in the end of a nickname.
+func (t Term) mayBeDigits() bool {
+	return slices.ContainsFunc(t.Wordings[:], func(w Wording) bool { return strings.Trim(w.text, " 0123456789abcdef") == "" })
+}
+
+// takePhrases adds what stands between quotes, and returns the rest.
+func (s *Search) takePhrases(typed string) (unquoted []string) {
+	for i, part := range strings.Split(typed, `"`) {
+		if quoted := i%2 == 1; quoted {
+			s.addPhrase(part)
+		} else {
+			unquoted = append(unquoted, part)
+		}
+	}
+	return unquoted
+}
+
+func (s *Search) addPhrase(text string) {
+	if t, some := exactly(text); some {
+		t.quoted = true
+		s.Terms = append(s.Terms, t)
+	}
+}
+
+func (s *Search) addWords(parts []string) {
+	for _, part := range parts {
+		var plain []string
+		for field := range strings.FieldsSeq(part) {
+			start, some := exactly(field)
+			if !some || !strings.HasSuffix(field, "*") {
+				plain = append(plain, field)
+				continue
+			}
+			for i, r := range start.Wordings {
+				start.Wordings[i] = Wording{text: strings.TrimSuffix(r.text, " ")}
+			}
+			s.Terms = append(s.Terms, start)
+		}
+		// Each part of a compound must be somewhere, unless the whole is.
+		for compound := range compounds(strings.Join(plain, " ")) {
+			whole := wordingOf(false, joined(compound))
+			for _, word := range partsOf(compound) {
+				s.Terms = append(s.Terms, Term{Wordings: [2]Wording{wordingOf(false, word), whole}})
+			}
+		}
+	}
+}
+
+// In reports whether the term is in a text, as [Flatten] gives that for the term's Exact.
+func (t Term) In(flat string) bool {
+	return strings.Contains(flat, t.Wordings[0].text) || strings.Contains(flat, t.Wordings[1].text)
+}
+
+// Strike returns the terms that a text does not have, in their own memory.
+func Strike(terms []Term, text string) []Term {
+	var exact, roots string
+	return slices.DeleteFunc(terms, func(t Term) bool {
+		flat := &roots
+		if t.Exact {
+			flat = &exact
+		}
+		if *flat == "" {
+			*flat = Flatten(text, t.Exact)
+		}
+		return t.In(*flat)
+	})
+}
+
+// namedBy returns a test of whether terms are a conversation's ID, or its nickname with or
+// without the digits.
+func namedBy(terms []string) func(lanternpost.ID) bool {
+	typed := strings.Join(terms, " ")
+	var whole lanternpost.ID
+	if whole.UnmarshalText([]byte(typed)) == nil {
+		return func(id lanternpost.ID) bool { return id == whole }
+	}
+	return func(id lanternpost.ID) bool {
+		sameWords := len(terms) >= 2 && strings.EqualFold(terms[0], shade(id)) && strings.EqualFold(terms[1], bird(id))
+		if !sameWords {
+			return false
+		}
+		return len(terms) == 2 || strings.EqualFold(typed, Nickname(id))
+	}
+}
+
+// BeyondName returns the terms that a conversation's own words must have, in their own memory. A phrase is always among them.
+// named is what its nickname comes from.
+func (s Search) BeyondName(named lanternpost.ID, labels filing.Names) []Term {
+	if !s.inNicknames && labels == "" {
+		return slices.Clone(s.Terms)
+	}
+	var loose, missing []Term
+	for _, t := range s.Terms {
+		if s.ByName && !t.quoted {
+			loose = append(loose, t)
+		} else {
+			missing = append(missing, t)
+		}
+	}
+	return append(Strike(loose, Nickname(named)+" "+string(labels)), missing...)
+}
+
+// Names reports whether the search is an ID, or that ID's nickname.
+func (s Search) Names(id lanternpost.ID) bool { return s.named(id) }
