@@ -8,21 +8,20 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"filippo.io/age"
 
 	"example.org/wick/internal/base/version"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // MaxRecipients keeps a sealed document's header small. Each costs about 100 bytes.
 const MaxRecipients = 16
 
-// Version 2 may name post-quantum and hardware keys. A masthead with neither is still written as version 1.
-var (
-	mastheadFormat = version.Format{Name: "masthead", Oldest: 1, Newest: 2}
-	plainMasthead  = version.Format{Name: "masthead", Newest: 1}
-)
+// Version 2 may name post-quantum and hardware keys, and version 3 has Sealing. A masthead is written as the earliest that will do.
+var mastheadFormat = version.Format{Name: "masthead", Oldest: 1, Newest: 3}
 
 // ErrUnsealed means that the newsroom has named no key to seal to.
 var ErrUnsealed = errors.New("the newsroom's masthead names no key to seal to: add one with `lanternpost-desk masthead`")
@@ -36,6 +35,26 @@ type Masthead struct {
 	// Recipients are age public keys: "age1…", "age1pq1…", "age1tag1…" or "age1tagpq1…". Any one of their holders can open a sealed document.
 	// If there are none, documents are not sealed, and a server can read them.
 	Recipients []string `json:"recipients,omitempty"`
+	// Sealing is set if messages and documents' names are sealed from end to end. Otherwise a server can read them.
+	Sealing *Sealing `json:"sealing,omitempty"`
+}
+
+// Sealing is what the root says of a newsroom that seals its messages.
+type Sealing struct {
+	// Recovery is the key in the safe, which opens every conversation.
+	Recovery sealing.Identity `json:"recovery"`
+	// Converted is the last day on which the newsroom ran unsealed, or zero if it never did.
+	Converted time.Time `json:"converted,omitzero"`
+	// Documents has, by team number, the age recipients that take the place of the masthead's for that team.
+	Documents map[uint16][]string `json:"documents,omitempty"`
+}
+
+// ForTeam returns the masthead with the recipients of a team's documents.
+func (m Masthead) ForTeam(team uint16) Masthead {
+	if m.Sealing != nil && len(m.Sealing.Documents[team]) > 0 {
+		m.Recipients = m.Sealing.Documents[team]
+	}
+	return m
 }
 
 // ParseMasthead reads a card's content. An empty one gives the zero Masthead.
@@ -60,22 +79,35 @@ func (m Masthead) Marshal() ([]byte, error) {
 		return nil, err
 	}
 	text, err := json.Marshal(m)
-	format := plainMasthead
-	if m.NeedsNewPrograms() {
-		format = mastheadFormat
+	return append([]byte{m.version()}, text...), err
+}
+
+func (m Masthead) version() byte {
+	switch {
+	case m.Sealing != nil:
+		return 3
+	case slices.ContainsFunc(m.Recipients, func(text string) bool { return recipientKind(text) != "age" }):
+		return 2
 	}
-	return append(format.Append(nil), text...), err
+	return 1
 }
 
 func (m Masthead) check() error {
 	if !utf8.ValidString(m.Name) || len(m.Name) > MaxName {
 		return fmt.Errorf("a newsroom's name is up to %d bytes of UTF-8: shorten it", MaxName)
 	}
-	if len(m.Recipients) > MaxRecipients {
-		return fmt.Errorf("a masthead takes up to %d recipients: remove some", MaxRecipients)
+	if _, err := m.recipients(); err != nil || m.Sealing == nil {
+		return err
 	}
-	_, err := m.recipients()
-	return err
+	if err := m.Sealing.Recovery.Check(); err != nil {
+		return fmt.Errorf("the recovery key: %w", err)
+	}
+	for team := range m.Sealing.Documents {
+		if _, err := m.ForTeam(team).recipients(); err != nil {
+			return fmt.Errorf("the documents of team %d: %w", team, err)
+		}
+	}
+	return nil
 }
 
 // WordsIn returns the greeting that suits a language best, and the tag of the one that it is in.

@@ -31,7 +31,7 @@ func TestAMastheadThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
 			t.Errorf("a reader of %s is given %s", language, got)
 		}
 	}
-	if _, err := ParseMasthead(append([]byte{3}, card[1:]...)); !errors.Is(err, version.ErrNewer) {
+	if _, err := ParseMasthead(append([]byte{4}, card[1:]...)); !errors.Is(err, version.ErrNewer) {
 		t.Errorf("a newer one: %v", err)
 	}
 	for _, bad := range []string{string(card[:len(card)-1]), "\x01" + `{"recipients":["age1"]}`} {

@@ -46,6 +46,9 @@ func parseRecipient(text string) (r age.Recipient, err error) {
 func recipientKind(text string) string { return text[:max(strings.LastIndex(text, "1"), 0)] }
 
 func (m Masthead) recipients() (all []age.Recipient, err error) {
+	if len(m.Recipients) > MaxRecipients {
+		return nil, fmt.Errorf("a masthead takes up to %d recipients: remove some", MaxRecipients)
+	}
 	quantum := 0
 	for i, text := range m.Recipients {
 		r, err := parseRecipient(text)
@@ -63,15 +66,8 @@ func (m Masthead) recipients() (all []age.Recipient, err error) {
 	return all, nil
 }
 
-// NeedsNewPrograms reports whether the masthead names a kind of key that the programs of its first version do not know.
-func (m Masthead) NeedsNewPrograms() bool {
-	for _, text := range m.Recipients {
-		if recipientKind(text) != "age" {
-			return true
-		}
-	}
-	return false
-}
+// NeedsNewPrograms reports whether the masthead has something that the programs of its first version do not know.
+func (m Masthead) NeedsNewPrograms() bool { return m.version() > 1 }
 
 // SealedSize returns how many bytes [Masthead.Seal] makes of so many.
 func (m Masthead) SealedSize(plain int64) (int64, error) {

@@ -109,7 +109,9 @@ func (r *reader) frame(kind byte) Frame {
 	case kindElsewhere:
 		return Elsewhere{r.byte(), r.byte()}
 	case kindGap:
-		return Gap{r.bit()}
+		sort := r.byte()
+		r.require(sort <= 2)
+		return Gap{sort == 1, sort == 2}
 	case kindProbe:
 		return Probe{}
 	case kindRestored:
@@ -226,9 +228,15 @@ func (r *reader) ask() (a Ask) {
 
 func (s State) appendBody(b []byte) []byte     { return s.Fate.append(s.Span.append(b)) }
 func (e Elsewhere) appendBody(b []byte) []byte { return append(b, e.Cell, e.Shard) }
-func (g Gap) appendBody(b []byte) []byte       { return append(b, bit(g.Unavailable)) }
 func (Probe) appendBody(b []byte) []byte       { return b }
 func (c Cancel) appendBody(b []byte) []byte    { return order.AppendUint64(b, uint64(c.ID)) }
+
+func (g Gap) appendBody(b []byte) []byte {
+	if g.Unavailable {
+		return append(b, 1)
+	}
+	return append(b, 2*bit(g.Stored))
+}
 
 func (w Welcome) appendBody(b []byte) []byte {
 	b = append(append(b, w.Conversation[:]...), bit(w.Withheld))

@@ -22,7 +22,7 @@ var (
 		Entry{ID: 5, Kind: 99, Format: 7},
 		Ask(nil), Ask{{1, 2}, {9, 65535}},
 		State{Span{3, 1}, Fate{Verdict: Verified, Deleted: true}},
-		Welcome{[16]byte{1}, true, 2, 3}, Unknown{7, noon, true}, Unknown{}, Elsewhere{7, 63}, Gap{true}, Probe{}, Restored{5, noon},
+		Welcome{[16]byte{1}, true, 2, 3}, Unknown{7, noon, true}, Unknown{}, Elsewhere{7, 63}, Gap{Unavailable: true}, Probe{}, Restored{5, noon},
 		Choice{Option: NoHistory}, Choice{Void, 8}, Cancel{2},
 	}
 	longest = []Frame{

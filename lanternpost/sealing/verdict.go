@@ -1,0 +1,174 @@
+package sealing
+
+// Who may write what, and what a good entry changes.
+
+import (
+	"math"
+	"slices"
+)
+
+// A Verdict says how far an entry can be trusted. Its number is stored.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Plain    Verdict = iota // it was never sealed, so the newsroom's servers could have written it
+	Verified                // it is the source's, or a member of the audience signed it
+	Former                  // an editor signed it who is not in the audience now; show its text only on request
+	NoKey                   // it is sealed to a key that this program does not have
+	Forged                  // or damaged
+	Stored                  // as Plain, but a desk has encrypted it since
+)
+
+// String returns the verdict's name in the API.
+func (v Verdict) String() string {
+	return [...]string{"plain", "verified", "former", "no_key", "forged", "stored", "unknown"}[min(v, Stored+1)]
+}
+
+// Good reports whether such an entry's text is shown. Any other is to be judged again when a list, a key or a share comes.
+func (v Verdict) Good() bool { return v == Plain || v == Verified || v == Stored }
+
+// Revise returns what a saved verdict comes to now. An entry that was never sealed is forged once a later entry
+// shows that the conversation began sealed.
+func (s *State) Revise(v Verdict) Verdict {
+	if s.BeganSealed && (v == Plain || v == Stored) {
+		return Forged
+	}
+	return v
+}
+
+// Take judges a letter, and has the thread learn what a good one says.
+func (th *Thread) Take(t *Trust, l Letter) Opened {
+	switch {
+	case l.format != FormatSealed && !th.mayBePlain(t, l.kind):
+		return l.refuse(Forged).contents
+	case l.Verdict != Verified:
+		return l.contents
+	}
+	l.Verdict = th.judge(t, &l)
+	switch l.Verdict {
+	case Forged:
+		return l.refuse(Forged).contents
+	case Verified:
+		th.learn(t, &l)
+	}
+	// A wrong key opens nothing, so those of an editor who has left since are as good as any.
+	if l.kind == KindShare {
+		th.takeShare(l.Text)
+	}
+	return l.contents
+}
+
+func (s *State) mayBePlain(t *Trust, kind Kind) bool {
+	switch {
+	case t.Converted.IsZero() || s.BeganSealed || kind > KindNote:
+		return false
+	case kind.FromSource():
+		return !s.SourceSeals
+	}
+	return !s.EditorsSeal
+}
+
+// judge gives the verdict on a letter whose signature is sound.
+func (th *Thread) judge(t *Trust, l *Letter) Verdict {
+	anchor := th.anchor()
+	standsIn := l.Anchor == th.standIn && th.role != Source && l.kind != KindReply
+	switch {
+	case anchor != Fingerprint{} && l.Anchor != anchor && !standsIn, th.role == Source && !reachesSource(l.kind):
+		return Forged
+	case l.kind.FromSource() && l.Signer.Fingerprint() == l.Anchor:
+		return Verified
+	case l.kind.FromSource() || l.beganSealed:
+		return Forged
+	case l.Signer == t.Recovery && Recovery.writes(l.kind):
+		return Verified
+	case l.kind == KindAudience && th.maySetAudience(t, l.Signer), th.Admits(t, l.Signer):
+		return Verified
+	case t.knows(l.Signer):
+		return Former
+	}
+	return Forged
+}
+
+// maySetAudience does not ask whether the signer is still an editor, since whoever hands a conversation over often leaves
+// before its source has heard. That gives the signer nothing: only present members of the team are ever sealed to, or believed.
+func (s *State) maySetAudience(t *Trust, signer Identity) bool {
+	if s.Restricted() {
+		return slices.Contains(s.Audience.Named, signer)
+	}
+	return t.knows(signer)
+}
+
+func (th *Thread) learn(t *Trust, l *Letter) {
+	if th.role != Source && l.Anchor != th.standIn {
+		th.Anchor = l.Anchor
+	}
+	if th.role != Source && l.kind.FromSource() {
+		th.Source = l.Signer
+	}
+	chosenAgain := l.Team != 0 && l.Serial >= th.Audience.Serial
+	if (!th.Fixed || chosenAgain) && (l.kind == KindMessage || l.kind == KindDocument) {
+		th.Team = l.Team
+		th.Fixed = true
+	}
+	th.BeganSealed = th.BeganSealed || l.beganSealed
+	th.SourceSeals = th.SourceSeals || l.kind == KindMessage
+	th.EditorsSeal = th.EditorsSeal || l.kind == KindReply
+	switch l.kind {
+	case KindAudience:
+		l.Applied = th.setAudience(t, l)
+		return
+	case KindMessage, KindReply, KindNote:
+		th.Follow(l.kind, l.Name, l.Parents)
+	}
+	th.Seen = max(th.Seen, l.Serial)
+	l.Wider = th.Restricted() && slices.ContainsFunc(l.Recipients, func(id KeyID) bool { return th.shutsOut(t, id) })
+}
+
+func (s *State) shutsOut(t *Trust, id KeyID) bool {
+	has := func(editor Identity) bool { return editor.Key().ID() == id }
+	return !has(t.Recovery) && !slices.ContainsFunc(s.Audience.Named, has)
+}
+
+// An editor may raise the audience's serial by editorStep, which allows for entries that a restore has lost. Without a
+// bound, an editor could take the last serial and never be shut out. The safe steps past any that it has not been shown.
+const (
+	editorStep   = 64
+	recoveryStep = 1 << 16
+)
+
+func (th *Thread) nextSerial() uint32 {
+	standing := uint64(th.Audience.Serial)
+	next := min(max(standing, uint64(th.Seen))+1, standing+editorStep)
+	if th.role == Recovery {
+		next = standing + recoveryStep
+	}
+	return uint32(min(next, math.MaxUint32))
+}
+
+func (s *State) setAudience(t *Trust, l *Letter) (applied bool) {
+	recovery := l.Signer == t.Recovery
+	if l.Serial <= s.Audience.Serial || !recovery && l.Serial-s.Audience.Serial > editorStep {
+		return false
+	}
+	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: parseAudience(l.Text)}
+	s.Seen = 0
+	if recovery {
+		s.Team = l.Team
+		s.Fixed = true
+	}
+	return true
+}
+
+func (s *State) takeShare(text []byte) {
+	had := make(map[Shared]bool, len(s.Shares))
+	for _, shared := range s.Shares {
+		had[shared] = true
+	}
+	s.Shares = slices.Clip(s.Shares) // a copy of the state may have the same array
+	for pair := range slices.Chunk(text, sharedSize) {
+		if shared := (Shared{Salt(pair), EntryKey(pair[len(Salt{}):])}); !had[shared] {
+			s.Shares = append(s.Shares, shared)
+		}
+	}
+}
