@@ -44,7 +44,7 @@ func (s *source) inherit(cfg Config) error {
 	case !bytes.Equal(saved[addressKey], s.address[:]):
 		return fmt.Errorf("%s holds no session with this service: name another as the earlier folder", cfg.Earlier)
 	}
-	for _, key := range []string{gatewaysKey, absencesKey, drawKey, replacementsKey, charterKey} {
+	for _, key := range []string{gatewaysKey, absencesKey, drawKey, replacementsKey, charterKey, delegatedKey} {
 		if saved[key] != nil {
 			s.lessons.put(key, saved[key])
 		}

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
@@ -86,12 +85,6 @@ func (n *Node) handshakeKeys() (keys []hpke.PrivateKey) {
 		keys = append(keys, c.handshakes[*inUse])
 	}
 	return append(keys, c.handshakes[c.certificate.Handshake])
-}
-
-// Card returns the card that sources see, or the one in this node's file if that is later.
-func (n *Node) Card() wick.Card {
-	latest := n.neighbours.latestCharter()
-	return wick.Card{Serial: latest.CardSerial, Text: slices.Clone(latest.Card)}
 }
 
 // refusal says why sources send this node nothing, and what to do, or is empty. Like them it goes by the view.

@@ -63,10 +63,23 @@ const (
 	// These stand in for an entry that the newsroom cannot read: for good, or while its archive is down.
 	Lost
 	Unavailable
+	// These are always sealed, and are not shown. An Audience says who is to read, and a Share gives them the keys of earlier entries.
+	Audience
+	Share
+)
+
+// A Format says how to read an entry's Text.
+type Format uint8
+
+// The formats.
+const (
+	Plain      = Format(format.Plain)
+	SealedBody = Format(format.Sealed) // signed and encrypted by its writer
+	StoredBody = Format(format.Stored) // written plain, and encrypted later by the newsroom
 )
 
 func (k Kind) String() string {
-	return [...]string{"source", "editor", "document", "note", "lost", "unavailable"}[min(k, Unavailable)]
+	return [...]string{"source", "editor", "document", "note", "lost", "unavailable", "audience", "share"}[min(k, Share)]
 }
 
 // An Entry is one item in a conversation's history, at either end.
@@ -88,6 +101,9 @@ type Entry struct {
 	// Neither leaves the sender's end.
 	ID     string `json:",omitempty"`
 	Author string `json:",omitempty"`
+	// Format is the one in which it travelled. At the newsroom, any but Plain has its whole body in Text, even a
+	// document, whose Name is then empty.
+	Format Format `json:"-"`
 	// Text is a message's bytes, which need not be valid UTF-8.
 	Text     []byte    `json:",omitempty"`
 	Document *Document `json:",omitempty"`

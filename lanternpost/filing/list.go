@@ -34,6 +34,7 @@ func (names Names) Has(name string) bool {
 type Filing struct {
 	Assignee        string
 	Labels, Editors Names
+	Teams           Teams
 	// Readers have read all that has arrived.
 	Readers Names
 	// The source has sent something; it has sent a document; the history has any entry at all.
@@ -62,8 +63,8 @@ func (s *Summary) Filing() Filing {
 	}
 	slices.Sort(readers)
 	return Filing{
-		Assignee: s.Assignee, Labels: namesOf(s.Labels), Editors: namesOf(s.Editors), Readers: namesOf(readers),
-		Arrived: s.Arrived > 0, Documents: s.Count[lanternpost.Upload] > 0, Begun: s.Entries > 0,
+		Assignee: s.Assignee, Labels: namesOf(s.Labels), Editors: namesOf(s.Editors), Readers: namesOf(readers), Teams: teamsOf(s.Teams),
+		Arrived: s.Arrived > 0, Documents: s.Count[lanternpost.Upload] > 0, Begun: s.Entries > s.Unshown,
 		Written: s.written(), Spam: s.Spam, TakenUp: s.TakenUp(),
 	}
 }

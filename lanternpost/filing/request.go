@@ -1,5 +1,7 @@
 package filing
 
+import "example.org/wick/lanternpost"
+
 // A Message is what an editor writes.
 type Message struct {
 	// ID makes a retry safe: within a conversation, only the first message with
@@ -9,6 +11,13 @@ type Message struct {
 	Text   []byte
 	// Note keeps it in the newsroom.
 	Note bool
+
+	// Entry, unless it is zero, says that Text is a sealed body, and is the ID that its writer has signed.
+	Entry lanternpost.EntryID `json:",omitempty"`
+	// Kind may make a sealed message an Audience or a Share. If it is zero, Note decides.
+	Kind lanternpost.Kind `json:",omitempty"`
+	// Editors is as in a [Change], and is applied in the same step. Only an Audience may have it.
+	Editors *[]string `json:",omitempty"`
 }
 
 // OnlyOpened, as a [Change]'s Read, says that the editor has looked, and could be shown nothing that is new.

@@ -23,6 +23,8 @@ type Summary struct {
 	// Entries is the length of its history, and Count the number of each kind.
 	Entries int
 	Count   [lanternpost.Note + 1]int
+	// Unshown counts the entries of the kinds Audience and Share, which have positions too.
+	Unshown int `json:",omitempty"`
 	// Filed is about how many bytes of the spool the source's messages take.
 	Filed int64 `json:",omitempty"`
 	// Arrived counts the source's messages and documents, and Read how many of them each editor has seen.
@@ -56,6 +58,20 @@ type Summary struct {
 	// Whatever either side had added after those is lost.
 	Restored   time.Time `json:",omitzero"`
 	RestoredAt int       `json:",omitempty"`
+
+	// Keyed says that the source has sent something sealed.
+	Keyed bool `json:",omitempty"`
+	// Introduction is kept until the source has sent a sealed message.
+	Introduction Introduction `json:",omitzero"`
+	// Teams are those that the source's entries, or an Audience, were sealed to. Only their members may see the
+	// conversation. That is no restriction: see [Summary.TeamsAdmit].
+	Teams []uint16 `json:",omitempty"`
+}
+
+// An Introduction is the sealed entry by which editors learn the key of a source that has yet to write.
+type Introduction struct {
+	ID   lanternpost.EntryID
+	Body []byte
 }
 
 // Restricted reports that only some editors may see the conversation.

@@ -4,7 +4,6 @@ package newsroom
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,9 +14,6 @@ import (
 
 // answeringLasts is how long an editor counts as answering after saying so.
 const answeringLasts = 10 * time.Second
-
-// ErrManyEditors is a refusal of [Newsroom.Change].
-var ErrManyEditors = fmt.Errorf("a conversation can be restricted to %d editors at most: name fewer", MaxEditors)
 
 type editorKey struct{}
 

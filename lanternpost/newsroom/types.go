@@ -40,19 +40,29 @@ const (
 	// OnlyOpened, as a [Change]'s Read, says that the editor has looked, and could be shown nothing that is new.
 	OnlyOpened = filing.OnlyOpened
 	// MaxEditors is the most that a conversation can be restricted to.
-	MaxEditors = conversation.MaxEditors
+	MaxEditors = filing.MaxEditors
+	// MaxName is the most bytes in an id, a label or an editor's name.
+	MaxName = filing.MaxName
+	// MaxBatch is the most messages in one [Newsroom.Submit].
+	MaxBatch = filing.MaxBatch
 )
 
 var (
 	// ErrNotFound means that there is no such conversation or document.
-	ErrNotFound = conversation.ErrNotFound
+	ErrNotFound = filing.ErrNotFound
 	// ErrChanged is the refusal of [Newsroom.Discard] and [Newsroom.DeleteOn], and of a change that names what was [Shown].
-	ErrChanged = conversation.ErrChanged
-	// ErrIDTaken is a refusal of [Newsroom.Submit].
-	ErrIDTaken = conversation.ErrIDTaken
-	// ErrManyLabels and ErrShutOut are refusals of [Newsroom.Change].
-	ErrManyLabels = conversation.ErrManyLabels
-	ErrShutOut    = conversation.ErrShutOut
+	ErrChanged = filing.ErrChanged
+	// ErrIDTaken and ErrLargeBatch are refusals of [Newsroom.Submit].
+	ErrIDTaken    = filing.ErrIDTaken
+	ErrLargeBatch = filing.ErrLargeBatch
+	// ErrManyLabels, ErrManyEditors and ErrShutOut are refusals of [Newsroom.Change].
+	ErrManyLabels  = filing.ErrManyLabels
+	ErrManyEditors = filing.ErrManyEditors
+	ErrShutOut     = filing.ErrShutOut
+	// ErrLongName refuses what would not fit a conversation's head.
+	ErrLongName = filing.ErrLongName
+	// ErrDamaged means that a document was not received whole, or has been altered since.
+	ErrDamaged = filing.ErrDamaged
 
 	// ErrArchive means that the archive did not do what it was asked.
 	ErrArchive = archive.ErrFailed

@@ -51,6 +51,8 @@ type Config struct {
 	Report func() directory.Report
 	// Charter, if set, is the service's, for the authorities to publish.
 	Charter *charter.Charter
+	// Delegated, if set, is asked as Report is for that of the service's delegate, or nil.
+	Delegated func() *charter.Charter
 }
 
 // An Agent runs a keeper. When its node has left the View, it starts a new generation.
@@ -73,6 +75,7 @@ type Agent struct {
 	descriptor []byte
 	publishes  bool // it is a gateway, and has made an Edition
 	silent     bool
+	offered    offer
 }
 
 // New returns an Agent that does nothing until it is run.
@@ -281,6 +284,9 @@ func (a *Agent) heartbeat() {
 	a.sendAll(KindHeartbeat, a.report()) // first, as on a new link
 	if recovered {
 		a.sendAll(KindDescriptor, a.descriptor)
+	}
+	if a.cfg.Delegated != nil {
+		a.offerDelegated(a.cfg.Delegated(), time.Now())
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	KindHeartbeat  link.Kind = 1 + iota // a node's has its Report, if any; an authority's has the time
 	KindDescriptor                      // a node's own; or from the authority, those that its next update rests on
 	KindUpdate                          // the authority's opinion, and for a gateway the others' too; or from a node, the last that it holds
-	KindCharter                         // an intake node's copy of its service's
+	KindCharter                         // an intake node's copy of its service's, or of its delegate's
 )
 
 const (

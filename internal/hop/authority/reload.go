@@ -35,7 +35,9 @@ func (a *authority) watchFiles(ctx context.Context, cfg Config) {
 	network := &watchedFile{path: cfg.Network, take: a.takeNetwork}
 	a.Metrics.ShowEach("wick_authority_file_refused", "1 while this authority goes by an earlier version of a file. Its log says why.",
 		map[string]func() float64{`{file="roster"}`: node.Reading(&roster.refused), `{file="network"}`: node.Reading(&network.refused)})
+	var charters handedIn
 	for ; ctx.Err() == nil; when.Sleep(ctx, rereadEvery) {
+		charters = a.takeHandedIn(charters)
 		for _, f := range []*watchedFile{roster, network} {
 			if err := f.reread(); err != nil {
 				a.Log.Error("refused a changed file, and goes on with the last good one; put it right before a restart", "file", f.path, "error", err)

@@ -2,9 +2,11 @@
 // service's address, so anyone can check both.
 //
 //	root ─┬─▶ a Certificate for each intake node: its identity, and the key that hellos are sealed to
-//	      └─▶ the Charter: how often the root has revoked all its certificates, the service's card, and its cells
+//	      └─▶ the Charter: how often the root has revoked all its certificates, the service's card, its cells, and its delegate
 //
-// Both travel in the authorities' view. They grow only at their ends, which a reader ignores: every
+// A delegate is a key that signs a Charter of its own, which has only a card.
+//
+// All travel in the authorities' view. They grow only at their ends, which a reader ignores: every
 // source reads every service's, and one service's upgrade must not strand the others' sources.
 // docs/keys.md gives the formats and the reasons.
 package charter
@@ -72,6 +74,8 @@ type Charter struct {
 	Card       []byte
 	CardSerial uint64
 	Cells      Cells
+	// Delegate is an Ed25519 key, or zero. It changes only with the card.
+	Delegate [32]byte
 	// Signed is all of the above as [Parse] takes it.
 	Signed string
 }
@@ -96,6 +100,9 @@ func Parse(signed string) (*Charter, error) {
 		c.CardSerial = r.Max(c.Serial)
 		c.Cells = readCells(r)
 	}
+	if rest := r.Rest(); len(rest) >= len(c.Delegate) {
+		copy(c.Delegate[:], rest)
+	}
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
@@ -107,6 +114,22 @@ func Compare(a, b *Charter) int {
 	a = cmp.Or(a, new(Charter))
 	b = cmp.Or(b, new(Charter))
 	return cmp.Or(cmp.Compare(a.Revocations, b.Revocations), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Signed, b.Signed))
+}
+
+// Delegates reports whether d, which may be nil, is a charter of c's delegate. That can revoke nothing,
+// since a revocation is published on one authority's word.
+func (c *Charter) Delegates(d *Charter) bool {
+	return d != nil && c.Delegate != [32]byte{} && d.Address == c.Delegate && d.Revocations == 0
+}
+
+// LatestDelegated returns the latest of those that c [Charter.Delegates], or nil.
+func (c *Charter) LatestDelegated(candidates ...*Charter) (latest *Charter) {
+	for _, d := range candidates {
+		if c.Delegates(d) && Compare(d, latest) > 0 {
+			latest = d
+		}
+	}
+	return latest
 }
 
 // A Certificate says that a node belongs to the service.

@@ -25,7 +25,8 @@ const (
 )
 
 var (
-	fileFormat = version.Format{Name: "key file", Newest: 1}
+	// Version 2 is written only if the charter names a delegate, which an earlier release would drop when it next signed.
+	fileFormat = version.Format{Name: "key file", Oldest: 1, Newest: 2}
 
 	errNotKeys = errors.New("it is not a file that `wick keygen --service` or `wick key` wrote")
 )
@@ -115,7 +116,10 @@ func (k *Keys) parseRest(text []byte) error {
 }
 
 func (k *Keys) marshal() []byte {
-	c := contents{Version: fileFormat.Newest, Charter: binary(k.Charter.Signed), Issue: k.issue, Nodes: k.nodes}
+	c := contents{Version: fileFormat.Oldest, Charter: binary(k.Charter.Signed), Issue: k.issue, Nodes: k.nodes}
+	if k.Charter.Delegate != [32]byte{} {
+		c.Version = fileFormat.Newest
+	}
 	first := nodesLine
 	if k.HoldsRoot() {
 		first = fmt.Sprintf("%s%x", rootPrefix, k.root[:])

@@ -18,11 +18,10 @@ func TestGoldenKeyFiles(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	root := New()
 	root.Certify([]link.Key{node}, time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC))
-	must.Succeed(t, root.SignCard([]byte("a card"), time.Unix(1, 0)))
+	must.Succeed(t, root.SignCardAndDelegate([]byte("a card"), [32]byte{2}, time.Unix(1, 0)))
 	for name, keys := range map[string]*Keys{"root": &root.Keys, "nodes": root.ForNodes()} {
 		for _, sample := range golden.Values(t, name, fileFormat, func() (s struct{ File, Derived string }) {
-			must.Succeed(t, keys.Save(path))
-			s.File = string(must.Get(os.ReadFile(path))(t))
+			s.File = string(keys.marshal())
 			s.Derived = fmt.Sprintf("%x", keys.Derive("store"))
 			return s
 		}) {

@@ -67,7 +67,7 @@ func TestTheNodesFileCertifiesNobodyElse(t *testing.T) {
 
 func TestANewerFileIsNotCalledDamaged(t *testing.T) {
 	text := nodesFile(t, New()).marshal()
-	newer := strings.Replace(string(text), "version = 1", "version = 2\nmore = true", 1)
+	newer := strings.Replace(string(text), "version = 1", "version = 3\nmore = true", 1)
 	if _, err := parse(newer); !errors.Is(err, version.ErrNewer) {
 		t.Errorf("got %v", err)
 	}

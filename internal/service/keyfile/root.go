@@ -88,12 +88,18 @@ func (k *Root) nextSerial(now time.Time) uint64 {
 
 // SignCard replaces the card.
 func (k *Root) SignCard(card []byte, now time.Time) error {
+	return k.SignCardAndDelegate(card, k.Charter.Delegate, now)
+}
+
+// SignCardAndDelegate replaces both.
+func (k *Root) SignCardAndDelegate(card []byte, delegate [32]byte, now time.Time) error {
 	if len(card) > charter.MaxCard {
 		return fmt.Errorf("the card has %d bytes, and may have %d: shorten it", len(card), charter.MaxCard)
 	}
 	next := *k.Charter
 	next.Serial = k.nextSerial(now)
 	next.Card = card
+	next.Delegate = delegate
 	next.CardSerial = next.Serial
 	k.Charter = k.signer().Sign(next)
 	return nil

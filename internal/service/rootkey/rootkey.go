@@ -31,16 +31,7 @@ func (r Key) Charter(revocations uint32, serial uint64, card []byte) *charter.Ch
 }
 
 // Sign returns c with this key's address and signature.
-func (r Key) Sign(c charter.Charter) *charter.Charter {
-	c.Address = r.Address()
-	body := wire.AppendUints(charter.Format.Append(nil), uint64(c.Revocations), c.Serial)
-	body = wire.AppendBlob(body, c.Card)
-	if c.Cells.IsList() {
-		body = c.Cells.Append(wire.AppendUints(body, c.CardSerial))
-	}
-	c.Signed = string(c.Address[:]) + r.sign([]byte(charter.Label), body)
-	return &c
-}
+func (r Key) Sign(c charter.Charter) *charter.Charter { return c.SignedBy(r.private) }
 
 // Certify signs c for the node with that identity.
 func (r Key) Certify(identity [32]byte, c charter.Certificate) string {

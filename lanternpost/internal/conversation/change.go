@@ -5,22 +5,10 @@ package conversation
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"example.org/wick/lanternpost/filing"
-)
-
-// maxLabels keeps the head small.
-const maxLabels = 12
-
-var (
-	// ErrChanged refuses a request whose conversation is no longer as its editor was shown it.
-	ErrChanged = errors.New("the conversation has changed since it was shown: look at it again")
-	// ErrManyLabels refuses what would not fit the head.
-	ErrManyLabels = fmt.Errorf("a conversation takes up to %d labels: remove one first", maxLabels)
 )
 
 func (h *Head) hasOutgrown(v filing.Version) bool { return v.Mark != 0 && v != h.Version() }
@@ -67,15 +55,15 @@ func (s *Step) Change(a Asker, c filing.Change) error {
 		return err
 	}
 	if s.undoes(a, c) && !s.isMade(c, a.Editor) {
-		return ErrChanged
+		return filing.ErrChanged
 	}
 	audience := Summary{Editors: *cmp.Or(c.Editors, &s.Editors)}
 	if c.Assignee != nil && *c.Assignee != "" && !audience.Admits(*c.Assignee) {
-		return ErrShutOut
+		return filing.ErrShutOut
 	}
 	if c.Label != "" && !slices.Contains(s.Labels, c.Label) {
-		if len(s.Labels) == maxLabels {
-			return ErrManyLabels
+		if len(s.Labels) == filing.MaxLabels {
+			return filing.ErrManyLabels
 		}
 		s.Labels = append(s.Labels, c.Label)
 		slices.Sort(s.Labels)

@@ -161,18 +161,21 @@ func (c *codec) spans(f *[]format.Span) {
 func (c *codec) summary(s *Summary) {
 	c.array(s.ID[:])
 	c.times(&s.Opened, &s.Active, &s.Changed, &s.Restored)
-	numbers(c, &s.Entries, &s.Arrived, &s.Returns, &s.RestoredAt)
+	numbers(c, &s.Entries, &s.Arrived, &s.Returns, &s.RestoredAt, &s.Unshown)
 	for kind := range s.Count {
 		numbers(c, &s.Count[kind])
 	}
 	numbers(c, &s.Filed, &s.Mark)
 	numbers(c, &s.Last)
-	c.flags(&s.Over, &s.Seen, &s.Spam, &s.Apart, &s.Void, &s.NoHistory)
+	c.flags(&s.Over, &s.Seen, &s.Spam, &s.Apart, &s.Void, &s.NoHistory, &s.Keyed)
 	c.blob(&s.Preview)
 	c.counts(&s.Read)
 	list(c, &s.Editors, c.text)
 	list(c, &s.Labels, c.text)
 	c.text(&s.Assignee)
+	c.id((*format.EntryID)(&s.Introduction.ID))
+	c.blob(&s.Introduction.Body)
+	list(c, &s.Teams, func(team *uint16) { numbers(c, team) })
 }
 
 // headLevel is a head's first byte: the spool's level that brought its layout. An earlier head begins with 16 or 0.

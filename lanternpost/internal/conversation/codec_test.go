@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -77,7 +78,7 @@ func TestAMarkOfLevelFourStillFindsItsMessage(t *testing.T) {
 		t.Errorf("a retry gives %d, %v", position, err)
 	}
 	for _, other := range []Message{{ID: "1", Text: []byte("other")}, {ID: "1", Text: m.Text, Note: true}} {
-		if _, err := s.findMessage(other, s.markOf(other)); err != ErrIDTaken {
+		if _, err := s.findMessage(other, s.markOf(other)); err != filing.ErrIDTaken {
 			t.Errorf("%+v gives %v", other, err)
 		}
 	}

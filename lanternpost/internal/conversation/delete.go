@@ -30,7 +30,7 @@ func (s *Step) stillHas(g filing.Grounds) bool {
 type Deletion struct {
 	// IdleSince spares one that either side has added to since.
 	IdleSince time.Time `json:",omitzero"`
-	// Regard is as whoever discards the conversation saw it. With it, one that is not idle gives [ErrChanged] too.
+	// Regard is as whoever discards the conversation saw it. With it, one that is not idle gives [filing.ErrChanged] too.
 	Regard  *Regard        `json:",omitempty"`
 	Grounds filing.Grounds `json:",omitzero"`
 }
@@ -38,7 +38,7 @@ type Deletion struct {
 // Delete begins the conversation's deletion, if the request's conditions hold.
 func (s *Step) Delete(a Asker, d Deletion) error {
 	err := s.Check(a)
-	if err == ErrNotFound && s.Stage == Deleting {
+	if err == filing.ErrNotFound && s.Stage == Deleting {
 		return nil
 	}
 	if err == nil {
@@ -50,7 +50,7 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 	idle := d.IdleSince.IsZero() || s.Active.Before(d.IdleSince)
 	disregarded := d.Regard != nil && (!idle || *d.Regard != RegardOf(&s.Summary))
 	if s.hasOutgrown(a.Shown) || disregarded || !s.stillHas(d.Grounds) {
-		return ErrChanged
+		return filing.ErrChanged
 	}
 	if idle {
 		s.Stage = Deleting

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -23,8 +24,8 @@ const (
 	controlCost = 64 << 10
 )
 
-// ErrNoDocument is ErrNotFound to an editor.
-var ErrNoDocument = fmt.Errorf("no document is there: %w", ErrNotFound)
+// ErrNoDocument is filing.ErrNotFound to an editor.
+var ErrNoDocument = fmt.Errorf("no document is there: %w", filing.ErrNotFound)
 
 func (s *Step) document(position int) (Document, error) {
 	return DecodeDocument(s.tx.Get(DocumentKey(position)))

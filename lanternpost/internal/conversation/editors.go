@@ -5,7 +5,6 @@ package conversation
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,19 +13,11 @@ import (
 	"example.org/wick/lanternpost/filing"
 )
 
-const (
-	// MaxEditors is the most that a conversation can be restricted to. It keeps the head small.
-	MaxEditors = 16
-	// maxReaders does too. To an editor who is dropped, the conversation is merely unread again.
-	maxReaders = 100
-)
+// maxReaders keeps the head small. To an editor who is dropped, the conversation is merely unread again.
+const maxReaders = 100
 
-var (
-	// ErrShutOut refuses an assignee whom the conversation does not admit.
-	ErrShutOut = errors.New("the conversation is restricted to other editors: add this one to them first")
-	// ErrRestricted is ErrNotFound to an editor.
-	ErrRestricted = fmt.Errorf("%w, or restricted", ErrNotFound)
-)
+// ErrRestricted is [filing.ErrNotFound] to an editor.
+var ErrRestricted = fmt.Errorf("%w, or restricted", filing.ErrNotFound)
 
 // An Asker is who makes a request about a conversation, and what they were shown of it.
 type Asker struct {
@@ -43,7 +34,7 @@ func (s *Step) Check(a Asker) error {
 	case a.Editor != "" && !s.Admits(a.Editor):
 		return ErrRestricted
 	case s.Stage == Deleting:
-		return ErrNotFound
+		return filing.ErrNotFound
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -95,7 +96,7 @@ func (h *Head) markOf(m Message) mark {
 	return mark{[8]byte(id[:]), h.entryID(m), h.Entries}
 }
 
-// findMessage returns the position of the message that has a mark's id, or -1. It gives [ErrIDTaken] unless that is m itself.
+// findMessage returns the position of the message that has a mark's id, or -1. It gives [filing.ErrIDTaken] unless that is m itself.
 func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
 	for found := range s.marks() {
 		switch {
@@ -103,7 +104,7 @@ func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
 		case found.entry == wanted.entry, found.entry == checksumOf(m):
 			return found.position, nil
 		default:
-			return -1, ErrIDTaken
+			return -1, filing.ErrIDTaken
 		}
 	}
 	return -1, nil

@@ -1,15 +1,10 @@
 package conversation
 
 import (
-	"errors"
-
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
-
-// ErrIDTaken refuses a message whose ID another text has.
-var ErrIDTaken = errors.New("another message in this conversation has that id: send this one under a new id")
 
 // A Message is what an editor writes.
 type Message = filing.Message

@@ -24,8 +24,6 @@ const (
 
 // The errors with which a step turns a request down. The step itself still counts.
 var (
-	// ErrNotFound means that there is no such conversation or document.
-	ErrNotFound = errors.New("not found: it may have been deleted")
 	// ErrAbsent means that the box does not have the conversation that was asked for.
 	ErrAbsent = errors.New("the box holds no such conversation")
 	// ErrNotNow means that the request may succeed once other work is done.

@@ -1,0 +1,70 @@
+package wick
+
+import (
+	"context"
+	"crypto/ed25519"
+	"iter"
+
+	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+)
+
+// WatchCard follows a service's [Card] through gateways, and opens no session. Of cfg it reads only the Network, and the way to
+// it. It yields each change, and each new epoch, until ctx ends. It yields nothing until a view has the service's charter.
+func WatchCard(ctx context.Context, address Address, cfg Config) (iter.Seq[Card], error) {
+	network, err := cfg.Network.checked()
+	if err == nil {
+		err = cfg.chooseRoute(network)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return func(yield func(Card) bool) {
+		moved := make(chan struct{}, 1)
+		client := port.NewClient(port.ClientConfig{
+			Network: network, Service: address, Dial: cfg.DialContext, Proxied: cfg.proxied, Web: cfg.Web,
+			OnView: func(*directory.View) {
+				select {
+				case moved <- struct{}{}:
+				default:
+				}
+			},
+		})
+		defer client.Close()
+		known := savedCharters(func(string) []byte { return nil }, address)
+		for {
+			select {
+			case <-moved:
+			case <-ctx.Done():
+				return
+			}
+			was := known
+			known = known.with(client.View())
+			if known != was && !yield(known.card().clone()) {
+				return
+			}
+		}
+	}, nil
+}
+
+// Latest returns the later of two cards of one service, with the later of what its delegate has signed in either. It has c's Began.
+func (c Card) Latest(other Card) Card {
+	began := c.Began
+	if other.Serial > c.Serial {
+		c, other = other, c
+	}
+	if other.Delegate == c.Delegate && other.DelegatedSerial > c.DelegatedSerial {
+		c.Delegated = other.Delegated
+		c.DelegatedSerial = other.DelegatedSerial
+	}
+	c.Began = began
+	return c
+}
+
+// SignDelegated has a service's delegate sign up to [MaxCard] bytes, for an intake node to publish as [Card.Delegated].
+// The serial must be greater than any that the key has signed before, and than zero.
+func SignDelegated(key ed25519.PrivateKey, serial uint64, text []byte) []byte {
+	c := charter.Charter{Serial: serial, CardSerial: serial, Card: text}
+	return []byte(c.SignedBy(key).Signed)
+}
