@@ -1,0 +1,164 @@
+// Package folder is what the editors' program keeps on its disk: a small file of keys under a passphrase, and an
+// index of conversations under one of those keys.
+//
+// It promises that the disk shows only how many records there are and their sizes, that a crash leaves each file as
+// one of its writes left it, and that only one program has a folder open.
+package folder
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/crypto/argon2"
+	"golang.org/x/text/unicode/norm"
+
+	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/base/version"
+)
+
+const (
+	keysFile  = "keys"
+	lockFile  = "lock"
+	indexFile = "index"
+
+	minPassphrase = 15 // characters, as for an account
+	saltSize      = 16
+	// A thief of the laptop can guess without limit, so Argon2id takes four times the memory that a desk gives it.
+	hashPasses = 3
+	hashKiB    = 256 << 10
+	hashLanes  = 4
+
+	// lockWait outlasts the exit of a program that has just been stopped.
+	lockWait = 2 * time.Second
+)
+
+var keysFormat = version.Format{Name: "editor's folder", Oldest: 1, Newest: 1}
+
+// Test for these with [errors.Is].
+var (
+	ErrPassphrase = errors.New("that is not this folder's passphrase, or its file of keys is damaged: type it again")
+	ErrInUse      = errors.New("another lanternpost-editor has this folder open: stop that one first")
+)
+
+// A Folder is unlocked, and locked against other programs.
+type Folder struct {
+	dir    string
+	lock   *bbolt.DB // empty: bbolt locks a file on every system
+	header []byte    // the version and the salt
+	cipher cipher.AEAD
+	// typed is a hash of the passphrase, under a key that lasts for one run.
+	typed, typedKey [32]byte
+}
+
+// Create makes a folder whose file of keys has a value, as JSON. It replaces none.
+func Create(dir, passphrase string, keys any) error {
+	if utf8.RuneCountInString(plain(passphrase)) < minPassphrase {
+		return fmt.Errorf("the passphrase needs at least %d characters: five or six unrelated words are easy to remember", minPassphrase)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	salt := make([]byte, saltSize)
+	rand.Read(salt)
+	f := Folder{header: append(keysFormat.Append(nil), salt...), cipher: stretch(passphrase, salt)}
+	stored, err := f.encrypt(keys)
+	if err != nil {
+		return err
+	}
+	return durable.Create(filepath.Join(dir, keysFile), stored, 0o600)
+}
+
+// Unlock opens a folder, and reads its file of keys into a value.
+func Unlock(dir, passphrase string, keys any) (*Folder, error) {
+	if _, err := os.Stat(filepath.Join(dir, keysFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no editor's folder at %s: make one with `lanternpost-editor init`, or name yours with --dir", dir)
+	}
+	lock, err := openBolt(filepath.Join(dir, lockFile))
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{dir: dir, lock: lock}
+	rand.Read(f.typedKey[:])
+	f.typed = keyed(f.typedKey, plain(passphrase))
+	if err := f.read(passphrase, keys); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *Folder) read(passphrase string, keys any) error {
+	stored, err := os.ReadFile(filepath.Join(f.dir, keysFile))
+	if err != nil {
+		return err
+	}
+	rest, err := keysFormat.Cut(stored)
+	if err != nil {
+		return err
+	}
+	if len(rest) < saltSize {
+		return ErrPassphrase
+	}
+	f.header = stored[:len(stored)-len(rest)+saltSize]
+	f.cipher = stretch(passphrase, rest[:saltSize])
+	text, err := f.cipher.Open(nil, nil, rest[saltSize:], f.header)
+	if err != nil {
+		return ErrPassphrase
+	}
+	return json.Unmarshal(text, keys)
+}
+
+// Save replaces the file of keys, and returns once that outlasts a power cut.
+func (f *Folder) Save(keys any) error {
+	stored, err := f.encrypt(keys)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(f.dir, keysFile), stored, 0o600)
+}
+
+func (f *Folder) encrypt(keys any) ([]byte, error) {
+	text, err := json.Marshal(keys)
+	return f.cipher.Seal(slices.Clone(f.header), nil, text, f.header), err
+}
+
+// HasPassphrase reports whether a text is the folder's passphrase.
+func (f *Folder) HasPassphrase(text string) bool { return keyed(f.typedKey, plain(text)) == f.typed }
+
+// Close lets another program open the folder.
+func (f *Folder) Close() error { return f.lock.Close() }
+
+// plain makes a passphrase the same from any keyboard.
+func plain(passphrase string) string { return strings.TrimSpace(norm.NFKC.String(passphrase)) }
+
+func stretch(passphrase string, salt []byte) cipher.AEAD {
+	return newCipher([32]byte(argon2.IDKey([]byte(plain(passphrase)), salt, hashPasses, hashKiB, hashLanes, 32)))
+}
+
+// newCipher returns AES-256-GCM, which puts a random nonce before each value. That is safe for 2^32 values.
+func newCipher(key [32]byte) cipher.AEAD {
+	block, _ := aes.NewCipher(key[:])              // the size is valid
+	aead, _ := cipher.NewGCMWithRandomNonce(block) // and the block is AES's
+	return aead
+}
+
+func openBolt(path string) (*bbolt.DB, error) {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockWait, FreelistType: bbolt.FreelistMapType})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, ErrInUse
+	}
+	return db, err
+}
