@@ -1,0 +1,154 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/lanternpost/desk/screens"
+)
+
+// slack is how much longer than a desk's own limit the client waits, so that the desk can say what was wrong.
+const slack = 2 * time.Second
+
+// A Client is the [screens.Accounts], [screens.Conversations] and [filing.Vault] of a newsroom's desks.
+// It keeps to one desk until that fails. Each of its errors is a [screens.Problem].
+type Client struct {
+	http    *http.Client
+	desks   []string
+	current atomic.Int64 // among desks
+}
+
+// NewClient returns a client of one desk or more, each such as "https://desk1.example.org:8443".
+func NewClient(transport http.RoundTripper, desks []string) *Client {
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{http: &http.Client{Transport: transport, CheckRedirect: stay}, desks: desks}
+}
+
+func (m method[Q, A]) call(ctx context.Context, c *Client, q Q) (A, error) {
+	a, rest, err := m.stream(ctx, c, q)
+	if err == nil {
+		rest.Read(make([]byte, 1)) // a connection is used again only after the body's end
+		rest.Close()
+	}
+	return a, err
+}
+
+func (m method[Q, A]) do(ctx context.Context, c *Client, q Q) error {
+	_, err := m.call(ctx, c, q)
+	return err
+}
+
+// stream asks each desk in turn, while that is safe. Unless it fails, it also returns what follows the answer.
+func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest io.ReadCloser, err error) {
+	request, err := json.Marshal(q)
+	if err != nil {
+		return value, nil, errRequest
+	}
+	var unknown error // a desk may have served the call, so no later refusal is the whole truth
+	first := c.current.Load()
+	count := int64(len(c.desks))
+	for i := range count {
+		desk := (first + i) % count
+		value, rest, err = m.ask(ctx, c, c.desks[desk], request)
+		problem, answered := errors.AsType[screens.Problem](err)
+		switch {
+		case err == nil:
+			return value, rest, nil
+		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && m.name == submit.name:
+			return value, nil, unknown
+		case answered && problem.Status != http.StatusServiceUnavailable:
+			return value, nil, problem
+		case !answered:
+			problem = screens.Refusal(http.StatusServiceUnavailable, fmt.Sprintf("No desk answered (%v). It is safe to try again; if this goes on, tell your operator.", err))
+		}
+		if ctx.Err() != context.Canceled {
+			c.current.CompareAndSwap(desk, (desk+1)%count)
+		}
+		if !neverSent(err) {
+			unknown = problem
+		}
+		err = problem
+		if ctx.Err() != nil || unknown != nil && !m.repeatable {
+			break
+		}
+	}
+	return value, nil, err
+}
+
+func neverSent(err error) bool {
+	failure, failed := errors.AsType[*net.OpError](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || failed && failure.Op == "dial"
+}
+
+// A tail is what follows an answer.
+type tail struct {
+	io.Reader
+	close func()
+}
+
+func (t tail) Close() error {
+	t.close()
+	return nil
+}
+
+// ask makes one request of one desk.
+func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request []byte) (value A, _ io.ReadCloser, err error) {
+	ctx, cancel := within(ctx, m.limit, slack)
+	response, err := c.post(ctx, strings.TrimSuffix(desk, "/")+Path+edition+m.name, request)
+	if err != nil {
+		cancel()
+		return value, nil, err
+	}
+	rest := tail{close: func() {
+		response.Body.Close()
+		cancel()
+	}}
+	if response.StatusCode == http.StatusOK {
+		value, rest.Reader, err = readAnswer[A](response.Body)
+	} else {
+		err = fmt.Errorf("%s gave the status %d", desk, response.StatusCode)
+	}
+	if err != nil {
+		rest.Close()
+	}
+	return value, rest, err
+}
+
+func (c *Client) post(ctx context.Context, url string, body []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if token := screens.CallerOf(ctx).Token; token != "" {
+		r.Header.Set("Authorization", "Bearer "+token)
+	}
+	return c.http.Do(r)
+}
+
+func readAnswer[A any](body io.Reader) (value A, rest io.Reader, err error) {
+	var a answer[A]
+	decoder := json.NewDecoder(io.LimitReader(body, largestAnswer))
+	if err := decoder.Decode(&a); err != nil {
+		return value, nil, err
+	}
+	rest = io.MultiReader(decoder.Buffered(), body)
+	rest.Read(make([]byte, 1)) // the line's end
+	switch status := a.Problem.Status; {
+	case a.Problem == screens.Problem{}:
+		return a.Value, rest, nil
+	case status != screens.StatusUntold && (status < 400 || status > 599):
+		return value, nil, fmt.Errorf("a desk gave a problem the status %d", status)
+	}
+	return a.Value, nil, a.Problem
+}

@@ -1,0 +1,136 @@
+// Package remote carries a desk's [screens.Store] and [filing.Vault] over HTTP, to the editors' program.
+//
+// A call is a POST of its one argument, as JSON, to [Path] and the method's name. The answer is one line of JSON, with
+// the value and any problem, which a document's bytes follow. The handler decides nothing: the store checks each call.
+// The client trusts nothing: an answer is bounded, and cannot set a field that is the program's own word.
+package remote
+
+import (
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+)
+
+// Path is where a desk serves the [Handler].
+const Path = "/api/store/"
+
+// edition follows Path. It changes when a call does, in a way that the other end could not pass over.
+const edition = "1/"
+
+const (
+	// Whoever has not signed in may send strangersRequest. largestRequest fits a batch of the longest messages.
+	strangersRequest = 8 << 10
+	largestRequest   = 4 << 20
+	largestAnswer    = 64 << 20
+)
+
+// terms are what both ends know of a method.
+type terms struct {
+	name string
+	// open says that it needs no sign-in.
+	open bool
+	// repeatable says that it does no harm for two desks to serve one call, in either order.
+	repeatable bool
+	// limit is the time that a desk gives it. Zero is no limit.
+	limit time.Duration
+}
+
+// A method takes a Q, and gives an A.
+type method[Q, A any] terms
+
+type none = struct{}
+
+func open[Q, A any](name string) method[Q, A] {
+	return method[Q, A]{name: name, open: true, limit: screens.Patience}
+}
+
+func once[Q, A any](name string) method[Q, A] {
+	return method[Q, A]{name: name, limit: screens.Patience}
+}
+
+func repeatable[Q, A any](name string) method[Q, A] {
+	return method[Q, A]{name: name, repeatable: true, limit: screens.Patience}
+}
+
+var (
+	signIn        = open[screens.Credentials, screens.Login]("SignIn")
+	invited       = open[string, screens.Person]("Invited")
+	join          = open[screens.Joining, screens.Login]("Join")
+	who           = repeatable[none, screens.Person]("Who")
+	signOut       = once[none, none]("SignOut")
+	people        = repeatable[none, screens.People]("People")
+	invite        = once[screens.Invitation, string]("Invite")
+	changeAccount = once[screens.AccountChange, none]("ChangeAccount")
+	handOver      = once[screens.HandOver, screens.Tally]("HandOver")
+	audit         = repeatable[screens.AuditQuery, screens.AuditPage]("Audit")
+	survey        = repeatable[screens.Window, []screens.Leavings]("Survey")
+	purge         = method[screens.Purge, screens.Purged]{name: "Purge"}
+
+	list           = repeatable[screens.ListRequest, screens.Page]("List")
+	look           = repeatable[screens.Looking, conversation]("Look")
+	shown          = once[screens.Shown, none]("Shown")
+	answering      = repeatable[screens.Target, none]("Answering")
+	submit         = repeatable[screens.Submission, []int]("Submit")
+	change         = once[screens.Change, none]("Change")
+	remove         = once[screens.Target, none]("Delete")
+	bulk           = once[screens.Bulk, screens.Tally]("Bulk")
+	document       = method[screens.Part, lanternpost.Document]{name: "Document", repeatable: true}
+	deleteDocument = once[screens.Part, none]("DeleteDocument")
+	export         = repeatable[screens.Target, none]("Export")
+
+	keyStore      = repeatable[none, filing.KeyStore]("KeyStore")
+	addToKeyStore = repeatable[filing.KeyStore, none]("AddToKeyStore")
+	publishList   = repeatable[publication, none]("PublishList")
+	logs          = repeatable[[]filing.From, []log]("Logs")
+	// A program always has one of these open, so its short limit finds a desk that hangs.
+	changes = method[string, filing.Changes]{name: "Changes", repeatable: true, limit: 2 * filing.ChangesWait}
+)
+
+type answer[A any] struct {
+	Value   A
+	Problem screens.Problem `json:",omitzero"`
+}
+
+type publication struct{ Signed, Personnel []byte }
+
+// An entry has what the JSON of a [lanternpost.Entry] leaves out, and a desk may say.
+type entry struct {
+	Entry      lanternpost.Entry
+	ID, Refers lanternpost.EntryID `json:",omitempty"`
+	Format     lanternpost.Format  `json:",omitempty"`
+	Delivery   wick.Delivery       `json:",omitempty"`
+	Unseen     bool                `json:",omitempty"`
+}
+
+func pack(entries []lanternpost.Entry) (packed []entry) {
+	for _, e := range entries {
+		packed = append(packed, entry{e, e.EntryID, e.Refers, e.Format, e.Delivery, e.Unseen})
+	}
+	return packed
+}
+
+func unpack(packed []entry) (entries []lanternpost.Entry) {
+	for _, p := range packed {
+		e := p.Entry
+		e.EntryID = p.ID
+		e.Refers = p.Refers
+		e.Format = p.Format
+		e.Delivery = p.Delivery
+		e.Unseen = p.Unseen
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+type conversation struct {
+	Conversation screens.Conversation
+	Items        []entry
+}
+
+type log struct {
+	Log                filing.Log
+	Entries, Documents []entry `json:",omitempty"`
+}
