@@ -5,7 +5,7 @@ import globals from "globals";
 // These are spared, as they are in tsconfig.json.
 const older = [
   "browsertest/{bench,stage,visitor,web,door.test,editors.test,link.test,tip.test}.js",
-  "desk/static/desk.js",
+  "desk/screens/static/desk.js",
   "source/page/guard.js",
   "source/screens/live.js",
   "source/site/static/{disk,page,store,worker}.js",

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/crypto/argon2"
 
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk/screens"
 )
 
 var validName = regexp.MustCompile(`^[a-z][a-z0-9._-]{1,31}$`)
@@ -46,7 +47,7 @@ type invitation struct {
 // Invite returns the path, on any node, at which name can set up an account within a day.
 func (k Key) Invite(name string, admin bool, now time.Time) (string, error) {
 	if !validName.MatchString(name) {
-		return "", badInput("A name is 2 to 32 lower-case letters, digits, dots or dashes, and starts with a letter.")
+		return "", screens.BadInput("A name is 2 to 32 lower-case letters, digits, dots or dashes, and starts with a letter.")
 	}
 	b := binary.BigEndian.AppendUint64(nil, uint64(now.UnixMicro()))
 	b = append(b, 0)
@@ -57,11 +58,11 @@ func (k Key) Invite(name string, admin bool, now time.Time) (string, error) {
 	return "/join/" + base64.RawURLEncoding.EncodeToString(append(k.sign("invitation", b), b...)), nil
 }
 
-var errInvitation = problem{http.StatusForbidden, "This invitation has been used or cancelled, is over a day old, or was not copied whole. Ask an administrator for a new one."}
+var errInvitation = screens.Refusal(http.StatusForbidden, "This invitation has been used or cancelled, is over a day old, or was not copied whole. Ask an administrator for a new one.")
 
-var errRestoredInvitation = problem{http.StatusForbidden, "This invitation is from before the desk came back from a backup. Ask an administrator or the operator for a new one."}
+var errRestoredInvitation = screens.Refusal(http.StatusForbidden, "This invitation is from before the desk came back from a backup. Ask an administrator or the operator for a new one.")
 
-var errEarlyInvitation = problem{http.StatusForbidden, "This invitation was made on a machine whose clock is ahead. Ask an administrator to set that clock, and for a new one."}
+var errEarlyInvitation = screens.Refusal(http.StatusForbidden, "This invitation was made on a machine whose clock is ahead. Ask an administrator to set that clock, and for a new one.")
 
 func (k Key) parseInvitation(token string) (invitation, error) {
 	b, err := base64.RawURLEncoding.DecodeString(token)
@@ -149,7 +150,7 @@ func (d *Desk) enrol(v *visit, inv invitee, passphrase, secret, code string) (er
 	}
 	passphrase = plainPassphrase(passphrase)
 	if utf8.RuneCountInString(passphrase) < minPassphrase {
-		return badInput(fmt.Sprintf("The passphrase needs at least %d characters. Four or five unrelated words are easy to remember.", minPassphrase))
+		return screens.BadInput(fmt.Sprintf("The passphrase needs at least %d characters. Four or five unrelated words are easy to remember.", minPassphrase))
 	}
 	now := d.now()
 	a := new(inv.old.successor())
@@ -161,8 +162,8 @@ func (d *Desk) enrol(v *visit, inv invitee, passphrase, secret, code string) (er
 		a.Changed = inv.Issued
 	}
 	step, codeRight := a.matchCode(code, now)
-	if len(secret) != secretLength || !codeRight {
-		return badInput("That code does not match. Scan the picture, check that your phone's clock is right, and type the six digits that it shows now.")
+	if len(secret) != screens.SecretLength || !codeRight {
+		return screens.BadInput("That code does not match. Scan the picture, check that your phone's clock is right, and type the six digits that it shows now.")
 	}
 	a.noteSignIn(now, step, v.origin())
 	a.Hash, err = d.stretch(v.ctx, passphrase, a.Salt, true)
@@ -213,7 +214,7 @@ func (d *Desk) setRole(v *visit, name string, admin bool) error {
 // changeAccount edits another editor's account as the page showed it, and voids its logins and invitations.
 func (d *Desk) changeAccount(v *visit, action, name string, edit func(*account) error) error {
 	if name == v.editor.Name {
-		return badInput("You cannot change your own account. Ask another administrator.")
+		return screens.BadInput("You cannot change your own account. Ask another administrator.")
 	}
 	if !validName.MatchString(name) {
 		return errNoEditor
@@ -244,7 +245,7 @@ func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trus
 	permit := d.trustedPermit
 	var busy <-chan time.Time
 	if !trusted {
-		busy = time.After(patience / 2) // while there is still time to fail as any wrong guess does
+		busy = time.After(screens.Patience / 2) // while there is still time to fail as any wrong guess does
 		permit = d.strangersPermit
 		impatient, cancel := context.WithTimeout(ctx, strangersWait)
 		defer cancel()

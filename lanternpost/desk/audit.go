@@ -7,13 +7,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"net"
 	"slices"
 	"strings"
 	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 )
 
@@ -28,7 +28,6 @@ const (
 	outcomePatience = 2 * time.Second
 
 	actionSearch = "searched"
-	actionGuess  = "failed to sign in"
 )
 
 // An event is one line of the audit log. It never holds a message or a note.
@@ -53,13 +52,8 @@ type event struct {
 	key string // of its line, once that is read
 }
 
-func (v *visit) from() string {
-	host, _, _ := net.SplitHostPort(v.r.RemoteAddr)
-	return host
-}
-
 func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
-	return event{Editor: v.editor.ID(), From: v.from(), Action: action, Detail: detail, Conversations: ids}
+	return event{Editor: v.editor.ID(), From: v.caller.From, Action: action, Detail: detail, Conversations: ids}
 }
 
 // recordReading notes that the editor is being shown a conversation. A live page reads every
@@ -80,7 +74,7 @@ func (d *Desk) recordReading(v *visit) error {
 // recordFailure notes a failed sign-in. The editor is empty if the name has no account,
 // since it may be a passphrase in the wrong box.
 func (d *Desk) recordFailure(v *visit, editor string) error {
-	return d.audit(v.ctx, event{Editor: editor, Action: actionGuess, From: v.from(), result: result{Outcome: outcomeFailed}})
+	return d.audit(v.ctx, event{Editor: editor, Action: screens.ActionGuess, From: v.caller.From, result: result{Outcome: screens.OutcomeFailed}})
 }
 
 type reading struct {
@@ -109,7 +103,7 @@ func (d *Desk) auditLine(e event) intake.Entry {
 
 // audit saves a line whose outcome is known. That is "done", unless it says otherwise.
 func (d *Desk) audit(ctx context.Context, e event) error {
-	e.Outcome = cmp.Or(e.Outcome, outcomeDone)
+	e.Outcome = cmp.Or(e.Outcome, screens.OutcomeDone)
 	return d.saveLine(ctx, d.auditLine(e))
 }
 

@@ -20,6 +20,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -342,13 +343,13 @@ func TestMergedPagesSkipNothing(t *testing.T) {
 	var got []string
 	cursor := ""
 	for first := true; first || cursor != ""; first = false {
-		after := must.Get(parseCursor(cursor))(t)
+		after := must.Get(screens.ParseCursor(cursor))(t)
 		var pages []listing
 		for cell, all := range held {
 			rows := slices.DeleteFunc(slices.Clone(all), func(s newsroom.Summary) bool { return s.Place().Compare(after) <= 0 })
 			page := listing{Rows: rows}
 			if stop := 2 + 4*cell; len(rows) > stop {
-				page = listing{Rows: rows[:stop], Next: cursorOf(rows[stop-1].Place())}
+				page = listing{Rows: rows[:stop], Next: screens.CursorOf(rows[stop-1].Place())}
 			}
 			pages = append(pages, page)
 		}
@@ -436,7 +437,7 @@ func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
 func TestADownloadFromACellThatIsDownIsAnswered(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
-	ada.http.Timeout = 5 * patience
+	ada.http.Timeout = 5 * screens.Patience
 	s := c.BeginIn(1)
 	must.Get(s.Upload(t.Context(), "", "minutes", strings.NewReader("the minutes")))(t)
 	must.Succeed(t, s.WaitSent(t.Context()))

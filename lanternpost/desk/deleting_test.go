@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -184,7 +185,7 @@ func TestAPageOfEarlierMessagesDeletesNoTipThatItHasNotShown(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	s := o.Begin()
-	for range threadSize {
+	for range screens.ThreadSize {
 		s.Say("junk")
 	}
 	s.Say("the tip")

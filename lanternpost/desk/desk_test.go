@@ -20,6 +20,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/search"
@@ -197,7 +198,7 @@ func TestNothingWithoutALogin(t *testing.T) {
 	}
 	c.want(401, "POST", "/c/"+id+"/send", url.Values{"text": {"a long draft"}}, "a long draft")
 	for _, path := range []string{"/x", "/login", "/c/" + id + "/send"} { // a stranger need not read the answer, so it must be small
-		if _, text := c.do("POST", path, url.Values{"name": {"x"}, "text": {strings.Repeat(`"`, 100<<10)}}); len(text) > 6*strangersBody {
+		if _, text := c.do("POST", path, url.Values{"name": {"x"}, "text": {strings.Repeat(`"`, 100<<10)}}); len(text) > 6*screens.StrangersBody {
 			t.Errorf("%s answers a stranger with %d bytes", path, len(text))
 		}
 	}

@@ -3,6 +3,7 @@ package desk
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"io"
 	"io/fs"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -26,6 +28,35 @@ func upload(t *testing.T, s *rig.Source, name, content string) {
 	t.Helper()
 	must.Get(s.Upload(t.Context(), "", name, strings.NewReader(content)))(t)
 	must.Succeed(t, s.WaitSent(t.Context()))
+}
+
+func (d *Desk) seals() bool {
+	masthead, err := d.room.Masthead()
+	return err == nil && masthead.Seals()
+}
+
+// An unguarded desk takes every reading for an editor's.
+type unguarded struct {
+	*Desk
+	editor string
+}
+
+func (u unguarded) Look(ctx context.Context, l screens.Looking) (*screens.Conversation, error) {
+	return u.conversation(&visit{ctx: ctx, editor: &account{Name: u.editor}}, l)
+}
+
+func (u unguarded) Document(ctx context.Context, p screens.Part) (lanternpost.Document, io.ReadCloser, error) {
+	return u.download(&visit{ctx: ctx, editor: &account{Name: u.editor}}, p)
+}
+
+// pack writes an export as it is before it is sealed.
+func (d *Desk) pack(ctx context.Context, w io.Writer, view *newsroom.View, editor string) error {
+	store := unguarded{d, editor}
+	first, err := store.Look(ctx, screens.Looking{Target: screens.Target{ID: view.ID}, Long: true})
+	if err != nil {
+		return err
+	}
+	return screens.New(store, screens.Options{}).Pack(ctx, w, first, editor)
 }
 
 func TestAnExportIsSealedAndWhole(t *testing.T) {

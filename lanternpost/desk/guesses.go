@@ -20,10 +20,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/internal/base/porch"
+	"example.org/wick/lanternpost/desk/screens"
 )
 
 // origin returns the address that a visit is counted under. One subscriber may have a whole /48 of IPv6.
-func (v *visit) origin() string { return porch.Origin(v.from()) }
+func (v *visit) origin() string { return porch.Origin(v.caller.From) }
 
 // noteSignIn uses up a code, ends the count of failures, and makes an address familiar.
 func (a *account) noteSignIn(now time.Time, step int64, origin string) {
@@ -58,7 +59,7 @@ func (d *Desk) auditGuesses(ctx context.Context) {
 	clear(d.guessers.unaudited)
 	d.guessers.mu.Unlock()
 	for editor, tries := range unaudited {
-		e := event{Editor: editor, Action: actionGuess, Detail: count(tries, "more time"), result: result{Outcome: outcomeFailed}}
+		e := event{Editor: editor, Action: screens.ActionGuess, Detail: screens.Count(tries, "more time"), result: result{Outcome: screens.OutcomeFailed}}
 		if d.audit(ctx, e) != nil {
 			d.guessers.addUnaudited(editor, tries)
 		}

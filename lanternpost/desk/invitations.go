@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.org/wick/lanternpost/desk/screens"
 )
 
 // An invitationNote expires, ends and merges as a [login] does, and so has the same names for those fields.
@@ -23,7 +25,7 @@ func (n invitationNote) Key() string { return fmt.Sprintf("%s.%d", n.Name, n.Iss
 
 // cancelled is also true while its maker is no administrator, who could otherwise keep a way back in.
 func (n invitationNote) cancelled(r roster) bool {
-	return n.Ended || n.By != "" && !(r.has(n.By) && r[nameOf(n.By)].Admin)
+	return n.Ended || n.By != "" && !(r.has(n.By) && r[screens.NameOf(n.By)].Admin)
 }
 
 func (d *Desk) noteKey(inv invitation) string {
@@ -31,20 +33,24 @@ func (d *Desk) noteKey(inv invitation) string {
 }
 
 // invite returns the path of a new invitation, once that is noted.
-func (d *Desk) invite(v *visit, name string, admin bool) (string, error) {
-	inv := invitation{name, admin, d.latest().Truncate(time.Microsecond).UTC()}
+func (d *Desk) invite(v *visit, asked screens.Invitation) (string, error) {
+	inv := invitation{asked.Name, asked.Admin, d.latest().Truncate(time.Microsecond).UTC()}
 	path, err := d.cfg.Key.Invite(inv.Name, inv.Admin, inv.Issued)
 	if err != nil {
 		return "", err
 	}
 	action := "invited an editor"
-	if admin {
+	if inv.Admin {
 		action = "invited an administrator"
 	}
-	if err := d.record(v, action, name); err != nil {
+	if err := d.record(v, action, inv.Name); err != nil {
 		return "", err
 	}
-	return path, d.publishOver(v.ctx, d.noteKey(inv), invitationNote{invitation: inv, By: v.editor.ID(), Expires: inv.Issued.Add(inviteLifetime)})
+	note := invitationNote{invitation: inv, By: v.editor.ID(), Expires: inv.Issued.Add(inviteLifetime)}
+	if err := d.publishOver(v.ctx, d.noteKey(inv), note); err != nil {
+		return "", err
+	}
+	return path, nil
 }
 
 // openInvitations returns the notes of those that can still be used, the latest first.
@@ -71,7 +77,7 @@ func (d *Desk) cancelInvitation(v *visit, key string) error {
 	}
 	i := slices.IndexFunc(open, func(n invitationNote) bool { return n.Key() == key })
 	if i < 0 {
-		return badInput("That invitation is no longer open. If it has been used, remove the account.")
+		return screens.BadInput("That invitation is no longer open. If it has been used, remove the account.")
 	}
 	note := open[i]
 	note.Ended = true

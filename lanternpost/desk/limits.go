@@ -1,37 +1,21 @@
 package desk
 
-// The times and limits that an operator or an auditor would ask about. The newsroom has those of a conversation.
+// The times and limits that an operator or an auditor would ask about. The newsroom has those of a conversation, and the screens those of a page.
 
-import "time"
+import (
+	"time"
+
+	"example.org/wick/lanternpost/desk/screens"
+)
 
 // Requests.
 const (
-	// patience is how long a request waits for the cluster: several failovers' worth.
-	patience = 20 * time.Second
-	// longestStall is how long a download or an export waits for its next bytes. One that is cut must begin again, so it is more patient.
-	longestStall = 2 * time.Minute
-	// maxBody fits the longest message, escaped, and a bulk action's list.
-	maxBody = 512 << 10
-	// maxBatchBody fits a batch of the longest messages, escaped.
-	maxBatchBody = 4 << 20
-	// Whoever has not signed in may send only strangersBody, of which a page may repeat five times as
-	// much, and has strangersTime to take the answer.
-	strangersBody = 8 << 10
-	strangersTime = 2 * patience
 	// maxPorch is the most connections that have shown no sign-in, and requests on those, taken together.
 	maxPorch = 2048
 	// maxStreams is the most requests at once on one connection.
 	maxStreams = 32
-	// pageSize is the most conversations on one page of the inbox, or of the API.
-	pageSize = 50
-	// threadSize is the most entries on one page.
-	threadSize    = 100
+	// auditPageSize is the most lines on one page of the audit log.
 	auditPageSize = 100
-	// maxBulk is the most conversations in one action: few enough to delete within patience,
-	// and for one record of the audit log.
-	maxBulk = 2000
-	// maxSearch is the most bytes in a search, all of which go into the audit log.
-	maxSearch = 500
 	// searchTime is how long one page of a search takes up further conversations. The next page goes on from there.
 	searchTime = 1500 * time.Millisecond
 	// readTime is how long it then waits for those that it has taken up.
@@ -64,9 +48,9 @@ const (
 	// been stopped or paused, and makes another before it lets anyone in.
 	staleAfter = 5 * time.Second
 	// voidTime is how long a cell has to take a removal or a sign-out.
-	voidTime = patience / 2
+	voidTime = screens.Patience / 2
 	// memoTime is how long the archive has to take one, and memoEvery how often it is then tried again.
-	memoTime  = patience / 4
+	memoTime  = screens.Patience / 4
 	memoEvery = 10 * time.Second
 )
 

@@ -13,14 +13,15 @@ import (
 	"net/http"
 	"strings"
 
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-var errMemoWaits = problem{http.StatusServiceUnavailable, "This desk has been restored from a backup, and lets nobody in until it has read who was removed since. " +
-	"That is kept with the documents, in a place that is down. Try again; if this goes on, tell your operator."}
+var errMemoWaits = screens.Refusal(http.StatusServiceUnavailable, "This desk has been restored from a backup, and lets nobody in until it has read who was removed since. "+
+	"That is kept with the documents, in a place that is down. Try again; if this goes on, tell your operator.")
 
-var errNoMemo = problem{statusUntold, "That is done, but a restore from a backup would undo it, until the place where documents are kept works again. " +
-	"The desk then saves it there by itself. Tell your operator."}
+var errNoMemo = screens.Refusal(screens.StatusUntold, "That is done, but a restore from a backup would undo it, until the place where documents are kept works again. "+
+	"The desk then saves it there by itself. Tell your operator.")
 
 func (k Key) forMemo() newsroom.Key { return newsroom.Key(k.sign("memo", nil)) }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -127,8 +127,8 @@ func TestASearchOfSeveralPagesSaysThatATipHasMoved(t *testing.T) {
 		say(tips[len(tips)-1], 1)
 	}
 	page := func(after string) listing {
-		v := &visit{r: httptest.NewRequest("GET", "/", nil), ctx: ctx, editor: &account{Name: "bo"}}
-		return must.Get(d.browse(v, listRequest{Query: query{Search: "harbour", After: after}, Limit: 1}))(t)
+		v := &visit{ctx: ctx, editor: &account{Name: "bo"}}
+		return must.Get(d.browse(v, listRequest{Query: screens.Query{Search: "harbour", After: after}, Limit: 1}))(t)
 	}
 	first := page("")
 	if last := page(first.Next); len(last.Rows) != 1 || last.Incomplete {
@@ -153,10 +153,10 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 		})
 	}
 	visitOf := func(name string) *visit {
-		return &visit{r: httptest.NewRequest("GET", "/", nil), ctx: t.Context(), editor: &account{Name: name}}
+		return &visit{ctx: t.Context(), editor: &account{Name: name}}
 	}
 	page := func(after string) listing {
-		return must.Get(d.browse(visitOf("bo"), listRequest{Query: query{Search: "harbour", After: after}, Limit: 1}))(t)
+		return must.Get(d.browse(visitOf("bo"), listRequest{Query: screens.Query{Search: "harbour", After: after}, Limit: 1}))(t)
 	}
 	first := page("")
 	o.pass(pause)

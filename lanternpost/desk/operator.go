@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/when"
+	"example.org/wick/lanternpost/desk/screens"
 )
 
 const (
@@ -33,15 +34,15 @@ func (k Key) operatorToken(unixTime int64) string {
 
 // identifyOperator lets in whoever has the desk's key, or an editor's token.
 func (d *Desk) identifyOperator(v *visit) (*account, error) {
-	rest, signed := strings.CutPrefix(v.token(), operatorPrefix)
+	rest, signed := strings.CutPrefix(v.caller.Token, operatorPrefix)
 	if !signed {
 		return d.identify(v)
 	}
 	stamp, _, _ := strings.Cut(rest, ".")
 	unixTime, _ := strconv.ParseInt(stamp, 10, 64) // if it is no number, the signature is wrong
-	authentic := hmac.Equal([]byte(v.token()), []byte(d.cfg.Key.operatorToken(unixTime)))
+	authentic := hmac.Equal([]byte(v.caller.Token), []byte(d.cfg.Key.operatorToken(unixTime)))
 	if !authentic || d.now().Sub(time.Unix(unixTime, 0)).Abs() > operatorSkew {
-		return nil, problem{http.StatusUnauthorized, "The signature is wrong. Use the same service key as the desk, and check this machine's clock."}
+		return nil, screens.Refusal(http.StatusUnauthorized, "The signature is wrong. Use the same service key as the desk, and check this machine's clock.")
 	}
 	return &account{Name: operatorName, Admin: true}, nil
 }

@@ -14,17 +14,11 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 )
 
-const (
-	outcomeDone    = "done"
-	outcomePartly  = "partly"
-	outcomeFailed  = "failed" // nothing was done
-	outcomeUnknown = "unknown"
-
-	// outcomeMark ends the key of a copy.
-	outcomeMark = "-"
-)
+// outcomeMark ends the key of a copy.
+const outcomeMark = "-"
 
 // A result is what came of an action.
 type result struct {
@@ -35,18 +29,18 @@ type result struct {
 	NotDone []lanternpost.ID `json:"not_done,omitempty"`
 }
 
-func resultOf(p problem) result {
-	reason, _, _ := strings.Cut(p.text, ". ") // the rest is advice
+func resultOf(p screens.Problem) result {
+	reason, _, _ := strings.Cut(p.Text, ". ") // the rest is advice
 	r := result{Reason: strings.TrimSuffix(reason, ".")}
 	switch {
-	case p == problem{}:
-		r.Outcome = outcomeDone
-	case p.status == statusUntold:
-		r.Outcome = outcomePartly
-	case p.status < http.StatusInternalServerError:
-		r.Outcome = outcomeFailed
+	case p == screens.Problem{}:
+		r.Outcome = screens.OutcomeDone
+	case p.Status == screens.StatusUntold:
+		r.Outcome = screens.OutcomePartly
+	case p.Status < http.StatusInternalServerError:
+		r.Outcome = screens.OutcomeFailed
 	default:
-		r.Outcome = outcomeUnknown
+		r.Outcome = screens.OutcomeUnknown
 	}
 	return r
 }
@@ -61,17 +55,24 @@ func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) er
 	return err
 }
 
-// conclude saves the outcome of all that a visit has recorded: its own result if it has set one, or else that of its problem.
-func (d *Desk) conclude(v *visit) {
+// conclude puts a visit's error into words. It saves the outcome of all that the visit has recorded: its own result if it has
+// set one, or else that of the error.
+func (d *Desk) conclude(v *visit, err error) error {
+	var p screens.Problem
+	if err != nil {
+		p = d.explain(err)
+		err = p
+	}
 	r := v.result
 	if r.Outcome == "" {
-		r = resultOf(v.problem)
+		r = resultOf(p)
 	}
-	if r.Outcome == outcomeUnknown && v.r.Method != http.MethodPost && v.r.Method != http.MethodPatch && v.r.Method != http.MethodDelete {
-		r.Outcome = outcomeFailed // nothing can be read late
+	if r.Outcome == screens.OutcomeUnknown && v.onlyReads {
+		r.Outcome = screens.OutcomeFailed // nothing can be read late
 	}
 	d.saveOutcome(v.ctx, r, v.attempts...)
 	v.attempts = nil
+	return err
 }
 
 // saveOutcome does so even if the editor has hung up. If it fails, the log says "unknown".
@@ -95,35 +96,14 @@ func (d *Desk) saveOutcome(ctx context.Context, r result, lines ...intake.Entry)
 func withOutcomes(lines []event) []event {
 	events := []event{}
 	for _, e := range lines {
-		e.Outcome = cmp.Or(e.Outcome, outcomeUnknown)
+		e.Outcome = cmp.Or(e.Outcome, screens.OutcomeUnknown)
 		last := len(events) - 1
 		switch {
 		case last < 0 || e.key != events[last].key+outcomeMark:
 			events = append(events, e)
-		case events[last].Outcome != outcomeDone || e.Outcome == outcomePartly: // a commit knows better than a desk that got no answer
+		case events[last].Outcome != screens.OutcomeDone || e.Outcome == screens.OutcomePartly: // a commit knows better than a desk that got no answer
 			events[last] = e
 		}
 	}
 	return events
-}
-
-// inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.
-func (d *Desk) inTurn(fn func(*visit) error) func(*visit) error {
-	return func(v *visit) error {
-		request := [...]string{v.editor.ID(), v.r.URL.String(), v.r.PostForm.Encode()}
-		over := make(chan struct{})
-		defer close(over)
-		for {
-			earlier, waiting := d.turns.LoadOrStore(request, over)
-			if !waiting {
-				defer d.turns.Delete(request)
-				return fn(v)
-			}
-			select {
-			case <-earlier.(chan struct{}):
-			case <-v.ctx.Done():
-				return v.ctx.Err()
-			}
-		}
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -146,20 +147,20 @@ func TestALineAndItsOutcomeAreOneEventOnWhateverPage(t *testing.T) {
 		line := d.auditLine(event{Action: "tested"})
 		must.Succeed(t, d.saveLine(t.Context(), line))
 		if i == auditPageSize-1 { // its desk has died, which puts the end of a page between two others
-			want = append(want, outcomeUnknown)
+			want = append(want, screens.OutcomeUnknown)
 			break
 		}
-		d.saveOutcome(t.Context(), result{Outcome: outcomeDone}, line)
-		want = append(want, outcomeDone)
+		d.saveOutcome(t.Context(), result{Outcome: screens.OutcomeDone}, line)
+		want = append(want, screens.OutcomeDone)
 	}
 	ada.wantOutcomes("action=tested", strings.Join(want, " "))
 
 	// A message was saved after its desk had given up.
-	line := d.auditLine(event{Action: actionReply, result: result{Outcome: outcomeDone}})
-	d.saveOutcome(t.Context(), result{Outcome: outcomeUnknown}, line)
-	ada.wantOutcomes("action=wrote", outcomeUnknown)
+	line := d.auditLine(event{Action: actionReply, result: result{Outcome: screens.OutcomeDone}})
+	d.saveOutcome(t.Context(), result{Outcome: screens.OutcomeUnknown}, line)
+	ada.wantOutcomes("action=wrote", screens.OutcomeUnknown)
 	must.Succeed(t, d.node.Swap(t.Context(), intake.Entry{Key: line.Key, Value: line.Value}))
-	ada.wantOutcomes("action=wrote", outcomeDone)
+	ada.wantOutcomes("action=wrote", screens.OutcomeDone)
 }
 
 func TestAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {

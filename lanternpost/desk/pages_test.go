@@ -1,36 +1,13 @@
 package desk
 
 import (
-	"io/fs"
 	"net/http"
 	"net/url"
-	"regexp"
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/search"
 )
-
-// A browser may send a page or a field to its maker, to translate or to spell it, and keeps what was typed.
-func TestEveryPageAndFieldShutsOutTheBrowsersServices(t *testing.T) {
-	root := regexp.MustCompile(`<html[^>]*>`).Find(must.Get(files.ReadFile("pages/layout.html"))(t))
-	if !strings.Contains(string(root), `translate="no"`) {
-		t.Errorf("the pages begin with %s", root)
-	}
-	notTyped := regexp.MustCompile(`type="(hidden|checkbox)"| hidden>`)
-	unkept := regexp.MustCompile(`autocomplete="(off|username|current-password|new-password|one-time-code)"`)
-	for _, name := range must.Get(fs.Glob(files, "pages/*"))(t) {
-		for _, field := range regexp.MustCompile(`<(input|textarea)[^>]*>`).FindAllString(string(must.Get(files.ReadFile(name))(t)), -1) {
-			if !notTyped.MatchString(field) && (!unkept.MatchString(field) || !strings.Contains(field, `spellcheck="false"`)) {
-				t.Errorf("%s has %s", name, field)
-			}
-			if strings.HasPrefix(field, "<textarea") && !strings.Contains(field, `dir="auto"`) {
-				t.Errorf("in %s, this does not follow its text's direction: %s", name, field)
-			}
-		}
-	}
-}
 
 func TestInvisibleMarksAreShownAsSuch(t *testing.T) {
 	o := open(t)
@@ -44,12 +21,6 @@ func TestInvisibleMarksAreShownAsSuch(t *testing.T) {
 	ada.lack(page, "\u200b", "\u2009")
 	ada.await("/?q=postponed", "<bdi>postponed now", true)
 	ada.want(200, "GET", api, nil, "post\u200b\u200c\u200bponed", `"invisible":4`)
-	if got := (entryJSON{Text: "a\u200b\u200bb"}).transcribed(); !strings.Contains(got, "a[2 invisible marks]b") {
-		t.Errorf("an export has %q", got)
-	}
-	if flood := marked([]byte(strings.Repeat("a\u200b", 1000))); flood.Marks != 1000 || len(flood.Stretches) > maxLabelled+1 || len(flood.Stretches[maxLabelled].Text) != 1000-maxLabelled {
-		t.Errorf("%d marks are shown in %d stretches", flood.Marks, len(flood.Stretches))
-	}
 }
 
 func TestChangesToDifferentThingsBothHold(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -142,7 +143,7 @@ func TestAPurgeSaysThatItsDeskHasNoMajority(t *testing.T) {
 	c := openCells(t, 1, 3)
 	c.Stop(1)
 	c.Stop(2)
-	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*screens.Patience)
 	defer cancel()
 	operator := Operator{URL: c.urls[0], Key: Key{1}, Client: http.DefaultClient}
 	_, err := operator.Purge(ctx, Purge{Window: Window{Since: time.Now(), Until: time.Now().Add(time.Hour)}})
@@ -171,7 +172,7 @@ func TestAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
 	testnet.Eventually(t, "its card", func() bool { return c.all[0].catalogue.Card(s.ID) != nil })
 	c.Stop(1)
 	c.Stop(2)
-	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*screens.Patience)
 	defer cancel()
 	order := purgeOrder{Purge: Purge{Window: Window{Until: time.Now().Add(time.Hour)}}}
 	if _, err := c.all[0].purgeHere(ctx, order); err == nil || ctx.Err() != nil {

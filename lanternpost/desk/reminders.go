@@ -17,6 +17,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/when"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/remind"
 )
 
@@ -126,14 +127,13 @@ func (d *Desk) hasTurn(turn int) bool {
 }
 
 // dispatches returns how each channel stands, for the pages.
-func (d *Desk) dispatches(ctx context.Context) (all []dispatch) {
+func (d *Desk) dispatches(ctx context.Context) (all []screens.Reminder) {
 	for _, channel := range d.cfg.Reminders.Channels {
 		latest, _, _ := load[dispatch](ctx, d, reminderPrefix+channel.Name()) // what else the page reads fails too
-		latest.Channel = channel.Name()
 		if !d.mayClaim(d.cfg.Reminders.Schedule.Latest(d.now()), latest) {
 			latest.Failure = "this desk sends none until it has checked its clock with most of the authorities"
 		}
-		all = append(all, latest)
+		all = append(all, screens.Reminder{Channel: channel.Name(), Due: latest.Due, Sent: latest.Sent, Failure: latest.Failure})
 	}
 	return all
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -27,26 +28,14 @@ func (d *Desk) intendRestriction(v *visit, c *newsroom.Change, editors []string)
 		return err
 	}
 	if len(editors) > 0 && !slices.Contains(editors, v.editor.ID()) {
-		return badInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
+		return screens.BadInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
 	}
 	action := "restricted"
 	if len(editors) == 0 {
 		action = "opened to all editors"
 	}
 	c.Editors = &editors
-	return d.record(v, action, strings.Join(namesOf(editors), ", "), v.id)
-}
-
-func (d *Desk) restrictForm(v *visit) error {
-	var editors []string
-	if !v.r.PostForm.Has("open") {
-		editors = append(v.r.PostForm["editor"], v.editor.ID())
-	}
-	var c newsroom.Change
-	if err := d.intendRestriction(v, &c, editors); err != nil {
-		return err
-	}
-	return d.finishFiling(v, "restrict", d.room.Change(v.ctx, v.id, c))
+	return d.record(v, action, strings.Join(screens.NamesOf(editors), ", "), v.id)
 }
 
 // An admission asks which of some conversations an editor may see.

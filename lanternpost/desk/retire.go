@@ -19,6 +19,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 )
 
@@ -42,7 +43,7 @@ var (
 
 var errHeirCloses = errors.New("this cell is closed too")
 
-var errRetired = problem{http.StatusServiceUnavailable, "This desk's cell has been retired. Use the desk of another."}
+var errRetired = screens.Refusal(http.StatusServiceUnavailable, "This desk's cell has been retired. Use the desk of another.")
 
 var errNoHeir = errors.New("no open cell answers, to take this cell's audit log: open one, or wait for one that is down")
 
@@ -88,7 +89,7 @@ func (d *Desk) handOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	taken, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, here, patience)
+	taken, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, here, screens.Patience)
 	if len(taken) == 0 {
 		return fmt.Errorf("another cell must take a copy of the editors' accounts, and %w", silent)
 	}

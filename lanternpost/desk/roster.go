@@ -10,37 +10,19 @@ import (
 	"crypto/rand"
 	"maps"
 	"slices"
-	"strings"
 
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-const (
-	// tagMark is in no name.
-	tagMark   = "~"
-	tagLength = 12
-)
+const tagLength = 12
 
 // ID names the person for good. The first holder of a name has the name itself.
 func (a account) ID() string {
 	if a.Tag == "" {
 		return a.Name
 	}
-	return a.Name + tagMark + a.Tag
-}
-
-// nameOf returns the name of an editor's ID.
-func nameOf(id string) string {
-	name, _, _ := strings.Cut(id, tagMark)
-	return name
-}
-
-func namesOf(ids []string) []string {
-	names := []string{}
-	for _, id := range ids {
-		names = append(names, nameOf(id))
-	}
-	return names
+	return a.Name + screens.TagMark + a.Tag
 }
 
 // held reports that the name is somebody's, who may or may not be able to sign in.
@@ -83,27 +65,23 @@ func (d *Desk) roster(ctx context.Context) (roster, error) {
 	return all, err
 }
 
-// editors returns those who have not been removed, by name.
-func (r roster) editors() (all []account) {
-	for _, name := range slices.Sorted(maps.Keys(r)) {
-		if r[name].held() {
-			all = append(all, r[name])
-		}
+// shown has none of the account's secrets.
+func (a account) shown() screens.Person {
+	return screens.Person{ID: a.ID(), Name: a.Name, Removed: !a.held()}
+}
+
+// shown returns what any editor may know of the others.
+func (r roster) shown() screens.Roster {
+	all := screens.Roster{}
+	for name, a := range r {
+		all[name] = a.shown()
 	}
 	return all
 }
 
 func (r roster) has(id string) bool {
-	a := r[nameOf(id)]
+	a := r[screens.NameOf(id)]
 	return a.held() && a.ID() == id
-}
-
-// Credit returns the name to show for whoever did something. It never passes one holder of a name off as another.
-func (r roster) Credit(id string) string {
-	if _, known := r[nameOf(id)]; known && !r.has(id) {
-		return nameOf(id) + " (removed)"
-	}
-	return nameOf(id)
 }
 
 // filing leaves out an assignee who has been removed.
@@ -136,7 +114,7 @@ func (d *Desk) look(v *visit) (*newsroom.View, error) {
 	return view, err
 }
 
-var errNoEditor = badInput("There is no editor of that name. Choose another.")
+var errNoEditor = screens.BadInput("There is no editor of that name. Choose another.")
 
 // chosen returns the IDs of the editors that a request has chosen. The API gives names. A page gives IDs, since a
 // name may pass to someone else while the page is open.
@@ -147,7 +125,7 @@ func (d *Desk) chosen(v *visit, choices ...string) ([]string, error) {
 	}
 	ids := []string{}
 	for _, id := range choices {
-		if a, named := r[id]; named && v.api() {
+		if a, named := r[id]; named && v.script {
 			id = a.ID()
 		}
 		if !r.has(id) {

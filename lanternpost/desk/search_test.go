@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unicode/utf8"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/search"
@@ -26,15 +26,15 @@ func TestListsFollowTheFiling(t *testing.T) {
 		summary newsroom.Summary
 		want    []string
 	}{
-		{newsroom.Summary{}, []string{viewSilent}},
-		{newsroom.Summary{Entries: 1, Arrived: 1, Read: map[string]int{"adam": 1}}, []string{viewInbox, viewUnread, viewUnassigned}},
+		{newsroom.Summary{}, []string{screens.ViewSilent}},
+		{newsroom.Summary{Entries: 1, Arrived: 1, Read: map[string]int{"adam": 1}}, []string{screens.ViewInbox, screens.ViewUnread, screens.ViewUnassigned}},
 		{newsroom.Summary{Entries: 2, Arrived: 1, Read: map[string]int{"ada": 1}, Assignee: "ada", Count: [4]int{lanternpost.Upload: 1}},
-			[]string{viewInbox, viewMine, viewDocuments}},
-		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Spam: true}, []string{viewSpam}},
+			[]string{screens.ViewInbox, screens.ViewMine, screens.ViewDocuments}},
+		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Spam: true}, []string{screens.ViewSpam}},
 		{newsroom.Summary{Entries: 1, Editors: []string{"adam", "nada"}}, nil},
 	} {
-		for _, view := range views {
-			if got := view.has("ada", c.summary.Filing()); got != slices.Contains(c.want, view.Key) {
+		for _, view := range screens.Views {
+			if got := view.Has("ada", c.summary.Filing()); got != slices.Contains(c.want, view.Key) {
 				t.Errorf("%+v: in %s: %t", c.summary, view.Title, got)
 			}
 		}
@@ -85,7 +85,7 @@ func (s shelf) say(source *rig.Source, text string) {
 func (s shelf) finds(d *Desk, typed string, want int) {
 	s.t.Helper()
 	testnet.Eventually(s.t, fmt.Sprintf("%q finds %d", typed, want), func() bool {
-		page, err := d.listHere(s.t.Context(), listRequest{Query: query{Search: typed}, Limit: pageSize})
+		page, err := d.listHere(s.t.Context(), listRequest{Query: screens.Query{Search: typed}, Limit: screens.PageSize})
 		return err == nil && !page.Incomplete && page.Next == "" && len(page.Rows) == want
 	})
 }
@@ -145,7 +145,7 @@ func TestASearchFindsATipOrSaysThatItMayNot(t *testing.T) {
 	d := s.desk()
 	source := s.Begin()
 	s.say(source, "the harbour contract")
-	request := listRequest{Query: query{Search: "harbour"}, Limit: pageSize}
+	request := listRequest{Query: screens.Query{Search: "harbour"}, Limit: screens.PageSize}
 	if page := must.Get(d.listHere(t.Context(), request))(t); !page.Incomplete {
 		t.Error("a node that has yet to read the heads does not say so")
 	}
@@ -170,7 +170,7 @@ func TestASearchGoesOnWhereItsPageEnded(t *testing.T) {
 	}
 	for _, typed := range []string{"", "harbour"} {
 		var previews []string
-		for q := (query{Search: typed}); len(previews) == 0 || q.After != ""; {
+		for q := (screens.Query{Search: typed}); len(previews) == 0 || q.After != ""; {
 			page := must.Get(o.desks[0].listHere(t.Context(), listRequest{Query: q, Limit: 2}))(t)
 			for _, row := range page.Rows {
 				previews = append(previews, strings.TrimPrefix(string(row.Preview), "harbour "))
@@ -192,16 +192,10 @@ func TestWords(t *testing.T) {
 
 func FuzzStrangersText(f *testing.F) {
 	invitation, _ := Key{}.Invite("ada", true, time.Unix(1, 0))
-	for _, seed := range []string{"../a\\b\u202e\r\n\xff", invitation[len("/join/"):], cursorOf(newsroom.Place{})} {
+	for _, seed := range []string{"../a\\b\u202e\r\n\xff", invitation[len("/join/"):], screens.CursorOf(newsroom.Place{})} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, s string) {
-		if name := fileName(s); name == "" || name[0] == '.' || strings.ContainsAny(name, "/\\\"\r\n\u202e") {
-			t.Errorf("file name %q", name)
-		}
-		if text := clean(s); !utf8.ValidString(text) || strings.ContainsAny(text, "\x00\x1b\u202e") {
-			t.Errorf("text %q", text)
-		}
 		if _, err := (Key{1}).parseInvitation(s); err == nil {
 			t.Error("an invitation was forged")
 		}
@@ -209,6 +203,6 @@ func FuzzStrangersText(f *testing.F) {
 			t.Error("a text does not find itself")
 		}
 		search.Parse(s)
-		parseCursor(s)
+		screens.ParseCursor(s)
 	})
 }

@@ -11,13 +11,14 @@ import (
 	"net/http"
 
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 )
 
 var (
-	errAccountChanged = problem{http.StatusConflict, "Nothing was done: this account has been settled, or has passed to someone else, since the page was shown. Look again."}
-	errUnsettled      = problem{http.StatusServiceUnavailable, "The outcome is unknown: the cluster did not answer, and may still make this change. " +
-		"Do it again. Or, to be sure how the account stands, have an administrator settle it under People."}
+	errAccountChanged = screens.Refusal(http.StatusConflict, "Nothing was done: this account has been settled, or has passed to someone else, since the page was shown. Look again.")
+	errUnsettled      = screens.Refusal(http.StatusServiceUnavailable, "The outcome is unknown: the cluster did not answer, and may still make this change. "+
+		"Do it again. Or, to be sure how the account stands, have an administrator settle it under People.")
 )
 
 var settleMethod = intake.Method[string, staff]("desk.settle/1")
@@ -26,7 +27,7 @@ var settleMethod = intake.Method[string, staff]("desk.settle/1")
 func (a account) Version() string { return fmt.Sprint(a.ID(), ".", a.Settled) }
 
 func (v *visit) checkVersionOf(a account) error {
-	if shown := v.r.PostForm.Get("version"); shown != "" && shown != a.Version() {
+	if v.accountVersion != "" && v.accountVersion != a.Version() {
 		return errAccountChanged
 	}
 	return nil

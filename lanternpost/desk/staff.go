@@ -16,12 +16,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 )
 
@@ -30,8 +30,6 @@ const (
 	reminderPrefix   = "reminder/"
 	loginPrefix      = "login/"
 	invitationPrefix = "invitation/"
-
-	statusUntold = http.StatusAccepted
 )
 
 // staff is some of those entries' values, by key.
@@ -181,19 +179,13 @@ func (d *Desk) void(ctx context.Context, key string, v any) error {
 	outwaitChecks()
 	unsaved := <-memo
 	if len(silent) > 0 {
-		return problem{statusUntold, "That is done here, but " + silent.Names() + " did not answer. A desk there accepts the old sign-ins until it " +
-			"reaches this one again, and then refuses them by itself. If that cannot wait, do the same on that desk, or have your operator stop it."}
+		return screens.Refusal(screens.StatusUntold, "That is done here, but "+silent.Names()+" did not answer. A desk there accepts the old sign-ins until it "+
+			"reaches this one again, and then refuses them by itself. If that cannot wait, do the same on that desk, or have your operator stop it.")
 	}
 	if unsaved != nil {
 		return errNoMemo
 	}
 	return nil
-}
-
-// untold reports that void has done its work in this cell, and not in all, or not in the memo.
-func untold(err error) bool {
-	p, _ := errors.AsType[problem](err)
-	return p.status == statusUntold
 }
 
 // merge brings news into this cell's copy.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -46,7 +47,7 @@ func (d *Desk) audiencesHere(ctx context.Context, _ fanout.None) (map[audience]i
 		return nil, err // the catalogue may be out of date
 	}
 	if _, whole := d.catalogue.Cards(newsroom.Top); !whole {
-		return nil, errNoNews
+		return nil, screens.ErrNoNews
 	}
 	counts := map[audience]int{}
 	for filing, count := range d.catalogue.Tally() {
@@ -65,7 +66,7 @@ func (d *Desk) strandedHere(ctx context.Context, a audience) (found []newsroom.S
 	}
 	cards, whole := d.catalogue.Filed(newsroom.Top, func(f newsroom.Filing) bool { return f.Editors == a })
 	if !whole {
-		return nil, errNoNews
+		return nil, screens.ErrNoNews
 	}
 	for card := range cards {
 		s, err := d.room.Summary(ctx, card)
@@ -75,17 +76,11 @@ func (d *Desk) strandedHere(ctx context.Context, a audience) (found []newsroom.S
 		if s != nil && s.Filing().Editors == a {
 			found = append(found, *s)
 		}
-		if len(found) == maxBulk {
+		if len(found) == screens.MaxBulk {
 			break
 		}
 	}
 	return found, nil
-}
-
-// A stranding is what the page of people says of an audience whose conversations are stranded.
-type stranding struct {
-	Key, Names string
-	Count      int
 }
 
 func audienceOf(editors []string) audience {
@@ -94,35 +89,35 @@ func audienceOf(editors []string) audience {
 
 func keyOf(a audience) string { return strings.Join(slices.Collect(a.All()), ",") }
 
-func (r roster) strandings(audiences map[audience]int) (all []stranding) {
+func (r roster) strandings(audiences map[audience]int) (all []screens.Stranding) {
 	for _, a := range slices.Sorted(maps.Keys(audiences)) {
 		if r.strands(a) {
-			all = append(all, stranding{keyOf(a), strings.Join(namesOf(slices.Collect(a.All())), ", "), audiences[a]})
+			all = append(all, screens.Stranding{Key: keyOf(a), Names: strings.Join(screens.NamesOf(slices.Collect(a.All())), ", "), Count: audiences[a]})
 		}
 	}
 	return all
 }
 
 // reassign restricts the stranded conversations of an audience to one editor instead.
-func (d *Desk) reassign(v *visit, key, heir string) (*tally, error) {
-	heirs, err := d.chosen(v, heir)
+func (d *Desk) reassign(v *visit, h screens.HandOver) (t screens.Tally, err error) {
+	heirs, err := d.chosen(v, h.Heir)
 	if err != nil {
-		return nil, err
+		return t, err
 	}
-	former := strings.Split(key, ",")
-	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), strandedMethod, audienceOf(former), patience/2)
+	former := strings.Split(h.Key, ",")
+	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), strandedMethod, audienceOf(former), screens.Patience/2)
 	if len(silent) > 0 {
-		return nil, silent
+		return t, silent
 	}
-	var picks []pick
+	var picks []screens.Pick
 	for _, s := range slices.Concat(cells...) {
-		picks = append(picks, pickOf(s))
+		picks = append(picks, screens.PickOf(s))
 	}
-	picks = picks[:min(len(picks), maxBulk)]
-	if err := d.record(v, "handed over from removed editors", nameOf(heir), idsOf(picks)...); err != nil {
-		return nil, err
+	picks = picks[:min(len(picks), screens.MaxBulk)]
+	if err := d.record(v, "handed over from removed editors", screens.NameOf(h.Heir), idsOf(picks)...); err != nil {
+		return t, err
 	}
-	return v.onEach(picks, func(ctx context.Context, p pick) error {
+	return v.onEach(picks, func(ctx context.Context, p screens.Pick) error {
 		return d.room.Change(newsroom.As(ctx, former[0]), p.ID, newsroom.Change{Editors: &heirs})
 	})
 }

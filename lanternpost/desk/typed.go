@@ -8,13 +8,8 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/search"
 )
-
-func plainName(typed string) string {
-	return strings.ToLower(strings.TrimSpace(norm.NFKC.String(invisible.Remove(typed))))
-}
 
 // plainPassphrase is what is hashed. It can never change, or stored hashes would stop matching.
 func plainPassphrase(typed string) string { return strings.TrimSpace(norm.NFKC.String(typed)) }

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/search"
 )
@@ -136,7 +137,7 @@ func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 		ada.want(204, "PATCH", path, c.later) // a repeat is safe
 	}
 
-	all := url.Values{"do": {"spam"}, "all": {"on"}, "drawn": {cursorOf(newsroom.Place{Active: o.Rooms[0].Node().Now().UnixNano()})}}
+	all := url.Values{"do": {"spam"}, "all": {"on"}, "drawn": {screens.CursorOf(newsroom.Place{Active: o.Rooms[0].Node().Now().UnixNano()})}}
 	ada.want(204, "PATCH", asShown(), change{"editors": []string{}, "assignee": "", "spam": false})
 	ada.await("/?view=unassigned", "a tip", true)
 	ada.want(200, "POST", "/bulk", all, "1 conversation: kept")

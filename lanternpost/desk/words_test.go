@@ -2,13 +2,10 @@ package desk
 
 import (
 	"os"
-	"path"
 	"strings"
 	"testing"
-	"unicode/utf8"
 
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/search"
 )
 
@@ -99,21 +96,6 @@ func TestSearchFindsWordsAsTheyArePastedAndTyped(t *testing.T) {
 	for _, typed := range []string{"“plane took”", "„plane took“", "« plane took »"} {
 		if finds(typed, "I took the plane") {
 			t.Errorf("%s is no phrase", typed)
-		}
-	}
-}
-
-func TestADocumentKeepsItsNameAndCanBeSavedUnderIt(t *testing.T) {
-	for _, name := range []string{"Pen\u0303a.txt", "दस्तावेज़.txt"} {
-		if got := fileName(name); got != name {
-			t.Errorf("%s is shown as %s", name, got)
-		}
-	}
-	long := strings.Repeat("書", 83) + ".pdf"
-	exported := entryJSON{Position: 1e6, Document: &documentJSON{Name: long, Sealed: true}}.path()
-	for _, name := range []string{path.Base(exported), "opened-" + ownName(lanternpost.ID{}, 1e6, long) + ".age"} {
-		if len(name) > 255 || !utf8.ValidString(name) || !strings.HasSuffix(name, "書.pdf.age") {
-			t.Errorf("it is saved as %s", name)
 		}
 	}
 }

@@ -16,4 +16,19 @@ const (
 	MaxBulk = 2000
 	// MaxSearch is the most bytes in a search, all of which go into the audit log.
 	MaxSearch = 500
+
+	// longestStall is how long a download or an export waits for its next bytes. One that is cut must begin again, so it is more patient.
+	longestStall = 2 * time.Minute
+	// maxBody fits the longest message, escaped, and a bulk action's list.
+	maxBody = 512 << 10
+	// maxBatchBody fits a batch of the longest messages, escaped.
+	maxBatchBody = 4 << 20
+	// Whoever has not signed in may send only StrangersBody, of which a page may repeat five times as
+	// much, and has strangersTime to take the answer.
+	StrangersBody = 8 << 10
+	strangersTime = 2 * Patience
+	// maxKeysBody fits an answer from the safe, in the editors' program.
+	maxKeysBody = 256 << 20
+	// trialTime is how long an export reads ahead, to fail before it has begun.
+	trialTime = 1500 * time.Millisecond
 )

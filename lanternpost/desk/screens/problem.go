@@ -1,8 +1,14 @@
 package screens
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"net/http"
+	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 )
 
 // A Problem is an error in words for an editor, which say what to do next. Two are the same if they are equal.
@@ -30,9 +36,41 @@ func Untold(err error) bool {
 
 // The problems that both the screens and a [Store] know.
 var (
-	ErrNoPage    = Problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, have expired, or be restricted to other editors."}
-	ErrNotAdmin  = Problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
-	ErrChanged   = Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or it is gone and its source has begun another. Look at it again."}
-	ErrSignedOut = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
-	ErrNoNews    = Problem{http.StatusServiceUnavailable, "The desk cannot tell whether anything is new. The inbox says why."}
+	ErrNoPage       = Problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, have expired, or be restricted to other editors."}
+	ErrNotAdmin     = Problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
+	ErrChanged      = Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or it is gone and its source has begun another. Look at it again."}
+	ErrSignedOut    = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
+	ErrNoID         = BadInput("Give the message an id of your own, so that a retry is delivered once.")
+	ErrArchive      = Problem{http.StatusServiceUnavailable, "The place where documents are kept is down, or has lost this one. Try again; if this goes on, tell your operator."}
+	ErrStoppedShort = Problem{http.StatusServiceUnavailable, "It stopped short. Try again."}
+	ErrNoNews       = Problem{http.StatusServiceUnavailable, "The desk cannot tell whether anything is new. The inbox says why."}
 )
+
+// Explain turns any error into a problem. It logs one that has no words of its own.
+func Explain(err error, log *slog.Logger) Problem {
+	if p, ok := errors.AsType[Problem](err); ok {
+		return p
+	}
+	if errors.Is(err, filing.ErrNotFound) {
+		return ErrNoPage
+	}
+	if errors.Is(err, filing.ErrChanged) {
+		return ErrChanged
+	}
+	if errors.Is(err, filing.ErrIDTaken) {
+		return Problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
+	}
+	if silent, ok := errors.AsType[Silence](err); ok {
+		return Problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
+	}
+	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, filing.ErrLongName, filing.ErrManyLabels, filing.ErrLargeBatch, filing.ErrDamaged,
+		filing.ErrManyEditors, filing.ErrShutOut} {
+		if text := known.Error(); errors.Is(err, known) {
+			return BadInput(strings.ToUpper(text[:1]) + text[1:] + ".")
+		}
+	}
+	if !errors.Is(err, context.Canceled) {
+		log.Warn("a request failed", "err", err)
+	}
+	return Problem{http.StatusServiceUnavailable, "The newsroom's cluster did not answer. It is safe to try again; if this goes on, tell your operator."}
+}

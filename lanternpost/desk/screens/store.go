@@ -26,7 +26,7 @@ type Accounts interface {
 	SignOut(context.Context) error
 	// Invited returns the Name and the Version of the account that an invitation would set up.
 	Invited(ctx context.Context, invitation string) (Person, error)
-	// Join sets it up. With an error that is [Untold], the login is good.
+	// Join sets it up. If it has, the login has its Editor even beside an error, and perhaps a good Token.
 	Join(context.Context, Joining) (Login, error)
 	People(context.Context) (People, error)
 	// Invite returns the path of a new invitation.

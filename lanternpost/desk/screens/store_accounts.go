@@ -3,8 +3,8 @@ package screens
 import (
 	"time"
 
-	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 )
 
 // A Person is the latest holder of a name.
@@ -69,7 +69,7 @@ type Reminder struct {
 }
 
 // Silence lists the cells that did not answer, in order.
-type Silence []wick.Cell
+type Silence = filing.Silence
 
 // People is what administrators are shown of the newsroom.
 type People struct {
@@ -155,3 +155,6 @@ type Purged struct {
 	Sessions      int `json:"sessions"` // that had no conversation
 	Conversations int `json:"conversations"`
 }
+
+// Has reports whether a time is in the window.
+func (w Window) Has(t time.Time) bool { return !t.Before(w.Since) && t.Before(w.Until) }

@@ -1,4 +1,4 @@
-package desk
+package screens
 
 import (
 	"net"
@@ -12,7 +12,7 @@ const wrongHost = "This desk does not go by that name. Its operator can add the 
 // goesBy reports whether a request's Host is one of the desk's. A web page elsewhere can have its
 // own name resolve to the desk (DNS rebinding), and the browser then lets it read the answers. It
 // cannot do that with a bare address or with localhost, so those are always taken.
-func (d *Desk) goesBy(host string) bool {
+func (s *Screens) goesBy(host string) bool {
 	if name, _, err := net.SplitHostPort(host); err == nil {
 		host = name
 	}
@@ -22,5 +22,5 @@ func (d *Desk) goesBy(host string) bool {
 	same := func(name string) bool {
 		return strings.EqualFold(strings.TrimSuffix(name, "."), strings.TrimSuffix(host, "."))
 	}
-	return same("localhost") || slices.ContainsFunc(d.cfg.Hosts, same)
+	return same("localhost") || slices.ContainsFunc(s.cfg.Hosts, same)
 }

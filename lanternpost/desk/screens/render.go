@@ -1,4 +1,4 @@
-package desk
+package screens
 
 import (
 	"bytes"
@@ -21,21 +21,22 @@ import (
 
 type page struct {
 	Title   string
-	Editor  *account
-	Problem problem
+	Editor  *Person
+	Program bool
+	Problem Problem
 	Back    string // the page that a problem came from
 	Data    any
 }
 
 // Trouble is the problem's text, if there is one.
-func (p page) Trouble() string { return p.Problem.text }
+func (p page) Trouble() string { return p.Problem.Text }
 
 var templates = func() map[string]*template.Template {
 	layout := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		"clean": func(b []byte) string { return clean(string(b)) }, "marked": marked,
 		"gist": func(b []byte) string { return invisible.Remove(preview(b)) }, "fileName": fileName, "ownName": ownName, "exportName": exportName,
-		"pick": pickOf, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": nameOf, "names": namesOf,
-		"nickname": search.Nickname, "size": theme.Size, "count": count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
+		"pick": PickOf, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
+		"nickname": search.Nickname, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },
 		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
 		"when":  func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04 UTC") },
@@ -48,15 +49,15 @@ var templates = func() map[string]*template.Template {
 	return all
 }()
 
-func (d *Desk) render(v *visit, name string, p page) error {
+func (s *Screens) render(v *visit, name string, p page) error {
 	p.Editor = v.editor
-	v.problem = p.Problem
+	p.Program = s.cfg.Program
 	var b bytes.Buffer
 	if err := templates[name].Execute(&b, p); err != nil {
 		return err
 	}
 	v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	v.w.WriteHeader(cmp.Or(p.Problem.status, http.StatusOK))
+	v.w.WriteHeader(cmp.Or(p.Problem.Status, http.StatusOK))
 	v.w.Write(b.Bytes())
 	return nil
 }
@@ -123,7 +124,8 @@ func number(n int) string {
 	return s
 }
 
-func count(n int, thing string) string {
+// Count writes a number of things.
+func Count(n int, thing string) string {
 	if n != 1 {
 		thing += "s"
 	}
@@ -133,7 +135,7 @@ func count(n int, thing string) string {
 // A state is a message's delivery, or an action's outcome: as the API names it, as the page says it, and in which colour.
 type state struct{ Name, Words, Class string }
 
-var outcomes = []state{{outcomeUnknown, "Outcome unknown", "wait"}, {outcomeFailed, "Not done", "bad"}, {outcomePartly, "Partly done", "wait"}, {outcomeDone, "Done", "ok"}}
+var outcomes = []state{{OutcomeUnknown, "Outcome unknown", "wait"}, {OutcomeFailed, "Not done", "bad"}, {OutcomePartly, "Partly done", "wait"}, {OutcomeDone, "Done", "ok"}}
 
 func outcome(name string) state {
 	return outcomes[max(slices.IndexFunc(outcomes, func(s state) bool { return s.Name == name }), 0)]

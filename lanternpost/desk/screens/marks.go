@@ -1,4 +1,4 @@
-package desk
+package screens
 
 // Invisible marks in a text can name the source who passed it on, and an editor who quotes the text would publish
 // them. So whatever is for people to read has a label in the place of each run of marks, and not the marks themselves.
@@ -18,7 +18,7 @@ type stretch struct {
 }
 
 // Label stands for the marks.
-func (s stretch) Label() string { return count(s.Marks, "invisible mark") }
+func (s stretch) Label() string { return Count(s.Marks, "invisible mark") }
 
 // stretches cuts a clean text at its marks. A mark that takes room leaves an ordinary space.
 func stretches(text string) []stretch {

@@ -1,9 +1,8 @@
-package desk
+package screens
 
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,9 +13,8 @@ import (
 
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
-	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/search"
 )
 
@@ -45,13 +43,13 @@ type restoredJSON struct {
 	Length int       `json:"length"` // the conversation's, as it came back
 }
 
-func conversationOf(s newsroom.Summary, editor string) conversationJSON {
+func conversationOf(s filing.Summary, editor string) conversationJSON {
 	var restored *restoredJSON
 	if !s.Restored.IsZero() {
 		restored = &restoredJSON{s.Restored, s.RestoredAt}
 	}
 	return conversationJSON{s.ID, search.Nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), nameOf(s.Assignee), namesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored}
+		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored}
 }
 
 type entryJSON struct {
@@ -81,7 +79,7 @@ type documentJSON struct {
 }
 
 func entryOf(e lanternpost.Entry) entryJSON {
-	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: nameOf(e.Author), AuthorID: e.Author, Text: clean(string(e.Text))}
+	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: NameOf(e.Author), AuthorID: e.Author, Text: clean(string(e.Text))}
 	j.Invisible = invisible.Count(j.Text)
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
@@ -98,7 +96,7 @@ func withBody[T any](fn func(*visit, T) error) func(*visit) error {
 	return func(v *visit) error {
 		var body T
 		if err := readJSON(v.r.Body, &body); err != nil {
-			return badInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
+			return BadInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
 		}
 		return fn(v, body)
 	}
@@ -124,31 +122,28 @@ func readJSON(r io.Reader, into any) error {
 	return nil
 }
 
-func (d *Desk) apiLogin(v *visit, body struct{ Name, Passphrase, Code string }) error {
-	if err := d.authenticate(v, body.Name, body.Passphrase, body.Code); err != nil {
-		return err
-	}
-	token, expires, err := d.signIn(v)
+func (s *Screens) apiLogin(v *visit, typed Credentials) error {
+	l, err := s.store.SignIn(v.ctx, typed)
 	if err != nil {
 		return err
 	}
-	return v.json(http.StatusOK, map[string]any{"token": token, "expires": expires.UTC(), "editor_id": v.editor.ID()})
+	return v.json(http.StatusOK, map[string]any{"token": l.Token, "expires": l.Expires.UTC(), "editor_id": l.Editor.ID})
 }
 
-func (d *Desk) apiLogout(v *visit) error { return v.finish(d.signOut(v), "") }
+func (s *Screens) apiLogout(v *visit) error { return v.finish(s.store.SignOut(v.ctx), "") }
 
-func (d *Desk) apiList(v *visit) error {
+func (s *Screens) apiList(v *visit) error {
 	q, err := parseQuery(v.r.URL.Query())
 	if err != nil {
 		return err
 	}
-	found, err := d.browse(v, listRequest{Query: q, Limit: pageSize})
+	found, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: PageSize})
 	if err != nil {
 		return err
 	}
 	list := make([]conversationJSON, len(found.Rows))
 	for i, r := range found.Rows {
-		list[i] = conversationOf(r, v.editor.ID())
+		list[i] = conversationOf(r.Summary, v.editor.ID)
 	}
 	answer := map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}
 	if !found.Restored.IsZero() {
@@ -158,7 +153,7 @@ func (d *Desk) apiList(v *visit) error {
 }
 
 // naming adds to an answer the cells that are missing from it, if there are any.
-func naming(silent fanout.Silence, answer map[string]any) map[string]any {
+func naming(silent Silence, answer map[string]any) map[string]any {
 	var numbers []int // bytes would be written in base64
 	for _, cell := range silent {
 		numbers = append(numbers, int(cell))
@@ -169,12 +164,12 @@ func naming(silent fanout.Silence, answer map[string]any) map[string]any {
 	return answer
 }
 
-func (d *Desk) apiConversation(v *visit) error {
+func (s *Screens) apiConversation(v *visit) error {
 	from, err := strconv.Atoi(cmp.Or(v.r.URL.Query().Get("from"), "0"))
 	if err != nil || from < 0 {
-		return badInput("Set from to an entry's position: 0 or more.")
+		return BadInput("Set from to an entry's position: 0 or more.")
 	}
-	t, err := d.thread(v, from)
+	t, err := s.look(v, Looking{From: from})
 	if err != nil {
 		return err
 	}
@@ -188,7 +183,7 @@ func (d *Desk) apiConversation(v *visit) error {
 		Heard     time.Time   `json:"heard,omitzero"`
 		Answering []string    `json:"answering,omitempty"`
 		Entries   []entryJSON `json:"entries"`
-	}{conversationOf(t.Summary, v.editor.ID()), t.Source(), t.Status.Heard, t.Answering, entries})
+	}{conversationOf(t.Summary, v.editor.ID), t.Source(), t.Status.Heard, t.Answering, entries})
 }
 
 type messageJSON struct {
@@ -196,23 +191,23 @@ type messageJSON struct {
 	Note     bool
 }
 
-func (d *Desk) apiSend(v *visit, m messageJSON) error {
-	positions, err := d.send(v, newsroom.Message{ID: m.ID, Text: []byte(m.Text), Note: m.Note})
+func (s *Screens) apiSend(v *visit, m messageJSON) error {
+	positions, err := s.send(v, filing.Message{ID: m.ID, Text: []byte(m.Text), Note: m.Note})
 	if err != nil {
 		return err
 	}
 	return v.json(http.StatusOK, map[string]int{"position": positions[0]})
 }
 
-func (d *Desk) apiSendBatch(v *visit, batch struct{ Messages []struct{ ID, Text string } }) error {
-	var messages []newsroom.Message
+func (s *Screens) apiSendBatch(v *visit, batch struct{ Messages []struct{ ID, Text string } }) error {
+	var messages []filing.Message
 	for _, m := range batch.Messages {
-		messages = append(messages, newsroom.Message{ID: m.ID, Text: []byte(m.Text)})
+		messages = append(messages, filing.Message{ID: m.ID, Text: []byte(m.Text)})
 	}
 	if len(messages) == 0 {
-		return badInput("The batch is empty. List its messages.")
+		return BadInput("The batch is empty. List its messages.")
 	}
-	positions, err := d.send(v, messages...)
+	positions, err := s.send(v, messages...)
 	if err != nil {
 		return err
 	}
@@ -226,59 +221,39 @@ type changeJSON struct {
 	Length                   *int // of the conversation, as the script was given it
 }
 
-// apiChange makes one change of all that is asked, since that gives the conversation another version.
-func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
-	var c newsroom.Change
-	if body.Editors != nil {
-		err = d.intendRestriction(v, &c, *body.Editors)
-	}
+func (s *Screens) apiChange(v *visit, body changeJSON) error {
+	c := Change{Target: v.Target, Editors: body.Editors, Length: body.Length, Script: true}
 	for name, on := range map[string]*bool{"read": body.Read, "spam": body.Spam} {
 		if on != nil && !*on {
 			name = "un" + name
 		}
-		if on != nil && err == nil {
-			err = d.intend(v, &c, name, "", v.id)
+		if on != nil {
+			c.Acts = append(c.Acts, Act{Do: name})
 		}
 	}
 	for name, argument := range map[string]*string{"assign": body.Assignee, "label": body.Label, "unlabel": body.Unlabel} {
-		if argument != nil && err == nil {
-			err = d.intend(v, &c, name, *argument, v.id)
+		if argument != nil {
+			c.Acts = append(c.Acts, Act{name, *argument})
 		}
 	}
+	return v.finish(s.store.Change(v.ctx, c), "")
+}
+
+func (s *Screens) apiDelete(v *visit) error { return v.finish(s.store.Delete(v.ctx, v.Target), "") }
+
+func (s *Screens) apiSurvey(v *visit, w Window) error {
+	rows, err := s.store.Survey(v.ctx, w)
 	if err != nil {
 		return err
 	}
-	change := func(ctx context.Context) (err error) {
-		if body.Length != nil && body.Read != nil && *body.Read { // not sooner: it may wait while the ID passes to another
-			*c.Read, err = d.readAsOf(v, *body.Length)
-		}
-		if err != nil {
-			return err
-		}
-		return d.change(ctx, v.id, c)
-	}
-	return v.finish(d.room.AsItStands(v.ctx, v.id, change), "")
+	return v.json(http.StatusOK, map[string]any{"slices": rows})
 }
 
-// readAsOf returns the [newsroom.Change]'s Read that leaves unread what the source has sent since the conversation had a length.
-func (d *Desk) readAsOf(v *visit, length int) (read int, err error) {
-	if length < 0 {
-		return 0, badInput("Set length to the conversation's, as you were given it.")
-	}
-	since, err := d.thread(v, length)
-	read = length
-	for _, e := range since.Items {
-		if e.Kind == lanternpost.FromEditor || e.Kind == lanternpost.Note { // the newsroom counts any later entry as news
-			read++
-		}
-	}
-	return cmp.Or(read, newsroom.OnlyOpened), err
-}
-
-func (d *Desk) apiDelete(v *visit) error {
-	if err := d.record(v, actions["delete"].done, "", v.id); err != nil {
+// apiPurge goes on for as long as its caller waits.
+func (s *Screens) apiPurge(v *visit, p Purge) error {
+	purged, err := s.store.Purge(v.unhurried, p)
+	if err != nil {
 		return err
 	}
-	remove := func(ctx context.Context) error { return d.room.Delete(ctx, v.id) }
-	return v.finish(d.room.AsItStands(v.ctx, v.id, remove), "")
+	return v.json(http.StatusOK, purged)
 }

@@ -1,4 +1,4 @@
-package desk
+package screens
 
 // A form is refused if another editor has filed its conversation since the page was shown. Mostly the two have changed
 // different things. The browser is then sent round again with the new version, and so both changes hold. A request that
@@ -8,14 +8,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 
-	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/filing"
 )
 
 // clashes reports whether an action would replace something other than its form showed.
-func (v *visit) clashes(action string, now newsroom.Summary) bool {
+func (v *visit) clashes(action string, now filing.Summary) bool {
 	form := v.r.PostForm
 	switch action {
 	case "label", "unlabel", "unread", "unspam":
@@ -29,27 +30,26 @@ func (v *visit) clashes(action string, now newsroom.Summary) bool {
 }
 
 // finishFiling is finish, for a form that changes how a conversation is filed.
-func (d *Desk) finishFiling(v *visit, action string, err error) error {
-	if !errors.Is(err, newsroom.ErrChanged) {
+func (s *Screens) finishFiling(v *visit, action string, err error) error {
+	if !errors.Is(err, ErrChanged) {
 		return v.finish(err, "")
 	}
-	now, err := d.look(v)
+	now, err := s.look(v, Looking{From: math.MaxInt32})
 	if err != nil {
 		return err
 	}
-	v.result = result{Outcome: outcomeFailed, Reason: "Another editor had just filed the conversation"}
 	if v.clashes(action, now.Summary) {
-		return problem{http.StatusConflict, "Nothing was done, because another editor has just filed this conversation. " + filedAs(now.Summary) + " Look at it again."}
+		return Problem{http.StatusConflict, "Nothing was done, because another editor has just filed this conversation. " + filedAs(now.Summary) + " Look at it again."}
 	}
 	http.Redirect(v.w, v.r, v.r.URL.Path+"?version="+now.Version().String(), http.StatusTemporaryRedirect)
 	return nil
 }
 
-func filedAs(s newsroom.Summary) string {
+func filedAs(s filing.Summary) string {
 	spam := "is not spam"
 	if s.Spam {
 		spam = "is spam"
 	}
-	return fmt.Sprintf("It is now assigned to %s, is visible to %s, %s, and has these labels: %s.", cmp.Or(nameOf(s.Assignee), "nobody"),
-		cmp.Or(strings.Join(namesOf(s.Editors), ", "), "all editors"), spam, cmp.Or(strings.Join(s.Labels, ", "), "none"))
+	return fmt.Sprintf("It is now assigned to %s, is visible to %s, %s, and has these labels: %s.", cmp.Or(NameOf(s.Assignee), "nobody"),
+		cmp.Or(strings.Join(NamesOf(s.Editors), ", "), "all editors"), spam, cmp.Or(strings.Join(s.Labels, ", "), "none"))
 }

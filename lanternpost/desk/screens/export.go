@@ -1,4 +1,4 @@
-package desk
+package screens
 
 // An export is a whole conversation in one zip file, sealed to the keys in the newsroom's masthead
 // as a source's documents are. It is made as it is sent, so it takes little memory and no disk.
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -18,36 +19,37 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/search"
 )
 
-var errNoExport = problem{http.StatusConflict, "An export is always sealed, and this newsroom has no key to seal to. Ask your operator to add one with “lanternpost-desk masthead”."}
+var errNoExport = Problem{http.StatusConflict, "An export is always sealed, and this newsroom has no key to seal to. Ask your operator to add one with “lanternpost-desk masthead”."}
 
-func (d *Desk) export(v *visit) error {
-	if err := d.record(v, "exported", "", v.id); err != nil {
-		return err
+func (s *Screens) export(v *visit) error {
+	err := s.store.Export(v.unhurried, v.Target, func(ctx context.Context) error { return s.sendExport(ctx, v) })
+	if errors.Is(err, ErrStoppedShort) {
+		panic(http.ErrAbortHandler) // with no length given, only a broken connection tells the client
 	}
-	view, err := d.look(v)
-	if err != nil {
-		return err
-	}
-	masthead, err := d.room.Masthead()
+	return err
+}
+
+func (s *Screens) sendExport(ctx context.Context, v *visit) error {
+	masthead, err := s.store.Masthead(v.ctx)
 	if err != nil {
 		return err
 	}
 	if !masthead.Seals() {
 		return errNoExport
 	}
-	if err := d.tryReading(v.ctx, view); err != nil {
+	view, err := s.tryReading(ctx, v.Target)
+	if err != nil {
 		return err
 	}
 	plain, w := io.Pipe()
 	defer plain.Close()
-	ctx, watched, stop := whileMoving(v.r.Context(), w, longestStall) // it may take longer than patience
+	ctx, watched, stop := whileMoving(ctx, w, longestStall) // it may take longer than patience
 	defer stop()
 	go func() {
-		err := d.pack(newsroom.Shown(ctx, view.Version()), watched, view, v.editor.ID())
+		err := s.Pack(ctx, watched, view, v.editor.ID)
 		if err != nil {
 			err = errors.New(err.Error()) // age would take a kind of EOF for the end, and seal a part as the whole
 		}
@@ -57,41 +59,93 @@ func (d *Desk) export(v *visit) error {
 	if err != nil {
 		return err
 	}
-	v.attach(exportName(v.id) + ".age")
+	v.attach(exportName(v.ID) + ".age")
 	if _, err := io.Copy(v.w, sealed); err != nil {
-		d.cfg.Log.Warn("an export stopped short", "err", err)
-		v.result = stoppedShort
-		panic(http.ErrAbortHandler) // with no length given, only a broken connection tells the client
+		s.cfg.Log.Warn("an export stopped short", "err", err)
+		return ErrStoppedShort
 	}
 	return nil
 }
 
-// tryReading fails if the start of a conversation or of its documents cannot be read, while that can still be put into
-// words. It spends little time on one that is large.
-func (d *Desk) tryReading(ctx context.Context, view *newsroom.View) error {
-	deadline := time.Now().Add(searchTime)
-	for e, err := range d.room.Entries(ctx, view, 0) {
-		if err == nil && e.Document != nil && entryOf(e).downloadable() {
-			_, _, err = d.openDocument(ctx, view.ID, e.Position)
-		}
-		if err != nil || time.Now().After(deadline) {
-			return err
+// entries yields all that a conversation had when its first stretch was read. It fails at one that is unavailable.
+func (s *Screens) entries(ctx context.Context, first *Conversation) iter.Seq2[lanternpost.Entry, error] {
+	return func(yield func(lanternpost.Entry, error) bool) {
+		items := first.Items
+		for position := range first.Entries {
+			var err error
+			if len(items) == 0 {
+				items, err = s.stretchAt(ctx, first.target(), position)
+			}
+			if err == nil && items[0].Kind == lanternpost.Unavailable {
+				err = ErrArchive
+			}
+			if err != nil {
+				yield(lanternpost.Entry{}, err)
+				return
+			}
+			if !yield(items[0], nil) {
+				return
+			}
+			items = items[1:]
 		}
 	}
-	return nil
+}
+
+// stretchAt returns at least one entry.
+func (s *Screens) stretchAt(ctx context.Context, t Target, position int) ([]lanternpost.Entry, error) {
+	c, err := s.store.Look(ctx, Looking{Target: t, From: position, Long: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(c.Items) == 0 {
+		return nil, ErrChanged
+	}
+	return c.Items, nil
+}
+
+func (r *Row) target() Target { return Target{r.ID, r.Version(), r.Fingerprint} }
+
+// tryReading returns a conversation's first stretch. It fails if the start of the conversation or of its documents cannot
+// be read, while that can still be put into words. It spends little time on one that is large.
+func (s *Screens) tryReading(ctx context.Context, t Target) (*Conversation, error) {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	deadline := time.Now().Add(trialTime)
+	first, err := s.store.Look(ctx, Looking{Target: t, Long: true})
+	if err != nil {
+		return nil, err
+	}
+	for e, err := range s.entries(ctx, first) {
+		if err == nil && e.Document != nil && entryOf(e).downloadable() {
+			err = s.withDocument(ctx, Part{first.target(), e.Position}, func(io.Reader) error { return nil })
+		}
+		if err != nil || time.Now().After(deadline) {
+			return first, err
+		}
+	}
+	return first, nil
+}
+
+func (s *Screens) withDocument(ctx context.Context, p Part, use func(io.Reader) error) error {
+	_, content, err := s.store.Document(ctx, p)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return use(content)
 }
 
 func exportName(id lanternpost.ID) string {
 	return strings.ToLower(strings.ReplaceAll(search.Nickname(id), " ", "-")) + ".zip"
 }
 
-// pack writes the conversation for people, then for programs, and then its documents.
-func (d *Desk) pack(ctx context.Context, w io.Writer, view *newsroom.View, editor string) error {
+// Pack writes a zip file of a conversation, given its first stretch: for people, then for programs, and then its documents.
+func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, editor string) error {
 	z := zip.NewWriter(w)
 	// An entry that is merely stored has no end that a reader of a stream could find. Sealed documents do not compress.
 	z.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.NoCompression) })
 	add := func(name string, content io.Reader) error {
-		file, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: d.now().UTC()})
+		file, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Now().UTC()})
 		if err == nil {
 			_, err = io.Copy(file, content)
 		}
@@ -99,12 +153,12 @@ func (d *Desk) pack(ctx context.Context, w io.Writer, view *newsroom.View, edito
 	}
 	// A chat can be 64 MiB, and six times that as JSON, so it is written an entry at a time.
 	addChat := func(name, start, end string, show func(entryJSON) string) error {
-		file, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: d.now().UTC()})
+		file, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Now().UTC()})
 		if err != nil {
 			return err
 		}
 		io.WriteString(file, start) // if this fails, so does the next
-		for e, err := range d.room.Entries(ctx, view, 0) {
+		for e, err := range s.entries(ctx, view) {
 			if err == nil {
 				_, err = io.WriteString(file, show(entryOf(e)))
 			}
@@ -140,10 +194,7 @@ func (d *Desk) pack(ctx context.Context, w io.Writer, view *newsroom.View, edito
 	maps.DeleteFunc(documents, func(_ int, e entryJSON) bool { return !e.downloadable() })
 	for _, position := range slices.Sorted(maps.Keys(documents)) {
 		e := documents[position]
-		_, content, err := d.room.Document(ctx, view.ID, e.Position)
-		if err == nil {
-			err = add(e.path(), content)
-		}
+		err := s.withDocument(ctx, Part{view.target(), e.Position}, func(content io.Reader) error { return add(e.path(), content) })
 		if err != nil {
 			return err
 		}

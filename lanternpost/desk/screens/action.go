@@ -1,0 +1,168 @@
+package screens
+
+import (
+	"strconv"
+	"strings"
+
+	"example.org/wick/lanternpost/filing"
+)
+
+// doneWords has each act as the inbox and the audit log say that it was done.
+var doneWords = map[string]string{
+	"read":     "marked as read",
+	"unread":   "marked as unread",
+	"spam":     "marked as spam",
+	"unspam":   "marked as not spam",
+	"assign":   "assigned",
+	"label":    "labelled",
+	"unlabel":  "unlabelled",
+	"delete":   "deleted",
+	"reassign": "handed over",
+}
+
+// Done says that the act was done.
+func (a Act) Done() string { return doneWords[a.Do] }
+
+// PickOf lets spam be deleted whatever it goes on to send.
+func PickOf(s filing.Summary) Pick {
+	p := Pick{s.ID, s.Version(), filing.Grounds{Spam: s.Spam}}
+	if !s.Spam {
+		p.Grounds.Arrived = &s.Arrived
+	}
+	return p
+}
+
+// String returns the pick as it is in a form.
+func (p Pick) String() string {
+	field := p.ID.String()
+	switch {
+	case p.Grounds.Spam:
+		field += ".spam"
+	case p.Grounds.Arrived != nil:
+		field += "." + strconv.Itoa(*p.Grounds.Arrived)
+	}
+	if p.Version != (filing.Version{}) {
+		field += "." + p.Version.String()
+	}
+	return field
+}
+
+func parsePick(field string) (p Pick, err error) {
+	id, rest, _ := strings.Cut(field, ".")
+	shown, version, _ := strings.Cut(rest, ".")
+	p.Grounds.Spam = shown == "spam"
+	if arrived, err := strconv.Atoi(shown); err == nil {
+		p.Grounds.Arrived = &arrived
+	}
+	p.Version, _ = filing.ParseVersion(version) // if it is not one, the field differs
+	if p.ID.UnmarshalText([]byte(id)) != nil || p.String() != field {
+		return p, ErrNoPage
+	}
+	return p, nil
+}
+
+func (s *Screens) bulkForm(v *visit) error {
+	form := v.r.PostForm
+	q, err := parseQuery(form)
+	if err != nil {
+		return err
+	}
+	picks, err := s.selected(v, q)
+	if err != nil {
+		return err
+	}
+	if len(picks) == 0 {
+		return BadInput("Nothing was selected. Go back, and tick some conversations. “All that match” spares those that editors are working on.")
+	}
+	name := form.Get("do")
+	argument := form.Get("argument")
+	if name == "delete" {
+		return s.deleteForm(v, q, picks)
+	}
+	if name == "assign" {
+		argument = v.editor.ID
+	}
+	return s.act(v, q, Bulk{Act{name, argument}, picks})
+}
+
+// act returns the editor to a page of the inbox, which says what came of it.
+func (s *Screens) act(v *visit, q Query, b Bulk) error {
+	t, err := s.store.Bulk(v.ctx, b)
+	if err != nil {
+		return err
+	}
+	return v.redirect(q.address(t.fields(b.Do)))
+}
+
+// deleteForm asks an administrator to confirm, and then deletes those of the picks that have not changed.
+func (s *Screens) deleteForm(v *visit, q Query, picks []Pick) error {
+	form := v.r.PostForm
+	if !v.editor.Admin {
+		return ErrNotAdmin
+	}
+	if !form.Has("sure") {
+		back := q.URL(q.After)
+		if form.Has("opened") {
+			back = "/c/" + picks[0].ID.String()
+		}
+		return s.render(v, "delete", page{Title: "Delete", Data: struct {
+			Query
+			Picks []Pick
+			All   bool
+			Back  string
+		}{q, picks, form.Has("all"), back}})
+	}
+	for i := range picks {
+		picks[i].Grounds.Spare = form.Has("spare") || form.Has("all")
+	}
+	return s.act(v, q, Bulk{Act{Do: "delete"}, picks})
+}
+
+// selected returns the conversations that were ticked, or all that matched when the page was drawn.
+func (s *Screens) selected(v *visit, q Query) (picks []Pick, err error) {
+	form := v.r.PostForm
+	if form.Has("all") {
+		q.After = form.Get("drawn")
+		q.Spare = form.Get("do") == "spam" || form.Get("do") == "delete"
+		all, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: MaxBulk})
+		if err == nil && len(all.Silent) > 0 {
+			err = all.Silent // or the editor would believe that all had been done
+		}
+		drawn, _ := ParseCursor(q.After) // List has refused one that is not sound
+		for _, r := range all.Rows {
+			p := PickOf(r.Summary)
+			p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
+			picks = append(picks, p)
+		}
+		return picks, err
+	}
+	picks = make([]Pick, min(len(form["id"]), MaxBulk))
+	for i := range picks {
+		picks[i], err = parsePick(form["id"][i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return picks, nil
+}
+
+// inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.
+func (s *Screens) inTurn(fn func(*visit) error) func(*visit) error {
+	return func(v *visit) error {
+		request := [...]string{v.editor.ID, v.r.URL.String(), v.r.PostForm.Encode()}
+		over := make(chan struct{})
+		defer close(over)
+		for {
+			earlier, waiting := s.turns.LoadOrStore(request, over)
+			if !waiting {
+				defer s.turns.Delete(request)
+				return fn(v)
+			}
+			select {
+			case <-earlier.(chan struct{}):
+			case <-v.ctx.Done():
+				return v.ctx.Err()
+			}
+		}
+	}
+}

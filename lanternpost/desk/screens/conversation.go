@@ -1,0 +1,215 @@
+package screens
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/invisible"
+	"example.org/wick/lanternpost/search"
+)
+
+// justNow is how long something counts as having only just happened.
+const justNow = time.Minute
+
+// A thread is a stretch of a conversation, as a page shows it.
+type thread struct{ *Conversation }
+
+// look reads from the visit's conversation.
+func (s *Screens) look(v *visit, l Looking) (thread, error) {
+	l.Target = v.Target
+	c, err := s.store.Look(v.ctx, l)
+	return thread{c}, err
+}
+
+// Source says where the source stands: "connected", "quiet", "away", "ended" or "failed".
+// Nothing tells the newsroom that a source has gone, so "connected" is only for one just heard from.
+func (t thread) Source() string {
+	switch {
+	case t.Status.State == wick.Failed:
+		return "failed"
+	case t.Status.State == wick.Ended || t.Status.State == wick.Ending:
+		return "ended"
+	case t.Status.Away:
+		return "away"
+	case time.Since(t.Status.Heard) >= justNow:
+		return "quiet"
+	}
+	return "connected"
+}
+
+// RestoredBefore reports that a restore has cut the conversation off just before a position.
+func (t thread) RestoredBefore(position int) bool {
+	return !t.Restored.IsZero() && t.RestoredAt == position
+}
+
+// Earlier and Later are where the neighbouring pages start.
+func (t thread) Earlier() int { return max(t.From-ThreadSize, 0) }
+func (t thread) Later() int   { return t.From + len(t.Items) }
+
+type conversationPage struct {
+	thread
+	Staff     []Person
+	Seals     bool
+	MessageID string
+	Pick      Pick
+}
+
+// pickFor counts only what this page shows, or the editor had read before.
+func (t thread) pickFor(editor string) Pick {
+	known := t.Summary
+	if unread := t.Unread(editor); t.Later() < t.Entries || t.lacksAnyOfLast(unread) {
+		known.Arrived -= unread
+	}
+	return PickOf(known)
+}
+
+func (s *Screens) conversationPage(v *visit) error {
+	from, err := strconv.Atoi(v.r.Form.Get("from"))
+	if err != nil {
+		from = -1
+	}
+	p := conversationPage{MessageID: rand.Text(), Seals: s.seals(v)}
+	p.thread, err = s.look(v, Looking{From: from, Wait: v.live(), Details: true})
+	if err == nil && from > 0 && len(p.Items) == 0 { // it has become shorter, and an empty page would count as all of it
+		p.thread, err = s.look(v, Looking{From: -1, Details: true})
+	}
+	if err != nil {
+		return err
+	}
+	p.Pick = p.pickFor(v.editor.ID)
+	p.Staff = p.Roster.Editors()
+	err = s.markShown(v, p.thread)
+	if errors.Is(err, ErrChanged) { // since it was read just now
+		return s.conversationPage(v)
+	}
+	if err != nil {
+		return err
+	}
+	shown := page{Title: search.Nickname(v.ID), Data: p}
+	// A success says that the conversation has been read. But a live page takes nothing from a failure, and chat must go on.
+	if !v.live() && p.lacksAnyOfLast(p.Unread(v.editor.ID)) {
+		shown.Problem.Status = http.StatusServiceUnavailable
+	}
+	return s.render(v, "conversation", shown)
+}
+
+// markShown marks a thread as read. If its news could not be shown that stays unread, and the conversation is only opened.
+func (s *Screens) markShown(v *visit, t thread) error {
+	unread := t.Unread(v.editor.ID)
+	last := t.Later() - 1
+	// A live page reads only what is new to it, or it would undo its own "Mark unread".
+	if unread <= 0 || last < 0 || v.r.Form.Get("shown") == strconv.Itoa(last) {
+		return nil
+	}
+	read := t.Later()
+	if t.lacksAnyOfLast(unread) {
+		if t.Seen {
+			return nil
+		}
+		read = filing.OnlyOpened
+	}
+	return s.store.Shown(v.ctx, Shown{Target{ID: t.ID, Version: t.Version()}, read})
+}
+
+// lacksAnyOfLast reports that one of the source's last few entries may be unavailable.
+func (t thread) lacksAnyOfLast(few int) bool {
+	for _, e := range slices.Backward(t.Items) {
+		switch {
+		case few == 0:
+			return false
+		case e.Kind == lanternpost.Unavailable:
+			return true
+		case e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload:
+			few--
+		}
+	}
+	return false
+}
+
+// answering lets the other editors see, for a few seconds, that this one is writing a reply.
+func (s *Screens) answering(v *visit) error {
+	if err := s.store.Answering(v.ctx, v.Target); err != nil {
+		return err
+	}
+	v.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// send saves one note, or some replies, and returns their positions.
+func (s *Screens) send(v *visit, messages ...filing.Message) ([]int, error) {
+	for _, m := range messages {
+		if m.ID == "" {
+			return nil, ErrNoID
+		}
+		if err := checkText(m.Text); err != nil {
+			return nil, err
+		}
+	}
+	return s.store.Submit(v.ctx, Submission{Target: v.Target, Messages: messages})
+}
+
+func checkText(text []byte) error {
+	if err := lanternpost.CheckText(text); err != nil {
+		return err
+	}
+	if !bytes.ContainsFunc(text, func(r rune) bool { return !unicode.IsSpace(r) && !invisible.Is(r) }) {
+		return lanternpost.ErrEmpty
+	}
+	return nil
+}
+
+// replyForm and noteForm share neither an address nor the name of their text's
+// field, so no state of a page can turn what was typed as a note into a reply.
+func (s *Screens) replyForm(v *visit) error {
+	return s.sendForm(v, filing.Message{Text: v.typed("text")}, "#compose")
+}
+
+func (s *Screens) noteForm(v *visit) error {
+	return s.sendForm(v, filing.Message{Text: v.typed("note"), Note: true}, "#noting")
+}
+
+// typed returns the text in one of the form's boxes.
+func (v *visit) typed(field string) []byte {
+	text := strings.ReplaceAll(v.r.PostForm.Get(field), "\r\n", "\n")
+	return []byte(strings.TrimSpace(text))
+}
+
+// sendForm saves a form's message, and then returns the editor to the box it came from.
+func (s *Screens) sendForm(v *visit, m filing.Message, box string) error {
+	// A retry repeats the form's id. One that was edited first is another message, and must not be dropped.
+	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", v.r.PostForm.Get("id"), m.Note, m.Text)))
+	_, err := s.send(v, m)
+	return v.finish(err, box)
+}
+
+func (s *Screens) fileForm(v *visit) error {
+	name := v.r.PostForm.Get("do")
+	if name == "delete" {
+		return ErrNoPage // only by way of the page that asks
+	}
+	err := s.store.Change(v.ctx, Change{Target: v.Target, Acts: []Act{{name, v.r.PostForm.Get("argument")}}})
+	if err == nil && (name == "unread" || name == "spam") {
+		return v.redirect("/?did=" + name + "&n=1")
+	}
+	return s.finishFiling(v, name, err)
+}
+
+func (s *Screens) restrictForm(v *visit) error {
+	editors := []string{}
+	if !v.r.PostForm.Has("open") {
+		editors = append(v.r.PostForm["editor"], v.editor.ID)
+	}
+	return s.finishFiling(v, "restrict", s.store.Change(v.ctx, Change{Target: v.Target, Editors: &editors, ShareStored: v.r.PostForm.Has("stored")}))
+}

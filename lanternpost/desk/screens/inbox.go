@@ -1,0 +1,87 @@
+package screens
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+)
+
+func parseQuery(form url.Values) (Query, error) {
+	q := Query{Label: form.Get("label"), Search: strings.TrimSpace(form.Get("q")), After: form.Get("after")}
+	i := slices.IndexFunc(Views, func(v View) bool { return v.Key == form.Get("view") })
+	if i < 0 {
+		return q, BadInput("There is no such view. Leave it out, or use unread, mine, unassigned, documents, spam or silent.")
+	}
+	q.View = Views[i]
+	if len(q.Search) > MaxSearch {
+		return q, BadInput("That is too long to search for. Choose a few of the words.")
+	}
+	return q, nil
+}
+
+// URL returns the address of the query's page that starts after a cursor.
+func (q Query) URL(after string) string {
+	q.After = after
+	return q.address(url.Values{})
+}
+
+// address returns that of the query's own page, with some more fields.
+func (q Query) address(form url.Values) string {
+	for key, value := range map[string]string{"view": q.View.Key, "label": q.Label, "q": q.Search, "after": q.After} {
+		if value != "" {
+			form.Set(key, value)
+		}
+	}
+	return strings.TrimSuffix("/?"+form.Encode(), "?")
+}
+
+type inboxPage struct {
+	Query
+	Page
+	Views []View
+	report
+	Seals bool
+}
+
+// DrawnAt is the cursor that "all that match" starts after.
+func (p inboxPage) DrawnAt() string { return CursorOf(filing.Place{Active: p.Drawn.UnixNano()}) }
+
+// Unfinished reports that a search ran out of time before it had filled its page.
+func (p inboxPage) Unfinished() bool { return p.Search != "" && p.Next != "" && len(p.Rows) < PageSize }
+
+func (s *Screens) inboxPage(v *visit) error {
+	q, err := parseQuery(v.r.Form)
+	if err != nil {
+		return err
+	}
+	p := inboxPage{Query: q, Views: Views, report: reportOf(v.r.Form), Seals: s.seals(v)}
+	p.Page, err = s.store.List(v.ctx, ListRequest{Query: q, Limit: PageSize, Counted: true, Inbox: true})
+	if err != nil {
+		return err
+	}
+	return s.render(v, "inbox", page{Title: q.View.Title, Data: p})
+}
+
+// news is what desk.js needs for the tab's title and the browser's notice: how many conversations
+// are unread, and when a source last added to one of them, in milliseconds.
+func (s *Screens) news(v *visit) error {
+	const enough = 10 // to look past a few that other editors have just answered
+	unread, err := s.store.List(v.ctx, ListRequest{Query: Query{View: View{Key: ViewUnread}}, Limit: enough, Counted: true})
+	if err != nil {
+		return err
+	}
+	if unread.Counts[ViewUnread] == 0 && (len(unread.Silent) > 0 || unread.Incomplete) {
+		return ErrNoNews
+	}
+	var latest int64
+	for _, r := range unread.Rows {
+		if r.Last != lanternpost.FromEditor {
+			latest = max(latest, r.Active.UnixMilli())
+		}
+	}
+	return v.json(http.StatusOK, map[string]any{"unread": unread.Counts[ViewUnread], "latest": latest})
+}

@@ -1,0 +1,52 @@
+package screens
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"example.org/wick/lanternpost/invisible"
+)
+
+// TagMark follows the name in the ID of a later holder of that name. It is in no name.
+const TagMark = "~"
+
+// NameOf returns the name of an editor's ID.
+func NameOf(id string) string {
+	name, _, _ := strings.Cut(id, TagMark)
+	return name
+}
+
+// NamesOf is [NameOf] for several.
+func NamesOf(ids []string) []string {
+	names := []string{}
+	for _, id := range ids {
+		names = append(names, NameOf(id))
+	}
+	return names
+}
+
+// Editors returns those who have not been removed, by name.
+func (r Roster) Editors() (all []Person) {
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		if !r[name].Removed {
+			all = append(all, r[name])
+		}
+	}
+	return all
+}
+
+// Credit returns the name to show for whoever did something. It never passes one holder of a name off as another.
+func (r Roster) Credit(id string) string {
+	if p, known := r[NameOf(id)]; known && (p.Removed || p.ID != id) {
+		return NameOf(id) + " (removed)"
+	}
+	return NameOf(id)
+}
+
+// PlainName is a name as it is from any keyboard, and however it is pasted.
+func PlainName(typed string) string {
+	return strings.ToLower(strings.TrimSpace(norm.NFKC.String(invisible.Remove(typed))))
+}
