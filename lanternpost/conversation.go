@@ -13,6 +13,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // Config is what a source needs to open a conversation.
@@ -40,7 +41,7 @@ type Config struct {
 // returned. None is ever repeated, but a crash can come between a write and its
 // event: to miss nothing, catch up from [Read] before opening again.
 type Events struct {
-	// Received: an editor's message is on this disk.
+	// Received: an editor's message is on this disk. If the newsroom seals, it has been verified too.
 	Received func(Entry)
 	// Saved: the newsroom has saved the source's message with this Seq.
 	Saved func(seq int)
@@ -61,6 +62,12 @@ type Conversation struct {
 	// lastIDs has, by kind, the last ID that this Open has given out. A folder that kept them could be copied.
 	lastIDs [format.Document + 1]atomic.Uint64
 
+	thread    func() *sealing.Thread // has the secret's keys, which only a newsroom that seals has need of
+	opening   atomic.Bool            // a batch of entries is being opened
+	backlog   atomic.Pointer[backlog]
+	awaitList sync.Once
+	listless  atomic.Bool // listPatience has run out
+
 	life    context.Context // ends at Close
 	endLife context.CancelFunc
 
@@ -73,7 +80,7 @@ type Conversation struct {
 	mu      sync.Mutex
 	feeding feederState
 	closed  bool
-	workers sync.WaitGroup // the feeder, and the moves
+	workers sync.WaitGroup // the feeder, the opening, and the moves
 }
 
 // Open resumes the conversation in cfg.Wick.Dir, at once and even offline. If
@@ -83,6 +90,7 @@ type Conversation struct {
 // One from an earlier release is converted, and returns by itself.
 func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
 	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), veil: cfg.Secret.derive("original"), patience: firstPatience}
+	c.thread = sync.OnceValue(cfg.Secret.thread)
 	for kind := range c.lastIDs {
 		c.lastIDs[kind].Store(uint64(format.NewEntryID()))
 	}
@@ -181,7 +189,7 @@ func (s *step) isReady() (bool, error) {
 	if s.Stage == device.Unknown {
 		return false, unknownError(s.Denial)
 	}
-	return s.Stage == device.Ready, nil
+	return s.Stage == device.Ready && !s.OpeningHistory(), nil
 }
 
 func unknownError(u *format.Unknown) *UnknownError {
@@ -232,7 +240,7 @@ func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)
 func (c *Conversation) Session() *wick.Session { return c.session.Load() }
 
 // Outdated reports that the newsroom has sent something that only a later release can read. Nothing more is
-// shown until the program is upgraded, and nothing is lost. What the source writes still goes.
+// shown until the program is upgraded, and nothing is lost. What the source writes still goes, unless it is the masthead that cannot be read.
 func (c *Conversation) Outdated() bool { return c.outdated.Load() }
 
 // End waits for all that is under way to arrive, and then ends the session,

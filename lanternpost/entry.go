@@ -8,6 +8,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // The limits on what is sent, in bytes.
@@ -38,6 +39,13 @@ var (
 	ErrTooLate = device.ErrTooLate
 	// ErrNoCopy means that a document can be sent again only from its original.
 	ErrNoCopy = device.ErrNoCopy
+	// ErrChooseTeam means that the newsroom offers a choice of teams, and that the history which came back does not
+	// say what the source chose. Call [Conversation.ChooseTeam] first.
+	ErrChooseTeam = device.ErrChooseTeam
+	// ErrTeamFixed means that something has been written to another team.
+	ErrTeamFixed = device.ErrTeamFixed
+	// ErrNoSuchTeam means that a team is not among [Readers.Teams].
+	ErrNoSuchTeam = device.ErrNoSuchTeam
 )
 
 // An UnknownError is [ErrUnknown], with what the newsroom has said of the cause.
@@ -116,6 +124,13 @@ type Entry struct {
 	// place, and Kept that this device has what [Conversation.Resend] needs.
 	Standing       Standing `json:"-"`
 	Replaced, Kept bool     `json:"-"`
+
+	// At the source, Seal says how far it can be trusted. Unless that is Good it has no Text, and a document no Name.
+	// Doubted is then the text of a reply by someone who no longer has the conversation: show it only on request.
+	Seal    sealing.Verdict `json:"-"`
+	Doubted []byte          `json:"-"`
+	// Order says that the newsroom has repeated or moved it, or has left out something that it follows.
+	Order sealing.Flaw `json:"-"`
 }
 
 // An EntryID names an entry of one conversation for good. Zero names none.

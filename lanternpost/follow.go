@@ -47,6 +47,7 @@ func (c *Conversation) resume(ctx context.Context) error {
 	case d.New():
 		return c.dial(ctx, c.firstRoute(), false)
 	}
+	c.backlog.Store(backlogOf(d))
 	return c.dial(ctx, d.Next, d.Stage == device.Leaving)
 }
 

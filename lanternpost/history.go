@@ -8,6 +8,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // Read returns the history in a folder. It changes nothing and sends nothing.
@@ -15,6 +16,9 @@ func Read(dir string, secret Secret) ([]Entry, error) {
 	d, err := read(dir, secret)
 	if err != nil {
 		return nil, err
+	}
+	if left := backlogOf(d); left != nil {
+		left.open(d, secret)
 	}
 	// A stream that is not listed would count as saved to its end.
 	return history(d, wick.Status{State: wick.Open, Away: true, Streams: []wick.StreamStatus{{ID: wick.StreamID(d.Chat)}}})
@@ -63,9 +67,9 @@ func (c *Conversation) statusOf(tx *wick.Tx) wick.Status {
 }
 
 // History returns all the entries, with how far the source's own have got. They are in the order of their
-// positions, but for those that fill a gap which an earlier return had left.
+// positions, but for those that fill a gap which an earlier return had left, or that the newsroom has moved. If it seals, some positions are not shown.
 func (c *Conversation) History(ctx context.Context) (entries []Entry, err error) {
-	err = c.look(ctx, func(d *device.Device, tx *wick.Tx) error {
+	err = c.lookOpened(ctx, func(d *device.Device, tx *wick.Tx) error {
 		entries, err = history(d, c.statusOf(tx))
 		return err
 	})
@@ -73,10 +77,7 @@ func (c *Conversation) History(ctx context.Context) (entries []Entry, err error)
 }
 
 func history(d *device.Device, status wick.Status) ([]Entry, error) {
-	entries := make([]Entry, 0, d.Entries)
-	for _, position := range d.Order() {
-		entries = append(entries, describe(d, d.Entry(position), status))
-	}
+	entries := arrange(d, d.Order(), status)
 	return entries, d.Err()
 }
 
@@ -85,17 +86,21 @@ func describe(d *device.Device, e device.Entry, status wick.Status) Entry {
 	described := Entry{
 		Position: e.Position, Kind: Unavailable, EntryID: EntryID(e.ID), Refers: EntryID(e.Refers), Seq: e.Number,
 		Time: e.Time, DayOnly: e.DayOnly, ID: e.Label, Standing: Standing(d.Standing(e)), Replaced: e.Replaced,
+		Format: Format(e.Format), Seal: d.Verdict(e), Order: d.Flaw(e),
 	}
 	described.Delivery = delivery(d, described, status)
 	switch {
-	case e.Format != format.Plain:
+	case e.Unopened || e.Format > format.Stored:
 	case e.Kind == format.Message:
 		described.Kind = FromSource
-		described.Text = bytes.Clone(d.Body(e.Position))
-		described.Kept = true
+		described.Text = bytes.Clone(d.Text(e))
+		described.Kept = described.Text != nil
 	case e.Kind == format.Reply:
 		described.Kind = FromEditor
-		described.Text = bytes.Clone(d.Body(e.Position))
+		described.Text = bytes.Clone(d.Text(e))
+		if described.Seal == sealing.Former {
+			described.Doubted = bytes.Clone(d.Doubted(e.Position))
+		}
 	case e.Document != nil:
 		described.Kind = Upload
 		described.Document = describeDocument(d, e, status)
@@ -147,6 +152,9 @@ func describeDocument(d *device.Device, e device.Entry, status wick.Status) *Doc
 		Name: doc.Name, Size: doc.Size, Hash: Hash(doc.Hash), Sealed: doc.Sealed, Original: Hash(doc.Original),
 		Verdict: Verdict(doc.Fate.Verdict), Cancelled: doc.Withdrawn || doc.Fate.Cancelled, Deleted: doc.Fate.Deleted,
 		MayHaveArrived: doc.Withdrawn && (doc.Gone || arrived),
+	}
+	if !d.Verdict(e).Good() {
+		described.Name = ""
 	}
 	described.Saved, _ = progress(d, e.Position, status)
 	if arrived {

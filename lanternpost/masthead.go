@@ -78,6 +78,9 @@ func (m Masthead) Marshal() ([]byte, error) {
 	if err := m.check(); err != nil {
 		return nil, err
 	}
+	if m.Sealing != nil && m.Sealing.Recovery.Check() != nil {
+		return nil, fmt.Errorf("the recovery key: %w", sealing.ErrBadKey)
+	}
 	text, err := json.Marshal(m)
 	return append([]byte{m.version()}, text...), err
 }
@@ -98,9 +101,6 @@ func (m Masthead) check() error {
 	}
 	if _, err := m.recipients(); err != nil || m.Sealing == nil {
 		return err
-	}
-	if err := m.Sealing.Recovery.Check(); err != nil {
-		return fmt.Errorf("the recovery key: %w", err)
 	}
 	for team := range m.Sealing.Documents {
 		if _, err := m.ForTeam(team).recipients(); err != nil {

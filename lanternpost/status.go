@@ -27,6 +27,10 @@ type Status struct {
 	// Lost and Unavailable say that the last return left some of the history out: because the newsroom
 	// has lost it, or cannot read it just now. In that case a later return brings it.
 	Lost, Unavailable bool
+	// Stored says that it left out what is from before the newsroom sealed, which only editors can open now.
+	Stored bool
+	// Readers is nil unless the newsroom seals messages.
+	Readers *Readers
 	// Restored is the day on which the newsroom was last restored from a backup, if that may have cost this conversation anything.
 	// RestoredAt is how many entries this device had when it was told.
 	Restored   time.Time
@@ -47,6 +51,7 @@ func (c *Conversation) Status(ctx context.Context) (status Status) {
 		session = tx.Session()
 		unanswered = d.Unanswered()
 		status = statusOf(d)
+		status.Readers = readersOf(d, c.trustNow(d, tx.Card()))
 		status.Session = c.statusOf(tx)
 		return nil
 	})
@@ -69,9 +74,10 @@ func explainEnd(err error, unanswered bool) error {
 
 func statusOf(d *device.Device) Status {
 	status := Status{
-		ID: ID(d.Conversation), Ready: d.Stage == device.Ready,
-		Returning: d.Returning(),
-		Lost:      d.Gap != nil && !d.Gap.Unavailable, Unavailable: d.Gap != nil && d.Gap.Unavailable,
+		ID: ID(d.Conversation), Ready: d.Stage == device.Ready && !d.OpeningHistory(),
+		Returning: d.Returning() || d.Stage == device.Ready && d.OpeningHistory(),
+		Stored:    d.Gap != nil && d.Gap.Stored,
+		Lost:      d.Gap != nil && !d.Gap.Unavailable && !d.Gap.Stored, Unavailable: d.Gap != nil && d.Gap.Unavailable,
 		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(),
 	}
 	if d.Stage == device.Unknown || d.Denied() && d.Denial.Voided {

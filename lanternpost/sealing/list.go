@@ -233,6 +233,14 @@ func (t *Trust) InDate() bool {
 	return left > 0 && left <= ListLife+24*time.Hour
 }
 
+// Teams returns those that a source may choose. t may be nil.
+func (t *Trust) Teams() []Team {
+	if t == nil || t.List == nil {
+		return nil
+	}
+	return t.List.Teams
+}
+
 // knows reports whether an identity is, or has been, an editor's.
 func (t *Trust) knows(signer Identity) bool {
 	if t.List == nil || t.List.Address != t.Address {

@@ -70,7 +70,7 @@ func (th *Thread) draft(t *Trust, e Entry) (l Letter, err error) {
 	l.Anchor = cmp.Or(th.anchor(), th.standIn)
 	l.Signer = th.me.identity
 	l.Name = NameOf(l.Signer.Fingerprint(), e.Kind, e.ID)
-	l.Parents = th.parents(e.Kind)
+	l.Parents = th.Parents(e.Kind)
 	l.Team = th.Team
 	l.Serial = th.Audience.Serial
 	if e.Kind == KindAudience {

@@ -149,7 +149,8 @@ func pick(heads []Name, n int) []Name {
 	return slices.Concat(heads[:n-1], latest(heads, 1))
 }
 
-func (s *State) parents(kind Kind) []Name {
+// Parents returns those of an entry that is written now.
+func (s *State) Parents(kind Kind) []Name {
 	switch kind {
 	case KindMessage, KindReply, KindDocument:
 		return pick(s.Heads, maxParents)

@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // Records are a folder's, within one atomic step.
@@ -41,6 +42,10 @@ type Device struct {
 	key     [32]byte // hides a document's Original from the newsroom
 	loaded  []byte   // the head, as it was
 	err     error    // the first record that could not be read
+
+	dress  dress
+	trust  *sealing.Trust
+	thread *sealing.Thread // has the source's keys; its state is not used
 }
 
 // Load opens the conversation in some records, which may be empty. The key is the same on all of a source's devices.
@@ -73,6 +78,7 @@ func (d *Device) Err() error { return d.err }
 
 func keyAt(prefix string, position int) string { return fmt.Sprintf("%s%08x", prefix, position) }
 func idKey(id format.EntryID) string           { return fmt.Sprintf("%s%016x", idPrefix, uint64(id)) }
+func nameKey(name sealing.Name) string         { return fmt.Sprintf("%s%x", namePrefix, name[:]) }
 
 func labelKey(label string) string {
 	sum := sha256.Sum256([]byte(label))
@@ -87,8 +93,21 @@ func (d *Device) Entry(position int) Entry {
 	return e
 }
 
-// Body returns a message's or a reply's bytes, which must not be changed.
-func (d *Device) Body(position int) []byte { return d.records.Get(keyAt(bodyPrefix, position)) }
+// Body returns a message's or a reply's text, which must not be changed. It is nil unless the entry has a good verdict.
+func (d *Device) Body(position int) []byte { return d.Text(d.Entry(position)) }
+
+// Text is Body, for an entry that is at hand.
+func (d *Device) Text(e Entry) []byte {
+	if e.Unopened || !d.Verdict(e).Good() {
+		return nil
+	}
+	return d.body(e.Position)
+}
+
+// Size returns how long the body at a position is, opened or not.
+func (d *Device) Size(position int) int { return len(d.body(position)) }
+
+func (d *Device) body(position int) []byte { return d.records.Get(keyAt(bodyPrefix, position)) }
 
 func (d *Device) put(e Entry) {
 	record, _ := json.Marshal(e)
@@ -99,9 +118,14 @@ func (d *Device) index(key string, position int) {
 	d.records.Put(key, strconv.AppendInt(nil, int64(position), 10))
 }
 
-func (d *Device) lookUp(key string) (Entry, bool) {
+func (d *Device) position(key string) (position int, found bool) {
 	position, err := strconv.Atoi(string(d.records.Get(key)))
-	if err != nil {
+	return position, err == nil
+}
+
+func (d *Device) lookUp(key string) (Entry, bool) {
+	position, found := d.position(key)
+	if !found {
 		return Entry{}, false
 	}
 	return d.Entry(position), true
@@ -128,7 +152,7 @@ func (d *Device) append(e *Entry, body []byte) {
 	if e.Label != "" {
 		d.index(labelKey(e.Label), e.Position)
 	}
-	if e.Document == nil {
+	if e.Document == nil || e.Unopened {
 		d.records.Put(keyAt(bodyPrefix, e.Position), body)
 	}
 }

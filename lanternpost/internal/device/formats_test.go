@@ -9,4 +9,5 @@ import (
 func TestGoldenRecords(t *testing.T) {
 	golden.Record[Head](t, "head", Format)
 	golden.Record[Entry](t, "entry", Format)
+	golden.Record[Keys](t, "keys", Format)
 }

@@ -18,6 +18,7 @@ import (
 
 	"example.org/wick/internal/base/version"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // Format stands for the whole of a source's folder: its settings, these records and the outbox.
@@ -27,9 +28,13 @@ var Format = version.Format{Name: "source's folder", Newest: 4}
 const (
 	headKey     = "device/" // the Head
 	entryPrefix = "entry/"  // by position: an Entry
-	bodyPrefix  = "body/"   // by position: a message's or a reply's bytes
+	bodyPrefix  = "body/"   // by position: a message's or a reply's text, or an entry's body as it came until that has a good verdict
 	idPrefix    = "name/"   // by an entry's ID: its position
 	labelPrefix = "id/"     // by the hash of an entry's label: its position
+
+	keysKey       = "keys/"    // the Keys of a newsroom that seals
+	namePrefix    = "signed/"  // by a sealed entry's name: its position
+	doubtedPrefix = "doubted/" // by position: the text of a former editor's reply
 )
 
 // A Stage is how far the present session has got.
@@ -101,6 +106,48 @@ type Head struct {
 	Restore *Restore `json:",omitempty"`
 	// Denial is the newsroom's word that it has no such conversation, until a session is welcomed.
 	Denial *format.Unknown `json:",omitempty"`
+
+	// Sealing is set for good once this device has seen that the newsroom seals.
+	Sealing *Sealing `json:",omitempty"`
+	// Unopened is how many entries are so.
+	Unopened int `json:",omitempty"`
+	// Undecided says that this device came by the codename, so that another may have chosen a team, and that it has chosen none.
+	Undecided bool `json:",omitempty"`
+}
+
+// Sealing is where a device stands with a newsroom that seals.
+type Sealing struct {
+	Thread sealing.State
+	// Introduced is whom this session's introduction was sealed to.
+	Introduced Reach `json:",omitempty"`
+	// Next is the position from which entries are being opened, and Reached the furthest that it has been.
+	Next, Reached int `json:",omitempty"`
+	// History is how many entries there were when the last return was welcomed.
+	History int `json:",omitempty"`
+	// Keys is the digest of the saved keys, and Judged that of those by which bad verdicts were last reconsidered.
+	Keys, Judged uint64 `json:",omitempty"`
+	// The positions of the first entry with a bad verdict, and of the first message and reply that were verified.
+	FirstBad, FirstMessage, FirstReply *int `json:",omitempty"`
+}
+
+// A Reach says who can open an introduction.
+type Reach uint8
+
+// The reaches.
+const (
+	ToNobody Reach = iota
+	ToRecovery
+	ToEditors
+)
+
+// Keys are what the network last said of a newsroom that seals. They let a folder be read with no session.
+type Keys struct {
+	Digest    uint64 // differs if any verdict could
+	Address   Hash
+	Recovery  sealing.Identity
+	Converted time.Time `json:",omitzero"`
+	List      []byte
+	Began     time.Time
 }
 
 // kinds is the size of an array that is indexed by the kinds that this release knows. Index 0 serves all others.
@@ -126,6 +173,15 @@ type Entry struct {
 	// Covering says that a message waits until the newsroom has heard of the documents before it.
 	Covering bool      `json:",omitempty"`
 	Document *Document `json:",omitempty"`
+
+	// Unopened says that it has come, and has yet to be given its Verdict.
+	Unopened bool            `json:",omitempty"`
+	Verdict  sealing.Verdict `json:",omitempty"`
+	// Name and Parents are set if it is signed.
+	Name    sealing.Name   `json:",omitzero"`
+	Parents []sealing.Name `json:",omitempty"`
+	// Repeated says that the newsroom has sent it twice in one session.
+	Repeated bool `json:",omitempty"`
 }
 
 // A Document is the part of an entry that describes a file.

@@ -38,7 +38,7 @@ func (d *Device) admit() error {
 	case !d.rooted():
 		return ErrReturning
 	}
-	return nil
+	return d.checkTeam()
 }
 
 // Say adds a message, which takes the place of any missing one with the same words. e has only its Label and Covering.
@@ -48,7 +48,7 @@ func (d *Device) Say(m Moment, e Entry, text []byte) (Entry, error) {
 			continue
 		}
 		old := d.Entry(position)
-		if old.Kind == format.Message && d.wanting(old) && bytes.Equal(d.Body(position), text) {
+		if old.Kind == format.Message && d.wanting(old) && bytes.Equal(d.Text(old), text) {
 			return d.say(m, e, text, &old)
 		}
 	}
@@ -65,17 +65,26 @@ func (d *Device) say(m Moment, e Entry, text []byte, replaced *Entry) (Entry, er
 }
 
 func (d *Device) queue(m Moment, e Entry, text []byte, replaced *Entry) (Entry, error) {
-	if d.Weight[format.Message]+format.Weight(text) > format.MaxChat || d.Spans >= format.MaxSpans {
+	if text == nil {
+		return e, ErrNoCopy
+	}
+	if d.Weight[format.Message]+d.ownWeight(text) > format.MaxChat || d.Spans >= format.MaxSpans {
 		return e, ErrFull
 	}
 	e.Kind = format.Message
 	d.add(m, &e, text, replaced)
-	d.weigh(e.Kind, text)
+	d.Weight[e.Kind] += d.ownWeight(text)
 	d.Outbox.Waiting++
 	return e, nil
 }
 
-func (d *Device) weigh(kind format.Kind, body []byte) { d.Weight[slot(kind)] += format.Weight(body) }
+// ownWeight is the most that the newsroom can count for a message, whomever it is sealed to.
+func (d *Device) ownWeight(text []byte) int64 {
+	if d.Sealing == nil {
+		return format.Weight(text)
+	}
+	return format.Weight(text) + format.MaxWrapping
+}
 
 func (d *Device) add(m Moment, e *Entry, body []byte, replaced *Entry) {
 	e.ID = m.NewID(e.Kind)
@@ -87,6 +96,7 @@ func (d *Device) add(m Moment, e *Entry, body []byte, replaced *Entry) {
 		d.put(*replaced)
 	}
 	d.append(e, body)
+	d.enchain(e)
 }
 
 // Upload adds a document, which takes the place of any missing sending of the same file.
@@ -248,6 +258,7 @@ func (d *Device) BeginAgain() error {
 	d.Weight = [kinds]int64{}
 	d.Spans = 0
 	d.LastID = 0
+	d.retrace()
 	d.Hops = 0
 	d.Leave(Route{Cell: &d.Home.Cell})
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 const (
@@ -40,6 +41,7 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 	case format.Gap:
 		if returning {
 			f.Unavailable = f.Unavailable || d.Gap != nil && d.Gap.Unavailable
+			f.Stored = f.Stored || d.Gap != nil && d.Gap.Stored
 			d.Gap = &f
 			return nil
 		}
@@ -77,7 +79,7 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 
 // merge takes an entry, which this device may have already.
 func (d *Device) merge(m Moment, f format.Entry) error {
-	d.weigh(f.Kind, f.Body)
+	d.Weight[slot(f.Kind)] += format.Weight(f.Body)
 	tooMany := f.Kind == format.Document && d.Weight[f.Kind] > maxDocuments*format.Weight(make([]byte, format.MaxName))
 	if tooMany || d.Weight[slot(f.Kind)] > 2*format.MaxChat || f.Kind == format.Reply && d.Weight[f.Kind] > format.MaxChat {
 		return format.ErrMalformed
@@ -87,6 +89,7 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 	case known && e.Kind != f.Kind:
 		return format.ErrMalformed
 	case known:
+		d.noteRepeat(&e)
 		d.recognise(e, f)
 	default:
 		e = d.adopt(m, f)
@@ -136,9 +139,18 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 		e.Document = &Document{Name: string(f.Body), Size: file.Size, Hash: file.Hash, Sealed: file.Sealed, Fate: file.Fate, Offered: true}
 		e.Document.Original = d.veil(f.ID, file.Original)
 	}
+	e.Unopened = d.needsVerdict(f)
+	if e.Document != nil && (e.Unopened || e.Format != format.Plain) {
+		e.Document.Name = ""
+	}
 	d.append(&e, f.Body)
-	if f.Kind == format.Reply {
+	switch {
+	case e.Unopened:
+		d.Unopened++
+	case f.Kind == format.Reply:
 		d.News = append(d.News, e)
+	case f.Kind == format.Document && d.Sealing != nil: // it is deleted, and may be a parent
+		d.index(nameKey(sealing.NameOf(d.Sealing.Thread.Anchor, e.Kind, e.ID)), e.Position)
 	}
 	return e
 }

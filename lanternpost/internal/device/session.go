@@ -29,6 +29,9 @@ func (d *Device) Leave(next Route) {
 	for i := range d.Choices {
 		d.Choices[i].End = 0
 	}
+	if d.Sealing != nil {
+		d.Sealing.Introduced = ToNobody
+	}
 }
 
 // Greet returns the first frames of a session, which has opened at a place. It completes the hello.
@@ -36,9 +39,13 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	if !d.Next.Return {
 		d.Stage = Beginning
 		d.Home = &at
+		if !hello.Search {
+			d.noteBeginning()
+		}
 		return []format.Frame{hello}
 	}
 	d.Stage = Returning
+	d.Undecided = d.Undecided || !d.rooted() && d.dress != plain
 	d.Gap = nil
 	d.Weight = [kinds]int64{}
 	hello.Return = true
@@ -66,6 +73,9 @@ func (d *Device) ask() format.Ask {
 // MayWrite reports whether entries may go in this session now.
 func (d *Device) MayWrite() bool { return d.Stage == Beginning || d.Stage == Ready }
 
+// AwaitsView reports that entries wait for this run to hear how they are to be sealed.
+func (d *Device) AwaitsView() bool { return d.dress == held }
+
 // A Chat is the session's interactive stream.
 type Chat interface {
 	// Write adds a frame, and returns where it ends, or zero if there is no room for it now.
@@ -87,7 +97,10 @@ func (d *Device) Send(chat Chat) {
 	if d.Choices[format.NoHistory].Wanted && !d.Withheld() && !d.sendChoice(chat, format.NoHistory) {
 		return // or a history could be had in between
 	}
-	d.sendMessages(chat)
+	if !d.AwaitsView() {
+		d.introduce(chat)
+		d.sendMessages(chat)
+	}
 	d.sendCancels(chat)
 	// A message that a voiding overtook would be erased unsent.
 	if d.Choices[format.Void].Wanted && d.Outbox.Waiting == 0 {
@@ -124,7 +137,11 @@ func (d *Device) sendMessages(chat Chat) {
 		if e.Covering && out.Waiting == 1 && slices.ContainsFunc(d.Uploads, unheard) {
 			return
 		}
-		end := chat.Write(format.Entry{ID: e.ID, Kind: e.Kind, Format: e.Format, Refers: e.Refers, Body: d.Body(e.Position)})
+		frame, ok := d.wrap(e, format.Entry{ID: e.ID, Kind: e.Kind, Refers: e.Refers, Body: d.Text(e)})
+		if !ok {
+			return
+		}
+		end := chat.Write(frame)
 		if end == 0 {
 			return
 		}
@@ -146,18 +163,18 @@ func (d *Device) sendCancels(chat Chat) {
 	}
 }
 
-// Offer returns the frame that opens an upload's stream.
-func (d *Device) Offer(u Upload) format.Entry {
+// Offer returns the frame that opens an upload's stream, unless that must wait.
+func (d *Device) Offer(u Upload) (_ format.Entry, ok bool) {
 	e := d.Entry(u.Position)
 	doc := e.Document
-	if doc == nil {
-		return format.Entry{} // its record is damaged, so this step is dropped
+	if doc == nil || d.AwaitsView() { // if its record is damaged, this step is dropped
+		return format.Entry{}, false
 	}
 	doc.Offered = true
 	d.put(e)
 	d.Early = d.Early || d.Stage == Beginning
 	file := format.File{Size: doc.Size, Hash: doc.Hash, Sealed: doc.Sealed, Original: d.veil(e.ID, doc.Original)}
-	return format.Entry{ID: e.ID, Kind: e.Kind, Refers: e.Refers, Number: uint32(e.Number), File: &file, Body: []byte(doc.Name)}
+	return d.wrap(e, format.Entry{ID: e.ID, Kind: e.Kind, Refers: e.Refers, Number: uint32(e.Number), File: &file, Body: []byte(doc.Name)})
 }
 
 // Gone notes that all of an upload's bytes may have left.

@@ -69,9 +69,9 @@ func (doc *Document) content() Hash {
 	return doc.Hash
 }
 
-// same reports whether two documents are one file under one name.
+// same reports whether two documents are one file under one name. A name that has yet to be opened counts as the same.
 func (doc *Document) same(other *Document) bool {
-	if doc.Name != other.Name {
+	if doc.Name != other.Name && (doc.Name != "" && other.Name != "" || doc.content() != other.content()) {
 		return false
 	}
 	if doc.content() == (Hash{}) || other.content() == (Hash{}) { // as for one that was sealed before entries had IDs

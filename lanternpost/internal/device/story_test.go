@@ -35,6 +35,7 @@ var welcome = format.Welcome{Conversation: [16]byte{1}}
 
 func begin(t *testing.T) *tale {
 	k := &tale{Device: must.Get(Load(Map{}, [32]byte{1}))(t), t: t, ids: 100}
+	k.MaySendPlain()
 	k.Greet(format.Hello{}, Place{})
 	k.hear(welcome)
 	return k
@@ -58,6 +59,7 @@ func (k *tale) hear(frames ...format.Frame) {
 func (k *tale) comeBack(frames ...format.Frame) {
 	k.t.Helper()
 	k.Reconnect()
+	k.MaySendPlain()
 	k.Greet(format.Hello{}, Place{})
 	k.written = nil
 	k.saved = 0
@@ -65,6 +67,14 @@ func (k *tale) comeBack(frames ...format.Frame) {
 }
 
 func (k *tale) say(text string) Entry { return must.Get(k.Say(k.moment(), Entry{}, []byte(text)))(k.t) }
+
+func (k *tale) offer(u Upload) format.Entry {
+	frame, ok := k.Offer(u)
+	if !ok {
+		k.t.Fatal("the document is not offered")
+	}
+	return frame
+}
 
 func (k *tale) upload(doc Document) Entry {
 	return must.Get(k.Upload(k.moment(), "", doc, Copy{File: "copy"}))(k.t)
@@ -154,7 +164,7 @@ func TestOnlyTheSameFileMakesUpForALostDocument(t *testing.T) {
 	k := begin(t)
 	scan := Document{Name: "scan", Size: 9, Sealed: true, Hash: Hash{1}, Original: Hash{7}}
 	first := k.upload(scan)
-	offer := k.Offer(k.Uploads[0])
+	offer := k.offer(k.Uploads[0])
 	must.Succeed(t, k.Receipt(k.moment(), k.Uploads[0], verified(first)))
 	if offer.File.Original == scan.Original {
 		t.Error("the newsroom is told the original's hash")
@@ -179,11 +189,11 @@ func TestOnlyTheSameFileMakesUpForALostDocument(t *testing.T) {
 func TestCancellingADocumentThatNeverArrivedSettlesEverySending(t *testing.T) {
 	k := begin(t)
 	k.upload(Document{Name: "scan"})
-	remains := k.Offer(k.Uploads[0])
+	remains := k.offer(k.Uploads[0])
 	remains.File.Fate = format.Fate{Verdict: format.Damaged}
 	k.comeBack(remains, welcome)
 	k.want("scan waiting")
-	second := k.Offer(k.Uploads[0])
+	second := k.offer(k.Uploads[0])
 	k.Gone(k.Uploads[0])
 	k.Reconnect()
 	must.Succeed(t, k.Cancel(0)) // as a page from before that has it

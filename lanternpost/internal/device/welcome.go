@@ -28,6 +28,9 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		*noHistory = Choice{Wanted: noHistory.Wanted || w.Withheld, Saved: w.Withheld}
 		d.Choices[format.Void].Saved = false
 		d.Holed = d.Holed || d.Gap != nil || w.Withheld
+		d.retrace()
+	} else {
+		d.noteBeginning()
 	}
 	d.Stage = Ready
 	d.Home = &at
@@ -40,7 +43,7 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 
 // judge finds which entries the newsroom lacks.
 func (d *Device) judge(withheld, changed bool) {
-	whole := !withheld && (d.Gap == nil || !d.Gap.Unavailable)
+	whole := !withheld && (d.Gap == nil || !d.Gap.Unavailable && !d.Gap.Stored)
 	var absent, unconfirmed Set
 	for position := range d.Entries {
 		if d.Census.Listed.Has(position) {
@@ -123,7 +126,7 @@ func (d *Device) takeUpMessages(w format.Welcome) {
 				d.renumber(e)
 			}
 			d.Outbox.Waiting++
-			d.weigh(e.Kind, d.Body(position))
+			d.Weight[e.Kind] += d.ownWeight(d.Text(e))
 		}
 	}
 }

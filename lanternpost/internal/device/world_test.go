@@ -273,6 +273,7 @@ func (p *phone) load() *device.Device {
 // do is one step.
 func (p *phone) do(fn func(*device.Device)) {
 	d := p.load()
+	d.MaySendPlain()
 	if fn != nil {
 		fn(d)
 	}
@@ -321,7 +322,8 @@ func (p *phone) upload(d *device.Device) {
 	for i := 0; i < min(len(d.Uploads), format.MaxUploads); i++ {
 		u := &d.Uploads[i]
 		if u.Start == 0 && !p.session.overFor {
-			offer := d.Offer(*u)
+			offer, ok := d.Offer(*u)
+			p.w.require(ok, "a document is not offered")
 			u.Stream = uint32(len(p.session.pipes))
 			u.Start = int64(len(format.Encode(offer)))
 			p.session.pipes = append(p.session.pipes, &pipe{up: half{bytes: append(format.Encode(offer), contentOf(string(offer.Body))...)}})
