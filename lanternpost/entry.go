@@ -131,6 +131,8 @@ type Entry struct {
 	Doubted []byte          `json:"-"`
 	// Order says that the newsroom has repeated or moved it, or has left out something that it follows.
 	Order sealing.Flaw `json:"-"`
+	// Wider says, in the editors' program, that its writer had not learnt of the conversation's restriction.
+	Wider bool `json:"-"`
 }
 
 // An EntryID names an entry of one conversation for good. Zero names none.

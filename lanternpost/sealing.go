@@ -28,8 +28,12 @@ type Readers struct {
 	// Team is the conversation's. It has no Name if it is gone. Fixed says that [Conversation.ChooseTeam] can no longer change it.
 	Team  Team
 	Fixed bool
+	// Undecided says that writing would give [ErrChooseTeam].
+	Undecided bool
 	// Restricted says that editors have kept the conversation to some of that team.
 	Restricted bool
+	// HandedOver says that whoever last let an editor in had left by the time that this device heard of it.
+	HandedOver bool
 	// Missing says that editors have changed who may read, and that the newsroom has not passed that on.
 	Missing bool
 	// OnlyRecovery says that no editor's key is at hand, so that only the key in the newsroom's safe opens what is written now.
@@ -57,6 +61,8 @@ func readersOf(d *device.Device, trust *sealing.Trust) *Readers {
 		thread = d.Sealing.Thread
 	}
 	r := &Readers{Team: Team{Number: thread.Team}, Fixed: thread.Fixed, Missing: thread.AudienceMissing()}
+	r.Undecided = d.Undecided && !thread.Fixed && len(trust.Teams()) > 1
+	r.HandedOver = thread.Audience.HandedOver
 	thread.Fixed = true // as the next message will make it
 	r.Restricted = thread.Restricted()
 	r.OnlyRecovery = thread.OnlyRecovery(trust)

@@ -141,7 +141,7 @@ func bit(b bool) byte {
 
 // inner encodes what only an entry's readers see.
 func (l *Letter) inner() []byte {
-	b := slices.Concat([]byte{bit(l.beganSealed)}, l.Anchor[:], l.Signer[:])
+	b := slices.Concat([]byte{byte(l.origin)}, l.Anchor[:], l.Signer[:])
 	b = append(order.AppendUint32(b, l.Serial), byte(len(l.Parents)))
 	for _, parent := range l.Parents {
 		b = append(b, parent[:]...)
@@ -152,7 +152,7 @@ func (l *Letter) inner() []byte {
 // parseInner fills the letter from a plaintext, and returns the signature.
 func (l *Letter) parseInner(plaintext []byte) (signature []byte, ok bool) {
 	r := newReader(plaintext)
-	l.beganSealed = r.count(0, 1) == 1
+	l.origin = origin(r.count(0, int(unkeyed)))
 	r.Fill(l.Anchor[:])
 	r.Fill(l.Signer[:])
 	l.Serial = uint32(r.number(4))

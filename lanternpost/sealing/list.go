@@ -241,6 +241,10 @@ func (t *Trust) Teams() []Team {
 	return t.List.Teams
 }
 
+func (t *Trust) present(editor Identity) bool {
+	return t.InDate() && t.List.Member(editor.Fingerprint(), 0)
+}
+
 // knows reports whether an identity is, or has been, an editor's.
 func (t *Trust) knows(signer Identity) bool {
 	if t.List == nil || t.List.Address != t.Address {

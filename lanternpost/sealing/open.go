@@ -31,10 +31,19 @@ type Opened struct {
 // A Letter is an entry that has been through the cryptography, and has yet to be judged by [Thread.Take].
 type Letter struct {
 	contents
-	kind        Kind
-	format      BodyFormat
-	beganSealed bool
+	kind   Kind
+	format BodyFormat
+	origin origin
 }
+
+// An origin is what a writer knows of how the conversation began.
+type origin uint8
+
+const (
+	untold      origin = iota
+	beganSealed        // a source's word
+	unkeyed            // an editor's: the source has shown no key, so the anchor is a stand-in
+)
 
 // contents are what an entry says of itself. Here Verified means only that its signature is its signer's.
 type contents = Opened
@@ -53,7 +62,8 @@ func (l Letter) refuse(why Verdict) Letter {
 	return l
 }
 
-// Open is [Thread.Unseal] and then [Thread.Take]. Give it each entry once, in the desk's order.
+// Open is [Thread.Unseal] and then [Thread.Take]. Give it the entries in the desk's order.
+// Take must not be given a Name twice, so a program that does not go by IDs calls the two itself.
 func (th *Thread) Open(t *Trust, e Entry) Opened { return th.Take(t, th.Unseal(t, e)) }
 
 // Reopen is Open for an entry whose verdict was NoKey, Former or Forged, once a list, a key or a share has come.

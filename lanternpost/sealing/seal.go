@@ -1,7 +1,6 @@
 package sealing
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -64,10 +63,17 @@ func (th *Thread) draft(t *Trust, e Entry) (l Letter, err error) {
 	case th.AudienceMissing() && e.Kind != KindAudience:
 		return l, ErrAudienceMissing
 	}
-	l = Letter{kind: e.Kind, format: FormatSealed, beganSealed: th.role == Source && th.BeganSealed}
+	l = Letter{kind: e.Kind, format: FormatSealed}
+	l.Anchor = th.anchor()
+	switch {
+	case l.Anchor == Fingerprint{}:
+		l.origin = unkeyed
+		l.Anchor = th.standIn
+	case th.role == Source && th.BeganSealed:
+		l.origin = beganSealed
+	}
 	l.Verdict = Verified
 	l.Text = e.Body
-	l.Anchor = cmp.Or(th.anchor(), th.standIn)
 	l.Signer = th.me.identity
 	l.Name = NameOf(l.Signer.Fingerprint(), e.Kind, e.ID)
 	l.Parents = th.Parents(e.Kind)

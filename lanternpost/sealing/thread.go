@@ -75,6 +75,9 @@ type Audience struct {
 	Serial uint32
 	Team   uint16     `json:",omitempty"` // that it was set for
 	Named  []Identity `json:",omitempty"`
+	// HandedOver says that it let someone in, and that its signer had left by the time it came. That is usually a hand-over.
+	// But a desk with that editor's key could have made it, so tell the person.
+	HandedOver bool `json:",omitempty"`
 }
 
 // MarshalBinary returns the state as JSON.

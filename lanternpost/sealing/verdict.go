@@ -63,7 +63,9 @@ func (s *State) mayBePlain(t *Trust, kind Kind) bool {
 	switch {
 	case t.Converted.IsZero() || s.BeganSealed || kind > KindNote:
 		return false
-	case kind.FromSource():
+	case kind == KindDocument: // it travels apart, and a sealed message may have overtaken it
+		return true
+	case kind == KindMessage:
 		return !s.SourceSeals
 	}
 	return !s.EditorsSeal
@@ -72,13 +74,16 @@ func (s *State) mayBePlain(t *Trust, kind Kind) bool {
 // judge gives the verdict on a letter whose signature is sound.
 func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 	anchor := th.anchor()
-	standsIn := l.Anchor == th.standIn && th.role != Source && l.kind != KindReply
 	switch {
-	case anchor != Fingerprint{} && l.Anchor != anchor && !standsIn, th.role == Source && !reachesSource(l.kind):
+	case th.role == Source && (l.origin == unkeyed || !reachesSource(l.kind)):
+		return Forged
+	case l.origin == unkeyed && (l.Anchor != th.standIn || l.kind == KindReply):
+		return Forged
+	case l.origin != unkeyed && anchor != Fingerprint{} && l.Anchor != anchor:
 		return Forged
 	case l.kind.FromSource() && l.Signer.Fingerprint() == l.Anchor:
 		return Verified
-	case l.kind.FromSource() || l.beganSealed:
+	case l.kind.FromSource() || l.origin == beganSealed:
 		return Forged
 	case l.Signer == t.Recovery && Recovery.writes(l.kind):
 		return Verified
@@ -91,7 +96,7 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 }
 
 // maySetAudience does not ask whether the signer is still an editor, since whoever hands a conversation over often leaves
-// before its source has heard. That gives the signer nothing: only present members of the team are ever sealed to, or believed.
+// before its source has heard. Only present members of the team are ever sealed to, or believed.
 func (s *State) maySetAudience(t *Trust, signer Identity) bool {
 	if s.Restricted() {
 		return slices.Contains(s.Audience.Named, signer)
@@ -111,7 +116,7 @@ func (th *Thread) learn(t *Trust, l *Letter) {
 		th.Team = l.Team
 		th.Fixed = true
 	}
-	th.BeganSealed = th.BeganSealed || l.beganSealed
+	th.BeganSealed = th.BeganSealed || l.origin == beganSealed
 	th.SourceSeals = th.SourceSeals || l.kind == KindMessage
 	th.EditorsSeal = th.EditorsSeal || l.kind == KindReply
 	switch l.kind {
@@ -151,7 +156,10 @@ func (s *State) setAudience(t *Trust, l *Letter) (applied bool) {
 	if l.Serial <= s.Audience.Serial || !recovery && l.Serial-s.Audience.Serial > editorStep {
 		return false
 	}
-	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: parseAudience(l.Text)}
+	named := parseAudience(l.Text)
+	newcomer := func(editor Identity) bool { return !slices.Contains(s.Audience.Named, editor) }
+	widens := s.Restricted() && (len(named) == 0 || l.Team != s.Audience.Team || slices.ContainsFunc(named, newcomer))
+	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: named, HandedOver: widens && !recovery && !t.present(l.Signer)}
 	s.Seen = 0
 	if recovery {
 		s.Team = l.Team

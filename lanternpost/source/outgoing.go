@@ -63,7 +63,7 @@ func (c *Client) note(codename lanternpost.Codename) lanternpost.Codename {
 	return codename
 }
 
-// checkOutgoing is for all that editors read unsealed: messages, and the names of documents.
+// checkOutgoing is for messages, and the names of documents.
 func (c *Client) checkOutgoing(text string) error {
 	codename := c.codename.Load()
 	switch {
@@ -106,10 +106,10 @@ var extensions = slices.Concat(
 	[]string{"zip", "7z", "rar", "tar", "gz", "tgz", "bz2", "xz", "zst", "iso"},
 )
 
-// ProposedName is what to call a document, unless the source chooses otherwise. A name is never sealed,
-// so that of a sealed document says only its kind, and its number in the conversation.
+// ProposedName is what to call a document, unless the source chooses otherwise. Unless names are sealed too,
+// that of a sealed document says only its kind, and its number in the conversation.
 func (v *View) ProposedName(d *Document) string {
-	if !v.Masthead.Seals() {
+	if !v.Masthead.Seals() || v.Masthead.Sealing != nil {
 		return invisible.Remove(d.Name)
 	}
 	if name := v.nameOfFailed(d); name != "" {

@@ -90,6 +90,9 @@ func (d *Device) Judge(b *Batch, thread *sealing.Thread, trust *sealing.Trust) (
 		th.EditorsSeal = d.followsSealed(position, d.Sealing.FirstReply)
 		opened := th.Take(trust, b.letters[i])
 		th.Heads = d.Sealing.Thread.Heads // the device knows better what the newsroom has
+		if e.Own() && d.Sealing.Chosen {
+			th.Team = d.Sealing.Thread.Team
+		}
 		d.Sealing.Thread = th.State
 		d.keep(&e, opened)
 		if e.Kind == format.Reply && e.Verdict.Good() {

@@ -80,6 +80,7 @@ func (d *Device) ChooseTeam(team uint16) error {
 		return ErrNoSuchTeam
 	case d.Sealing != nil:
 		d.Sealing.Thread.Team = team
+		d.Sealing.Chosen = true
 	}
 	d.Undecided = false
 	return nil
@@ -113,6 +114,7 @@ func (d *Device) enchain(e *Entry) {
 	}
 	thread := &d.Sealing.Thread
 	thread.Fixed = true
+	d.Sealing.Chosen = true
 	e.Format = format.Sealed
 	e.Verdict = sealing.Verified
 	e.Name = sealing.NameOf(thread.Anchor, e.Kind, e.ID)

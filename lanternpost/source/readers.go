@@ -1,0 +1,171 @@
+package source
+
+// What a source is told of sealing: who will read, and what is wrong with an entry.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/words"
+)
+
+// Readers says who can read what the source writes next.
+type Readers struct {
+	// Who is a sentence, and so is each of the Warnings.
+	Who      string
+	Warnings []string
+	// Choices are empty unless there is still a choice to be made, with [Client.ChooseTeam].
+	Choices []Choice
+}
+
+// A Choice is a team or a journalist.
+type Choice struct {
+	Number uint16
+	Name   string
+	Chosen bool
+}
+
+// ChoiceMeans is said wherever a team is offered.
+var ChoiceMeans = words.New("Your first message or document settles this. Other editors cannot read what you send. But the newsroom's spare key opens it too, and so could the person who manages its keys.")
+
+// Sealing says what a newsroom's servers can read.
+func Sealing(m lanternpost.Masthead) *words.Phrase {
+	switch {
+	case m.Sealing != nil && m.Seals():
+		return words.New("Messages, documents and their names are sealed on this device. The newsroom's servers cannot read them, or answer as an editor. Documents open with keys that the newsroom keeps apart for them.")
+	case m.Sealing != nil:
+		return words.New("Messages, and the names of documents, are sealed on this device, so the newsroom's servers cannot read them. Documents themselves are not: whoever seizes a server could read them.")
+	case m.Seals():
+		return words.New("Documents are sealed on this device, so the newsroom's servers cannot open them. Messages, and the names of documents, are not: editors read them on those servers, and so could whoever seizes one.")
+	}
+	return words.New("This newsroom does not seal documents. Editors read your messages and documents on its servers, and so could whoever seizes one.")
+}
+
+// ChooseTeam takes one of [Readers.Choices].
+func (c *Client) ChooseTeam(ctx context.Context, number uint16) error {
+	o := c.unlocked()
+	if o == nil {
+		return ErrLocked
+	}
+	return o.conversation.ChooseTeam(ctx, number)
+}
+
+func describeReaders(l *words.Language, r *lanternpost.Readers) (said Readers) {
+	if r == nil {
+		return Readers{Who: l.Say("Messages are not sealed: the newsroom's servers can read them.")}
+	}
+	switch {
+	case r.OnlyRecovery:
+		said.Who = l.Say("Sealed to the newsroom's spare key alone.")
+		said.Warnings = append(said.Warnings, l.Say("No editor's key can be used just now. You can still write, but an answer may be slow."))
+	case r.Undecided:
+		said.Who = chooseAgain.In(l)
+	case r.Team.Number == 0 && r.Restricted:
+		said.Who = l.Say("Sealed to some of the editors, who have kept this conversation to themselves.")
+	case r.Team.Number == 0:
+		said.Who = l.Say("Sealed to all the editors.")
+	case r.Restricted:
+		said.Who = l.Say("Sealed to some of {team}, who have kept this conversation to themselves.", r.Team.Name)
+	default:
+		said.Who = l.Say("Sealed to {team}.", r.Team.Name)
+	}
+	if r.Missing {
+		said.Warnings = append(said.Warnings, l.Say("The editors have changed who may read, but that change has not reached this device. What you write now may go to more of them, or to others."))
+	}
+	if r.HandedOver {
+		said.Warnings = append(said.Warnings, l.Say("An editor who no longer has this conversation chose who reads it now."))
+	}
+	if r.Fixed || len(r.Teams) < 2 {
+		return said
+	}
+	for _, team := range r.Teams {
+		said.Choices = append(said.Choices, Choice{team.Number, team.Name, team.Number == r.Team.Number && !r.Undecided})
+	}
+	said.Choices[0].Name = l.Say("All the editors")
+	return said
+}
+
+var chooseAgain = words.New("This device cannot tell whom you wrote to before. Choose who is to read.")
+
+// notice is word about an entry. Its key changes with what it says, so that a terminal prints it again.
+func notice(e lanternpost.Entry, what fmt.Stringer, text string) Item {
+	return Item{Key: fmt.Sprint(what, "-", e.Position), Notice: true, Time: e.Time, DayOnly: e.DayOnly, Text: text}
+}
+
+// items describes a history, with a notice wherever sealing has found something wrong.
+func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternpost.Masthead, status lanternpost.Status) (items []Item) {
+	l := c.Language()
+	unsealed := func(e lanternpost.Entry) bool {
+		return m.Sealing != nil && e.Seal == sealing.Plain && (e.Text != nil || e.Document != nil && e.Document.Name != "")
+	}
+	firstUnsealed := slices.IndexFunc(history, unsealed)
+	firstUnread := slices.IndexFunc(history, func(e lanternpost.Entry) bool { return e.Seal == sealing.Forged || e.Seal == sealing.NoKey })
+	restored := !status.Restored.IsZero()
+	for i, e := range history {
+		if restored && e.Position >= status.RestoredAt {
+			items = append(items, restoreItem(l, status))
+			restored = false
+		}
+		if i == firstUnsealed {
+			text := l.Say("This newsroom did not seal messages until {day}. If you began after that, do not trust anything here that is not sealed.", l.Day(m.Sealing.Converted.UTC()))
+			items = append(items, notice(e, e.Seal, text))
+		}
+		if e.Order != sealing.InOrder {
+			items = append(items, flawItem(l, e, status, firstUnread >= 0 && firstUnread < i))
+		}
+		item := described[i]
+		if unsealed(e) {
+			item.Caution = l.Say("Not sealed: the newsroom's servers could have read or written this")
+		}
+		if !e.Seal.Good() {
+			item = verdictItem(l, e)
+		}
+		items = append(items, item)
+	}
+	if restored {
+		items = append(items, restoreItem(l, status))
+	}
+	return items
+}
+
+// verdictItem stands in for an entry that is not to be trusted.
+func verdictItem(l *words.Language, e lanternpost.Entry) (item Item) {
+	switch e.Seal {
+	case sealing.Former:
+		item = notice(e, e.Seal, l.Say("Here is a reply from someone who no longer has this conversation, or whose key was replaced. If it is new to you, do not act on it."))
+		item.Doubted = strings.ToValidUTF8(string(e.Doubted), "\uFFFD")
+	case sealing.NoKey:
+		item = notice(e, e.Seal, l.Say("Something here is sealed to a key that you do not have."))
+	default:
+		item = notice(e, e.Seal, l.Say("Something here could not be verified, and is not shown. It is damaged or forged."))
+		item.Tone = Bad
+	}
+	return item
+}
+
+// flawItem goes before an entry that is out of place. It is no alarm if something else explains it.
+func flawItem(l *words.Language, e lanternpost.Entry, status lanternpost.Status, afterUnread bool) Item {
+	restored := !status.Restored.IsZero()
+	explained := restored || afterUnread || status.Withheld || status.Lost || status.Unavailable || status.Stored || status.Returning
+	item := notice(e, e.Order, "")
+	switch {
+	case e.Order == sealing.Missing && explained:
+		item.Text = l.Say("What comes next follows something that is not shown here.")
+		return item
+	case e.Order == sealing.Moved && restored:
+		item.Text = l.Say("What comes next arrived out of order, perhaps because the newsroom was restored.")
+		return item
+	case e.Order == sealing.Missing:
+		item.Text = l.Say("Something is missing here: what comes next follows a message that has not reached you.")
+	case e.Order == sealing.Moved:
+		item.Text = l.Say("What comes next arrived out of order. It is shown where it was written.")
+	default:
+		item.Text = l.Say("The newsroom's server sent what comes next more than once. It was written only once.")
+	}
+	item.Tone = Bad
+	return item
+}
