@@ -24,6 +24,7 @@ func Unnamed(listed map[string]bool, cfg intake.Config, backup string, kept func
 		if r.Key == conversation.HeadKey {
 			h, err := conversation.DecodeHead(r.Value)
 			named[h.Key.Name()] = true
+			named[h.Key.StoredKey().Name()] = true
 			unread = errors.Join(unread, err)
 		}
 		if strings.HasPrefix(r.Key, conversation.DocumentTable) {

@@ -33,6 +33,7 @@ var (
 	ErrManyEditors = fmt.Errorf("a conversation can be restricted to %d editors at most: name fewer", MaxEditors)
 	ErrLongName    = fmt.Errorf("an id, a label or a name holds up to %d bytes: shorten it", MaxName)
 	ErrLargeBatch  = fmt.Errorf("a batch holds up to %d messages: send the rest once these are saved", MaxBatch)
+	ErrManyLogs    = fmt.Errorf("one request takes up to %d conversations: ask for fewer", MaxLogs)
 
 	// ErrSealed refuses a plain message in a sealed newsroom, unless it is a reply to a source that has no key.
 	ErrSealed = errors.New("this newsroom seals its messages: send this one through lanternpost-editor")

@@ -33,7 +33,7 @@ const (
 
 // A KeyStore is what the desks keep for editors' programs. Nothing in it is secret, or to be believed on a desk's word.
 type KeyStore struct {
-	// List is the latest key list that a desk was given, as it was signed.
+	// List is the latest key list that a desk was given, as it was signed. It may be empty after a restore.
 	List []byte `json:",omitempty"`
 	// Personnel has that of the List first, and then those of a few earlier lists, one of which a view may still have.
 	Personnel  [][]byte    `json:",omitempty"`
@@ -50,7 +50,7 @@ type Wrap struct {
 
 // An Applicant is the identity that an account's program last left at the desk. It stays there after it is enrolled.
 type Applicant struct {
-	// Account is the editor's ID. An editor can add only their own.
+	// Account is the editor's ID. An editor can add only their own, and any other is passed over.
 	Account  string
 	Identity [64]byte
 	// Time is set by the newsroom.

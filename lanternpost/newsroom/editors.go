@@ -31,7 +31,7 @@ func editorOf(ctx context.Context) string {
 // NoteAnswering says that the context's editor is writing a reply. Others see that in their [View]
 // for ten seconds, or until the reply is sent.
 func (n *Newsroom) NoteAnswering(ctx context.Context, id lanternpost.ID) error {
-	_, err := n.reach(ctx, id, callAnswering.to(ctx, n, about(ctx, id, none{})))
+	_, err := n.reach(ctx, id, callAnswering.to(ctx, n, about(ctx, n, id, none{})))
 	return err
 }
 

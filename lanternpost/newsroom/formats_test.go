@@ -10,7 +10,6 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
@@ -24,12 +23,15 @@ func TestGoldenCalls(t *testing.T) {
 	golden.Record[yielding](t, "yielding", calls)
 	golden.Record[search](t, "search", calls)
 	golden.Record[finding](t, "finding", calls)
+	golden.Record[changesQuestion](t, "changes-question", calls)
+	golden.Record[changesPage](t, "changes-page", calls)
+	golden.Record[conversation.Refolding](t, "refolding", calls)
 }
 
 func TestGoldenSubmission(t *testing.T) {
 	sub := conversation.Submission{
-		ID: lanternpost.ID{1}, Editor: "ana", Key: "audit", Value: []byte("line"),
-		Messages: []Message{{ID: "1", Author: "ana", Text: []byte("thanks")}, {ID: "2", Text: []byte("a note"), Note: true}},
+		Asker: golden.Filled[conversation.Asker](), Key: "audit", Value: []byte("line"),
+		Messages: []Message{{ID: "1", Author: "ana", Text: []byte("thanks")}, {ID: "2", Text: []byte("a note"), Note: true}, golden.Filled[Message]()},
 	}
 	for _, sample := range golden.Samples(t, "submission", version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, sub))(t) }) {
 		if got := must.Get(peer.Parse[conversation.Submission](sample))(t); !reflect.DeepEqual(got, sub) {

@@ -123,7 +123,7 @@ func TestADeletionThatEndsLateLeavesTheCodenameToANewConversation(t *testing.T) 
 	var secret lanternpost.Secret
 	first := r.tip(secret)
 	release := r.holdJobs()
-	must.Succeed(t, callDelete.tell(r.ctx, r.Newsroom, boxOf(first), about(r.ctx, first.ID(), conversation.Deletion{})))
+	must.Succeed(t, callDelete.tell(r.ctx, r.Newsroom, boxOf(first), about(r.ctx, r.Newsroom, first.ID(), conversation.Deletion{})))
 	second := r.dial(secret, false)
 	must.Get(second.Send(r.ctx, "", []byte("tip")))(t)
 	must.Succeed(t, r.settle(r.ctx, r.awaitClaiming()))

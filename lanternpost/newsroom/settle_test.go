@@ -128,11 +128,11 @@ func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 	say(chat, format.Encode(format.Hello{}))
 	box := beginByHand(t, n, session.ID())
 	id := lanternpost.ID(box)
-	must.Succeed(t, callChange.tell(ctx, n, box, about(ctx, id, Change{Spam: new(true)})))
+	must.Succeed(t, callChange.tell(ctx, n, box, about(ctx, n, id, Change{Spam: new(true)})))
 
 	say(chat, message(1, "a tip"))
 	say(must.Get(session.OpenStream(ctx, wick.Bulk))(t), append(offer("minutes", format.File{Size: 99}), "\xff\xff\xff\xff\xff\xff\xff\xff"...))
-	if err := callDelete.tell(ctx, n, box, about(ctx, id, conversation.Deletion{Grounds: Grounds{Arrived: new(0)}})); err != ErrChanged {
+	if err := callDelete.tell(ctx, n, box, about(ctx, n, id, conversation.Deletion{Grounds: Grounds{Arrived: new(0)}})); err != ErrChanged {
 		t.Errorf("a deletion of what was shown as empty gives %v", err)
 	}
 	if h := must.Get(n.savedHead(ctx, box))(t); h.Arrived != 1 || h.Over {

@@ -76,9 +76,7 @@ func (s *Step) Change(a Asker, c filing.Change) error {
 		s.Spam = *c.Spam
 	}
 	if c.Editors != nil {
-		s.restrict(*c.Editors)
-		s.saveRestriction()
-		s.openPage() // for its spare
+		s.setRestriction(*c.Editors)
 	}
 	if c.Read != nil {
 		s.markRead(a.Editor, *c.Read)

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc64"
 	"maps"
 	"slices"
 	"time"
@@ -178,6 +179,19 @@ func (c *codec) summary(s *Summary) {
 	list(c, &s.Teams, func(team *uint16) { numbers(c, team) })
 }
 
+// Stamp returns a checksum of all that editors are shown of the conversation. It is the same on every node, and never zero.
+func (h *Head) Stamp() uint64 {
+	s := h.Summary
+	s.Restored = time.Time{} // see [ReadHead]; the era stands for these
+	s.RestoredAt = 0
+	c := codec{out: make([]byte, 0, 512)}
+	c.summary(&s)
+	c.out = wire.AppendUints(c.out, uint64(h.Era), uint64(h.Shredded), uint64(len(h.Uploads)))
+	return crc64.Checksum(c.out, stampTable) | 1
+}
+
+var stampTable = crc64.MakeTable(crc64.ECMA)
+
 // headLevel is a head's first byte: the spool's level that brought its layout. An earlier head begins with 16 or 0.
 const headLevel = 5
 
@@ -208,6 +222,11 @@ func (h *Head) fields(c *codec) {
 		c.array(s.Key[:])
 	})
 	optional(c, &h.Unseen, func(u *Unseen) { numbers(c, &u.Position, &u.Seq) })
+	c.flags(&h.Spoken, &h.Converted)
+	numbers(c, &h.AudienceEnd, &h.PlainEnd, &h.Masks.Unsaved.Seq)
+	c.array(h.Masks.History[:])
+	c.array(h.Masks.Unsaved.Key[:])
+	c.array(h.Masks.Audiences[:])
 	h.Attachment.fields(c)
 }
 

@@ -79,12 +79,19 @@ func stateOf(id format.EntryID, fate format.Fate) format.State {
 	return format.State{Span: format.Span{First: id, Count: 1}, Fate: fate}
 }
 
+// Described returns the document's entry, with its header.
+func (d *Document) Described() lanternpost.Entry {
+	e := d.Entry
+	d.Header.describe(&e, 0)
+	return e
+}
+
 // frame returns the document as a history has it.
 func (d *Document) frame(at time.Time) format.Entry {
 	return format.Entry{
 		ID: d.id(), Kind: format.Document, Format: d.Header.Format, Refers: d.Header.Refers, Number: uint32(d.Seq), Time: at,
 		File: &format.File{Size: d.Document.Size, Hash: d.Document.Hash, Sealed: d.Document.Sealed, Original: d.Original, Fate: d.fate()},
-		Body: []byte(d.Document.Name),
+		Body: append([]byte(d.Document.Name), d.Text...),
 	}
 }
 
@@ -170,6 +177,7 @@ func (s *Step) shred(d *Document, counted int64) {
 	d.Header.Entry = d.id()
 	d.Original = lanternpost.Hash{}
 	d.Parts = nil
+	d.Text = nil
 	d.Document = &lanternpost.Document{Verdict: d.Document.Verdict, Cancelled: d.Document.Cancelled, Deleted: true}
 	s.dirty = true
 }

@@ -24,19 +24,26 @@ type Asker struct {
 	ID     lanternpost.ID
 	Editor string         `json:",omitempty"` // empty for the newsroom itself
 	Shown  filing.Version `json:",omitzero"`
+	Closed []uint16       `json:",omitempty"` // the teams whose conversations the editor may not see
 }
 
 // Check fails unless the box has the conversation, and the editor may see it.
-func (s *Step) Check(a Asker) error {
+func (h *Head) Check(a Asker) error {
 	switch {
-	case s.Stage == Absent, s.Stage == Claiming, s.ID != a.ID:
+	case h.Stage == Absent, h.Stage == Claiming, h.ID != a.ID:
 		return ErrAbsent
-	case a.Editor != "" && !s.Admits(a.Editor):
+	case a.Editor != "" && !h.Admits(a.Editor), !h.TeamsAdmit(a.Closed):
 		return ErrRestricted
-	case s.Stage == Deleting:
+	case h.Stage == Deleting:
 		return filing.ErrNotFound
 	}
 	return nil
+}
+
+// Check is [Head.Check], and has the step's further requests count as that editor's.
+func (s *Step) Check(a Asker) error {
+	s.asker = a
+	return s.Head.Check(a)
 }
 
 // Shown returns the summary as editors are shown it, which counts only the documents that have not been deleted.
@@ -54,6 +61,13 @@ func (s *Step) restrict(editors []string) {
 	if !s.Admits(s.Assignee) {
 		s.Assignee = ""
 	}
+}
+
+// setRestriction is restrict, with both its copies.
+func (s *Step) setRestriction(editors []string) {
+	s.restrict(editors)
+	s.saveRestriction()
+	s.openPage() // for its spare
 }
 
 // markRead notes that an editor has seen so many entries. Zero marks the conversation unread.

@@ -125,10 +125,14 @@ func (s *Step) Gather() (Gathering, error) {
 		s.Seals = append(s.Seals, Seal{index, s.status.Revocations, Key(format.NewDocumentKey())})
 		s.dirty = true
 	}
-	key := s.SealOf(index).Key
+	return gathering(s.Key, s.SealOf(index).Key, index, p), nil
+}
+
+func gathering(key, seal Key, index int, p Page) Gathering {
+	end, _ := p.Measure()
 	plain := p.Encode()
-	sum := sha256.Sum256(append(key[:], plain...))
-	return Gathering{s.Key, key, index, Segment{end, binary.BigEndian.Uint32(sum[:])}, plain}, nil
+	sum := sha256.Sum256(append(seal[:], plain...))
+	return Gathering{key, seal, index, Segment{end, binary.BigEndian.Uint32(sum[:])}, plain}
 }
 
 // ListSegment puts a segment that the archive has in the place of its pages.

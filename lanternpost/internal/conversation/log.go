@@ -24,6 +24,8 @@ const (
 	recordCost = 256
 	// previewSize is about a line of an inbox.
 	previewSize = 120
+	// ownAuthor signs the notes that no editor has written.
+	ownAuthor = "Lanternpost"
 )
 
 // size is about the bytes that the run takes.
@@ -64,8 +66,23 @@ func (h *Head) EntriesOf(position int, r Run) []lanternpost.Entry {
 	entries := make([]lanternpost.Entry, len(r.Texts))
 	for i, text := range r.Texts {
 		entries[i] = lanternpost.Entry{Position: position + i, Kind: r.Kind, Seq: r.Seq + i, Time: at, DayOnly: dayOnly, ID: r.ID, Author: r.Author, Text: text}
+		r.Header.describe(&entries[i], i)
+		if r.Kind == lanternpost.Audience { // an editors' program may have to put it back
+			entries[i].Text = masked(text, h.Masks.Audiences)
+		}
 	}
 	return entries
+}
+
+// describe completes the ith entry of a run.
+func (h Header) describe(e *lanternpost.Entry, i int) {
+	e.Format = lanternpost.Format(h.Format)
+	if h.Entry != 0 {
+		e.EntryID = lanternpost.EntryID(h.Entry) + lanternpost.EntryID(i)
+	}
+	if i == 0 {
+		e.Refers = lanternpost.EntryID(h.Refers)
+	}
 }
 
 // Describe completes a document's entry from its record, which may be missing.
@@ -75,8 +92,12 @@ func Describe(e *lanternpost.Entry, stored []byte) {
 		e.Kind = lanternpost.Lost
 		e.Seq = 0
 		e.Text = []byte("The record of a document is lost.")
+		e.Format = lanternpost.Plain
+		return
 	}
 	e.Document = d.Document
+	e.Text = d.Text
+	d.Header.describe(e, 0)
 }
 
 // openPage returns the page that takes the next entry. The step saves it again.
@@ -112,8 +133,11 @@ func (s *Step) file(r Run) []lanternpost.Entry {
 	position := s.Entries
 	now := s.stamp()
 	r.Day, r.Hour = s.mask(position, now)
-	if r.Kind != lanternpost.Upload {
+	if r.Kind != lanternpost.Upload && !unshown(r.Kind) {
 		r.Seq = s.Count[r.Kind]
+	}
+	for i := 0; i < len(r.Texts) && r.Format == format.Sealed; i++ {
+		r.Texts[i] = s.maskWrap(r.Kind, r.Seq, r.Texts[i])
 	}
 	p.Runs = append(p.Runs, r)
 	s.Unfolded += r.size()
@@ -126,7 +150,7 @@ func (s *Step) file(r Run) []lanternpost.Entry {
 
 // note adds a note from Lanternpost itself.
 func (s *Step) note(text string) {
-	s.file(Run{Kind: lanternpost.Note, Author: "Lanternpost", Texts: [][]byte{[]byte(text)}})
+	s.file(Run{Kind: lanternpost.Note, Author: ownAuthor, Texts: [][]byte{[]byte(text)}})
 }
 
 // saveOpenPage saves the open page, if the step has used it. A conversation at rest, all folded, has none.
@@ -179,6 +203,16 @@ func (s *Step) unfolded() iter.Seq2[int, Run] {
 // count notes a new entry in the summary.
 func (s *Step) count(r *Run, text []byte, now time.Time) {
 	s.Entries++
+	if r.plain() {
+		s.PlainEnd = s.Entries
+	}
+	if r.Kind == lanternpost.Audience {
+		s.AudienceEnd = s.Entries
+	}
+	if unshown(r.Kind) {
+		s.Unshown++
+		return
+	}
 	s.Count[r.Kind]++
 	if r.Kind == lanternpost.FromSource || r.Kind == lanternpost.Upload {
 		s.Arrived++

@@ -38,9 +38,17 @@ func (m mark) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(b, uint32(m.position))
 }
 
+func readMark(b []byte) mark {
+	return mark{[8]byte(b), format.EntryID(binary.BigEndian.Uint64(b[8:])), int(binary.BigEndian.Uint32(b[16:]))}
+}
+
 // entryID returns that of an editor's message. It follows from the message, so that one which is sent again after
 // a restore is the same entry to its source. It is keyed, so that it tells nobody else of the id or the text.
+// A sealed message comes with such an ID.
 func (h *Head) entryID(m Message) format.EntryID {
+	if m.Entry != 0 {
+		return format.EntryID(m.Entry)
+	}
 	mac := hmac.New(sha256.New, h.Key[:])
 	fmt.Fprintf(mac, "lanternpost 3 reply %t %q ", m.Note, m.ID)
 	mac.Write(m.Text)
@@ -69,7 +77,7 @@ func WidenMarks(old []byte) (marks []byte) {
 
 // marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
 func (h *Head) marksMoved() int {
-	written := h.Count[lanternpost.FromEditor] + h.Count[lanternpost.Note]
+	written := h.Count[lanternpost.FromEditor] + h.Count[lanternpost.Note] + h.Unshown
 	return written - len(h.Recent)/markSize
 }
 
@@ -78,7 +86,7 @@ func (s *Step) marks() iter.Seq[mark] {
 		b := s.Recent
 		for record := 0; ; record++ {
 			for ; len(b) >= markSize; b = b[markSize:] {
-				if !yield(mark{[8]byte(b), format.EntryID(binary.BigEndian.Uint64(b[8:])), int(binary.BigEndian.Uint32(b[16:]))}) {
+				if !yield(readMark(b)) {
 					return
 				}
 			}

@@ -22,6 +22,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -44,11 +45,13 @@ func (h *Head) Spare() []byte {
 	spare := Head{
 		Summary: h.Summary, Stage: h.Stage, Lookup: h.Lookup, Weight: h.Weight, Blurred: h.Entries,
 		Key: h.Key, Seals: h.Seals, Segments: h.Segments, Sent: h.Sent, SentMoved: h.SentMoved, Unseen: h.Unseen,
+		Spoken: h.Spoken, AudienceEnd: h.AudienceEnd, PlainEnd: h.PlainEnd, Converted: h.Converted, Masks: h.Masks,
 		Attachment: Attachment{Session: h.Session, Chat: h.Chat, Bearing: h.Bearing},
 	}
 	spare.Active = DayOf(h.Opened)
 	spare.Changed = time.Time{}
 	spare.Preview = nil
+	spare.Introduction = filing.Introduction{} // the source must reconnect, and then sends another
 	spare.Read = nil
 	spare.Labels = nil
 	spare.Assignee = ""
@@ -189,7 +192,11 @@ func (h *Head) behind(spare *Head) bool {
 	if h.Stage != Live {
 		return h.Stage != Deleting
 	}
-	return spare.Entries > h.Entries || len(spare.Segments) > len(h.Segments) || spare.Returns > h.Returns || spare.NoHistory && !h.NoHistory
+	if h.Key != (Key{}) && h.Key == spare.Key.StoredKey() { // the spare's segments are gone
+		return false
+	}
+	refolded := h.Key != Key{} && spare.Key == h.Key.StoredKey()
+	return spare.Entries > h.Entries || len(spare.Segments) > len(h.Segments) || spare.Returns > h.Returns || spare.NoHistory && !h.NoHistory || refolded
 }
 
 // saveRestriction keeps a copy of the list of editors. It is seldom written, and so seldom lies beside the head on the disk.
@@ -270,7 +277,7 @@ func (s *Step) recount(position int, r Run) {
 		return
 	}
 	s.Entries = position
-	if r.Kind != lanternpost.Upload {
+	if r.Kind != lanternpost.Upload && !unshown(r.Kind) {
 		s.Count[r.Kind] = max(s.Count[r.Kind], r.Seq)
 	}
 	for _, text := range r.Texts {

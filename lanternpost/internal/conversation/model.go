@@ -10,6 +10,7 @@ package conversation
 //	id/sent                likewise, the spans of the source's messages' IDs
 //	id/documents           each document's ID and position
 //	id/editors             a copy of the restriction
+//	id/audiences           copies of the latest audience entries
 //	chore/<name>           a Chore
 //
 // A session keeps two records of its own, until it is over: own/visit, a Visit, and own/ask, what its source has asked.
@@ -40,6 +41,7 @@ const (
 	sentKey      = IDTable + "sent"
 	documentsKey = IDTable + "documents"
 	editorsKey   = IDTable + "editors"
+	audiencesKey = IDTable + "audiences"
 	askKey       = "own/ask"
 )
 
@@ -119,7 +121,30 @@ type Head struct {
 	// Returned is when the source last came back.
 	Returned time.Time `json:",omitzero"`
 
+	// Spoken says that a sealed message of the source's is filed.
+	Spoken bool `json:",omitempty"`
+	// AudienceEnd is the position after the last audience entry, and PlainEnd after the last that is in the clear.
+	AudienceEnd, PlainEnd int `json:",omitempty"`
+	// Converted says that plain entries have been encrypted: see stored.go.
+	Converted bool  `json:",omitempty"`
+	Masks     Masks `json:",omitzero"`
+
 	Attachment
+}
+
+// Masks are the keys of the source's wraps: see wraps.go. Each is zero until it is needed, and once it is erased.
+type Masks struct {
+	// History gives the key of every message, document and reply. Either choice erases it.
+	History Key
+	// Unsaved is at the first reply that the source has not saved, or before.
+	Unsaved   ReplyKey
+	Audiences Key
+}
+
+// A ReplyKey is the key of the reply with some number, from which every later one's follows.
+type ReplyKey struct {
+	Seq int
+	Key Key
 }
 
 // An Attachment is what a head knows of its latest session.
@@ -207,7 +232,7 @@ type Run struct {
 	Hour       int64    // the time of day, masked: see blur.go
 	ID, Author string   // as an editor gave them
 	Texts      [][]byte // one body for each entry; a document's is empty
-	Header              // of the first; a document's is in its own record
+	Header              // of the first; a document's is whole only in its own record
 }
 
 // A Header is what the rules read of an entry, beside its kind and its length.
@@ -219,6 +244,7 @@ type Header struct {
 }
 
 // A Document is all that is known of one. It has no Time, which only its place in the log has.
+// If its name is not plain, that is its Text.
 type Document struct {
 	lanternpost.Entry
 	Header Header `json:",omitzero"`

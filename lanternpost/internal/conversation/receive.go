@@ -51,6 +51,8 @@ func (s *Step) take(frame format.Frame, run *Run) error {
 	switch f := frame.(type) {
 	case format.Choice:
 		s.choose(f)
+	case format.Entry:
+		return s.introduce(f)
 	case format.Cancel:
 		return s.cancel(f.ID)
 	default:
@@ -75,6 +77,7 @@ func (s *Step) takeMessage(e format.Entry, run *Run) error {
 		s.fileMessages(run)
 		run.Header = Header{e.ID, e.Refers, e.Format}
 	}
+	s.noteSealed(e)
 	run.Texts = append(run.Texts, bytes.Clone(e.Body)) // the entries outlive the step, and so must not point into the stream
 	return nil
 }

@@ -1,6 +1,8 @@
 package conversation
 
 import (
+	"cmp"
+
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
@@ -17,25 +19,52 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	if earlier >= 0 || err != nil {
 		return earlier, err
 	}
-	r := Run{Kind: lanternpost.Note, ID: m.ID, Author: m.Author, Texts: [][]byte{m.Text}}
-	if !m.Note {
-		weight := s.Weight[lanternpost.FromEditor] + format.Weight(m.Text)
-		if weight > format.MaxChat {
-			return 0, lanternpost.ErrFull
-		}
-		s.Weight[lanternpost.FromEditor] = weight
-		r.Kind = lanternpost.FromEditor
-		r.Entry = mark.entry
+	r := runOf(m, mark.entry)
+	switch {
+	case r.Format == format.Plain && !s.takesPlain(m):
+		return 0, filing.ErrSealed
+	case m.Editors != nil && s.hasOutgrown(s.asker.Shown):
+		return 0, filing.ErrChanged
+	case r.Kind == lanternpost.FromEditor && s.Weight[r.Kind]+format.Weight(m.Text) > format.MaxChat:
+		return 0, lanternpost.ErrFull
+	case r.Kind == lanternpost.FromEditor:
+		s.Weight[r.Kind] += format.Weight(m.Text)
 	}
 	s.keepMark(mark)
-	return s.file(r)[0].Position, nil
+	position = s.file(r)[0].Position
+	if r.Kind == lanternpost.Audience {
+		s.noteAudience(position, m.Editors)
+	}
+	return position, nil
+}
+
+// takesPlain reports that the newsroom does not seal, or that a message is a reply to a source from before it did.
+func (s *Step) takesPlain(m Message) bool {
+	if s.world.Sealing == nil {
+		return true
+	}
+	sealing := s.world.Sealing()
+	return sealing == nil || !m.Note && !s.Keyed && !sealing.Converted.IsZero()
+}
+
+func runOf(m Message, id format.EntryID) Run {
+	r := Run{Kind: cmp.Or(m.Kind, lanternpost.FromEditor), ID: m.ID, Author: m.Author, Texts: [][]byte{m.Text}}
+	if m.Note && m.Kind == 0 {
+		r.Kind = lanternpost.Note
+	}
+	if m.Entry != 0 {
+		r.Format = format.Sealed
+	}
+	if m.Entry != 0 || !m.Note {
+		r.Entry = id
+	}
+	return r
 }
 
 // A Submission is messages for one conversation, and a shared entry to save with them.
 // That is the tip line's main job, so it travels between nodes in binary.
 type Submission struct {
-	ID       lanternpost.ID
-	Editor   string
+	Asker
 	Key      string // the entry's, or empty
 	Value    []byte
 	Messages []Message
@@ -50,6 +79,8 @@ type Submitted struct {
 func (sub *Submission) fields(c *codec) {
 	c.array(sub.ID[:])
 	c.text(&sub.Editor)
+	numbers(c, &sub.Shown.Mark, &sub.Shown.Changed)
+	list(c, &sub.Closed, func(team *uint16) { numbers(c, team) })
 	c.text(&sub.Key)
 	c.blob(&sub.Value)
 	list(c, &sub.Messages, func(m *Message) {
@@ -57,6 +88,9 @@ func (sub *Submission) fields(c *codec) {
 		c.text(&m.ID)
 		c.text(&m.Author)
 		c.blob(&m.Text)
+		c.id((*format.EntryID)(&m.Entry))
+		numbers(c, &m.Kind)
+		optional(c, &m.Editors, func(editors *[]string) { list(c, editors, c.text) })
 	})
 }
 

@@ -64,13 +64,15 @@ func (s *Step) write(frames []byte) bool {
 // sendLog writes the history, if that is owed, and otherwise the replies that wait.
 func (s *Step) sendLog() error {
 	for more := true; more && !s.over() && !s.Out.Full(); {
-		if !s.Owed || s.NoHistory || s.Unavailable {
-			s.Out.Next = max(s.Out.Next, s.Folded()) // no reply that is folded waits
+		if !s.Owed || s.NoHistory || s.Unavailable { // no reply that is folded waits
+			if room := s.skipFolded(); !room {
+				return nil
+			}
 		}
 		switch {
 		case s.Owed && s.Out.Next >= s.Replay:
 			return nil
-		case !s.Owed && s.Out.Saved+len(s.Out.Flight) == s.Count[lanternpost.FromEditor]:
+		case !s.Owed && s.Out.Saved+len(s.Out.Flight) == s.Count[lanternpost.FromEditor] && s.Out.Next >= s.AudienceEnd:
 			s.Out.Next = s.Entries // nothing waits, so nothing need be read
 			return nil
 		case s.Out.Next >= s.Folded():
@@ -243,7 +245,10 @@ func (s *Step) passOver(end int) (more bool) {
 func (s *Step) writeRun(position int, r Run) bool {
 	reply := r.Kind == lanternpost.FromEditor
 	unsaved := reply && r.Seq >= s.Out.Saved
-	if r.Kind == lanternpost.Note || !s.Owed && !reply || s.Owed && s.NoHistory && !unsaved {
+	switch {
+	case r.Kind == lanternpost.Audience: // every history has it, so it needs no receipt
+		return s.write(s.framesOf(position, r))
+	case r.Kind == lanternpost.Note, r.Kind == lanternpost.Share, !s.Owed && !reply, s.Owed && s.NoHistory && !unsaved:
 		return true
 	}
 	end, err := s.tx.Write(s.Chat, s.framesOf(position, r))
@@ -261,15 +266,19 @@ func (s *Step) framesOf(position int, r Run) (frames []byte) {
 		if err != nil {
 			return format.Encode(format.Gap{})
 		}
+		if d.Header.Format == format.Stored {
+			return format.Encode(format.Gap{Stored: true})
+		}
+		d.Text = s.unmaskWrap(d.Header.Format, r.Kind, 0, d.Text)
 		return format.Encode(d.frame(at))
 	}
-	e := format.Entry{Kind: format.Message, Format: r.Format, Refers: r.Refers, Time: at}
-	if r.Kind == lanternpost.FromEditor {
-		e.Kind = format.Reply
+	if r.Format == format.Stored {
+		return format.Encode(format.Gap{Stored: true})
 	}
+	e := format.Entry{Kind: frameKinds[r.Kind], Format: r.Format, Refers: r.Refers, Time: at}
 	for i, text := range r.Texts {
 		e.ID = r.Entry + format.EntryID(i)
-		e.Body = text
+		e.Body = s.unmaskWrap(r.Format, r.Kind, r.Seq, text)
 		if r.Entry == 0 {
 			e.ID = format.LegacyID(e.Kind, r.Seq+i, text)
 		}

@@ -63,6 +63,8 @@ type World struct {
 	Restored time.Time
 	// Archive says that the newsroom has one.
 	Archive bool
+	// Sealing, if set, gives the masthead's.
+	Sealing func() *lanternpost.Sealing
 }
 
 // Effects are what a step leaves to its caller, once it is saved.
@@ -92,14 +94,16 @@ type Step struct {
 	Head
 	Effects
 
-	tx      Tx
-	world   World
-	status  wick.Status
-	dirty   bool
-	open    *Page         // see openPage
-	fetched *Page         // a segment that a returning source waits for
-	spooled int64         // bytes of documents that it has turned into records
-	moved   []format.Span // see movedSpans
+	tx        Tx
+	world     World
+	status    wick.Status
+	dirty     bool
+	open      *Page         // see openPage
+	fetched   *Page         // a segment that a returning source waits for
+	spooled   int64         // bytes of documents that it has turned into records
+	moved     []format.Span // see movedSpans
+	lastReply ReplyKey      // see replyKey
+	asker     Asker
 }
 
 // Open reads the head, copes with what a restore may have done, and notes what the source has saved. After any
@@ -137,6 +141,9 @@ func (s *Step) Finish() error {
 		if err := s.end(); err != nil {
 			return err
 		}
+	}
+	if s.Stage == Live {
+		s.eraseMasks()
 	}
 	was := s.Bearing
 	s.Bearing = s.bearingNow()

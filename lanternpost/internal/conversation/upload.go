@@ -5,6 +5,7 @@ package conversation
 // step that receives them turns them into records, and so Wick never saves them as the stream's.
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -130,12 +131,21 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 	d := Document{
 		Entry: lanternpost.Entry{
 			Kind: lanternpost.Upload, Seq: int(e.Number),
-			Document: &lanternpost.Document{Name: string(e.Body), Size: f.Size, Hash: f.Hash, Sealed: f.Sealed},
+			Document: &lanternpost.Document{Size: f.Size, Hash: f.Hash, Sealed: f.Sealed},
 		},
 		Header: Header{e.ID, e.Refers, e.Format}, Original: f.Original,
 		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.world.Archive},
 	}
-	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}})[0].Position
+	s.noteSealed(e)
+	switch e.Format {
+	case format.Plain:
+		d.Document.Name = string(e.Body)
+	case format.Sealed:
+		d.Text = s.maskWrap(lanternpost.Upload, 0, e.Body)
+	default:
+		d.Text = bytes.Clone(e.Body)
+	}
+	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: e.Format}})[0].Position
 	s.preview(e.Format, []byte(d.Document.Name))
 	s.saveDocument(&d)
 	s.index(&d)
@@ -234,7 +244,7 @@ func (s *Step) finish(i int, d *Document, verdict lanternpost.Verdict) error {
 		d.Parts.Hashing = nil
 	}
 	s.saveDocument(d)
-	s.Received = append(s.Received, d.Entry)
+	s.Received = append(s.Received, d.Described())
 	err := s.receipt(stream, d.state())
 	s.status.Streams = s.tx.Status().Streams
 	return err

@@ -83,6 +83,7 @@ func (s *session) current(old head) conversation.Head {
 	} else if !h.Apart {
 		h.Lookup = h.ID
 	}
+	h.PlainEnd = h.Entries
 	return h
 }
 
@@ -125,6 +126,7 @@ func (s *session) setApart(note string) {
 // save writes the head, which must be current, and what goes with it.
 func (s *session) save() {
 	h := &s.head.Head
+	h.PlainEnd = h.Entries
 	if s.open != nil {
 		s.open.Spare = h.Spare()
 		s.Put(conversation.OpenKey, s.open.Encode())

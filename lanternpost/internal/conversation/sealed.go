@@ -1,0 +1,123 @@
+package conversation
+
+// What the newsroom does with sealed entries, beyond filing their bytes. It reads only their team, and the source's wrap.
+
+import (
+	"bytes"
+	"slices"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const (
+	// maxTeams keeps the head small. A key list has no more.
+	maxTeams = 16
+	// maxAudiences are kept for a history that leaves out what is folded.
+	maxAudiences = 64
+	// MaxAudience is the longest body of one: its wrapping, and an identity for each editor.
+	MaxAudience = format.MaxWrapping + 64*filing.MaxEditors
+)
+
+// frameKinds has the kind with which each sort of entry travels, and is signed.
+var frameKinds = [...]format.Kind{
+	lanternpost.FromSource: format.Message, lanternpost.FromEditor: format.Reply, lanternpost.Upload: format.Document,
+	lanternpost.Note: format.Note, lanternpost.Audience: format.Audience, lanternpost.Share: format.Share,
+}
+
+func unshown(kind lanternpost.Kind) bool {
+	return kind == lanternpost.Audience || kind == lanternpost.Share
+}
+
+// introduce keeps a source's latest introduction, unless editors can learn its key from a message.
+func (s *Step) introduce(e format.Entry) error {
+	if e.Kind != format.Introduction || e.Format != format.Sealed || len(e.Body) > format.MaxWrapping {
+		return format.ErrMalformed
+	}
+	if !s.Keyed {
+		s.Keyed = true
+		s.openPage() // for its spare
+	}
+	if !s.Spoken {
+		s.Introduction = filing.Introduction{ID: lanternpost.EntryID(e.ID), Body: bytes.Clone(e.Body)}
+	}
+	return nil
+}
+
+// noteSealed takes what it can from a source's message or document, before that is filed.
+func (s *Step) noteSealed(e format.Entry) {
+	if e.Format != format.Sealed {
+		return
+	}
+	s.Keyed = true
+	if e.Kind == format.Message {
+		s.Spoken = true
+		s.Introduction = filing.Introduction{}
+	}
+	team := format.Team(e.Body)
+	switch {
+	case len(s.Teams) > 0 || team == 0:
+	case s.PlainEnd > 0 || s.Converted || s.Restricted() && s.Admits(Salvaged):
+		s.addTeam(0) // the editors who had it keep it
+	case s.Restricted(): // that does not bind the team that the source has now chosen, and might keep all of it out
+		s.setRestriction(nil)
+		s.outdate()
+	}
+	s.addTeam(team)
+}
+
+func (s *Step) addTeam(team uint16) {
+	if len(s.Teams) < maxTeams && !slices.Contains(s.Teams, team) {
+		s.Teams = append(s.Teams, team)
+		slices.Sort(s.Teams)
+	}
+}
+
+// noteAudience follows the filing of an audience entry, which must be the open page's last.
+func (s *Step) noteAudience(position int, editors *[]string) {
+	run := s.open.Runs[len(s.open.Runs)-1]
+	if len(s.Teams) > 0 { // the safe may have handed the conversation to another
+		s.addTeam(format.Team(run.Texts[0]))
+	}
+	if editors != nil {
+		s.setRestriction(*editors)
+		s.outdate()
+	}
+	kept := append(s.audiences(), Page{From: position, Runs: []Run{run}})
+	kept = kept[max(len(kept)-maxAudiences, 0):]
+	var pages [][]byte
+	for _, p := range kept {
+		pages = append(pages, p.Encode())
+	}
+	s.tx.Put(audiencesKey, encode(func(c *codec) { list(c, &pages, c.blob) }))
+}
+
+// audiences returns the copies of the latest audience entries, each as a page. It passes over what is damaged.
+func (s *Step) audiences() (kept []Page) {
+	var pages [][]byte
+	decode(s.tx.Get(audiencesKey), func(c *codec) { list(c, &pages, c.blob) })
+	for _, stored := range pages {
+		if p, err := DecodePage(stored); err == nil && len(p.Runs) == 1 {
+			kept = append(kept, p)
+		}
+	}
+	return kept
+}
+
+// skipFolded passes over what is folded, but for its audience entries. It reports whether those had room.
+func (s *Step) skipFolded() bool {
+	if s.Out.Next < min(s.AudienceEnd, s.Folded()) {
+		for _, p := range s.audiences() {
+			if p.From < s.Out.Next || p.From >= s.Folded() {
+				continue
+			}
+			if !s.write(s.framesOf(p.From, p.Runs[0])) {
+				return false
+			}
+			s.Out.Next = p.From + 1
+		}
+	}
+	s.Out.Next = max(s.Out.Next, s.Folded())
+	return true
+}

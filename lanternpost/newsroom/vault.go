@@ -1,0 +1,155 @@
+package newsroom
+
+// This file and changes.go are the [filing.Vault].
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/conversation"
+)
+
+var _ filing.Vault = (*Newsroom)(nil)
+
+const (
+	// One call of Logs reads so many conversations at once, and gives about logsSize, with each entry counted as
+	// entryCost more than its text. What it has not read after logsPatience counts as silent.
+	logsAtOnce   = 16
+	logsSize     = 4 << 20
+	entryCost    = 256
+	logsPatience = 8 * time.Second
+)
+
+// A knownMasthead is what a card says of sealing.
+type knownMasthead struct {
+	serial  uint64
+	sealing *lanternpost.Sealing
+}
+
+// Sealed reports whether the masthead has messages sealed from end to end.
+func (n *Newsroom) Sealed() bool { return n.sealing() != nil }
+
+func (n *Newsroom) sealing() *lanternpost.Sealing {
+	card := n.node.Card()
+	if known := n.masthead.Load(); known != nil && known.serial == card.Serial {
+		return known.sealing
+	}
+	m, _ := lanternpost.ParseMasthead(card.Text) // sources send nothing under one that cannot be read
+	n.masthead.Store(&knownMasthead{card.Serial, m.Sealing})
+	return m.Sealing
+}
+
+// ClosedTo returns the teams whose conversations an editor may not see: see [filing.Teams.Admit]. The result is shared.
+func (n *Newsroom) ClosedTo(editor string) []uint16 {
+	if editor == "" {
+		return nil
+	}
+	return n.keys.Teams().ClosedTo(editor)
+}
+
+// KeyStore implements [filing.Vault].
+func (n *Newsroom) KeyStore(ctx context.Context) (filing.KeyStore, error) { return n.keys.Read(ctx) }
+
+// AddToKeyStore implements [filing.Vault].
+func (n *Newsroom) AddToKeyStore(ctx context.Context, more filing.KeyStore) error {
+	return n.keys.Add(ctx, editorOf(ctx), more)
+}
+
+// PublishList implements [filing.Vault].
+func (n *Newsroom) PublishList(ctx context.Context, signed, personnel []byte) error {
+	return n.keys.Publish(ctx, signed, personnel)
+}
+
+// Logs implements [filing.Vault].
+func (n *Newsroom) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {
+	if len(wanted) > filing.MaxLogs {
+		return nil, filing.ErrManyLogs
+	}
+	reading, cancel := context.WithTimeout(ctx, logsPatience)
+	defer cancel()
+	reading, err := n.node.AsOfNow(reading)
+	if err != nil {
+		return nil, err
+	}
+	logs := make([]filing.Log, len(wanted))
+	var spent atomic.Int64
+	var g errgroup.Group
+	g.SetLimit(logsAtOnce)
+	for i, from := range wanted {
+		g.Go(func() error {
+			log, err := n.logOf(reading, from, &spent)
+			if err != nil {
+				gone := errors.Is(err, ErrNotFound)
+				log = filing.Log{Gone: gone, Silent: !gone, Summary: Summary{ID: from.ID}}
+			}
+			logs[i] = log
+			return nil
+		})
+	}
+	g.Wait()
+	return logs, ctx.Err()
+}
+
+func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.Int64) (log filing.Log, err error) {
+	box, h, err := n.headFor(ctx, from.ID)
+	if err != nil {
+		return log, err
+	}
+	log = filing.Log{Summary: h.Shown(), Stamp: h.Stamp()}
+	if from.Position > 0 && h.Count[lanternpost.Upload] > 0 {
+		log.Documents, err = n.documentsBefore(ctx, box, from.Position)
+	}
+	if err != nil || from.Position >= h.Entries || spent.Load() >= logsSize {
+		return log, err
+	}
+	for e, err := range n.Log(ctx, box, from.Position) {
+		if err != nil && e.Kind != lanternpost.Unavailable {
+			return log, err
+		}
+		log.Entries = append(log.Entries, e)
+		size := spent.Add(int64(entryCost + len(e.Text)))
+		if e.Position+1 >= h.Entries || size >= logsSize {
+			break
+		}
+	}
+	return log, nil
+}
+
+// headFor returns a conversation's box and head, if the context's editor may see it. It asks the owner of
+// one that it is not sure of, since only that can tell whether another cell has been restored or salvaged.
+func (n *Newsroom) headFor(ctx context.Context, id lanternpost.ID) (wick.SessionID, *head, error) {
+	if card := n.catalogue.Card(id); card != nil {
+		h, err := n.savedHead(ctx, card.Box)
+		if err != nil {
+			return card.Box, nil, err
+		}
+		if h.ID == id && !n.hidden(card.Box, &h) {
+			return card.Box, &h, h.Check(n.asker(ctx, id))
+		}
+	}
+	v, err := n.Look(ctx, id)
+	if err != nil {
+		return wick.SessionID{}, nil, err
+	}
+	return v.Box, v.head, nil
+}
+
+func (n *Newsroom) documentsBefore(ctx context.Context, box wick.SessionID, position int) (documents []lanternpost.Entry, err error) {
+	for stored, err := range n.node.Records(ctx, box, conversation.DocumentTable) {
+		if err != nil || stored.Key >= conversation.DocumentKey(position) {
+			return documents, err
+		}
+		if d, err := conversation.DecodeDocument(stored.Value); err == nil {
+			d.Text = nil
+			documents = append(documents, d.Described())
+		}
+	}
+	return documents, nil
+}
