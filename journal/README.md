@@ -100,6 +100,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [editors](editors.md): an editor is a permanent ID, and a removal rewrites no conversation.
 - [outcomes](outcomes.md): an audit line gets its outcome from a second line, and a reply still costs one commit.
 - [desk-inputs](desk-inputs.md): who may read a search's words; compounds in a search; clashes; and what was left as it is.
+- [screens](screens.md): the pages and the API are written once, above a line at which the desk checks and audits every call.
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
 - [restricting](restricting.md): the conversation's owner checks who asks, the index files a restricted row under its editors, and the audit log names only what its reader may see.
 - [reminders](reminders.md): constant words at fixed times, and cells that take turns by the clock, so that one goes out whichever node dies.

@@ -54,17 +54,17 @@ func TestALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
 	})
 	c := o.stranger()
 	c.token = Key{1}.operatorToken(o.now().Unix())
-	night := Window{midnight.Add(-time.Minute), midnight.Add(time.Minute)}
-	noon := Window{midnight.Add(11 * time.Hour), midnight.Add(13 * time.Hour)}
-	day := Window{midnight, midnight.AddDate(0, 0, 1)}
-	c.want(400, "POST", "/api/purge", Purge{night, true}, "only the day")
-	c.want(400, "POST", "/api/purge", Purge{noon, true}, day.Until.Format(time.RFC3339))
+	night := Window{Since: midnight.Add(-time.Minute), Until: midnight.Add(time.Minute)}
+	noon := Window{Since: midnight.Add(11 * time.Hour), Until: midnight.Add(13 * time.Hour)}
+	day := Window{Since: midnight, Until: midnight.AddDate(0, 0, 1)}
+	c.want(400, "POST", "/api/purge", Purge{Window: night, Unread: true}, "only the day")
+	c.want(400, "POST", "/api/purge", Purge{Window: noon, Unread: true}, day.Until.Format(time.RFC3339))
 	// As when its time is blurred while a purge runs.
-	if purged := must.Get(o.desks[0].purgeHere(ctx, purgeOrder{Purge: Purge{night, true}}))(t); purged.Conversations > 0 {
+	if purged := must.Get(o.desks[0].purgeHere(ctx, purgeOrder{Purge: Purge{Window: night, Unread: true}}))(t); purged.Conversations > 0 {
 		t.Error("a window that has only the day's midnight takes it")
 	}
 	c.want(200, "POST", "/api/survey", noon, `"until":"`+day.Until.Format(time.RFC3339)+`","idle":0,"empty":0,"spam":0,"unread":1`)
-	c.want(200, "POST", "/api/purge", Purge{day, true}, `"conversations":1`)
+	c.want(200, "POST", "/api/purge", Purge{Window: day, Unread: true}, `"conversations":1`)
 }
 
 // confirm presses the button on the page that asks whether to delete.

@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 const (
@@ -65,6 +66,12 @@ func (o Operator) Survey(ctx context.Context, w Window) ([]Leavings, error) {
 func (o Operator) Purge(ctx context.Context, p Purge) (purged Purged, err error) {
 	err = o.call(ctx, "/api/purge", p, &purged)
 	return purged, err
+}
+
+// SealStored returns once all that was stored plain is sealed, and the audit log has lost the words of its searches.
+func (o Operator) SealStored(ctx context.Context) (stored newsroom.Stored, err error) {
+	err = o.call(ctx, "/api/seal-stored", none{}, &stored)
+	return stored, err
 }
 
 func (o Operator) call(ctx context.Context, path string, question, answer any) error {

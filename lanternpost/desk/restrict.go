@@ -1,8 +1,8 @@
 package desk
 
 // A restricted conversation does not exist for anyone else, administrators included. Requests for one
-// conversation are checked by its owner, since serve makes them all as the editor (newsroom.As). Lists
-// and counts all go through one test (view.has). That leaves the audit
+// conversation are checked by its owner, since greet makes them all as the editor (newsroom.As). Lists
+// and counts all go through one test (screens.View.Has). That leaves the audit
 // log, which this file edits for its reader.
 
 import (
@@ -19,23 +19,36 @@ import (
 )
 
 // intendRestriction is intend, for limiting a conversation to some editors, or with none opening it to all.
-func (d *Desk) intendRestriction(v *visit, c *newsroom.Change, editors []string) error {
-	if len(editors) > newsroom.MaxEditors {
-		return newsroom.ErrManyEditors
+func (d *Desk) intendRestriction(v *visit, c *newsroom.Change, choices []string) error {
+	if d.room.Sealed() {
+		return screens.ErrSealed
 	}
-	editors, err := d.chosen(v, editors...)
+	editors, err := d.checkRestriction(v, choices)
 	if err != nil {
 		return err
 	}
-	if len(editors) > 0 && !slices.Contains(editors, v.editor.ID()) {
-		return screens.BadInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
-	}
-	action := "restricted"
-	if len(editors) == 0 {
-		action = "opened to all editors"
-	}
 	c.Editors = &editors
-	return d.record(v, action, strings.Join(screens.NamesOf(editors), ", "), v.id)
+	action, detail := restrictionWords(editors)
+	return d.record(v, action, detail, v.id)
+}
+
+// checkRestriction returns the IDs of the editors who are chosen for one.
+func (d *Desk) checkRestriction(v *visit, choices []string) ([]string, error) {
+	if len(choices) > newsroom.MaxEditors {
+		return nil, newsroom.ErrManyEditors
+	}
+	editors, err := d.chosen(v, choices...)
+	if len(editors) > 0 && !slices.Contains(editors, v.editor.ID()) {
+		return nil, screens.BadInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
+	}
+	return editors, err
+}
+
+func restrictionWords(editors []string) (action, detail string) {
+	if len(editors) == 0 {
+		return "opened to all editors", ""
+	}
+	return "restricted", strings.Join(screens.NamesOf(editors), ", ")
 }
 
 // An admission asks which of some conversations an editor may see.
@@ -47,14 +60,23 @@ type admission struct {
 // maxAdmission is the most conversations in one.
 const maxAdmission = 10_000
 
+// admits returns a test of whether there is a card, and an editor may see its conversation.
+func (d *Desk) admits(editor string) func(*newsroom.Card) bool {
+	closed := d.room.ClosedTo(editor)
+	return func(card *newsroom.Card) bool {
+		return card != nil && card.Filing().Admits(editor) && card.Filing().Teams.Admit(closed)
+	}
+}
+
 var admitsMethod = intake.Method[admission, []lanternpost.ID]("desk.admits")
 
 func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []lanternpost.ID, err error) {
 	if err := d.cells.CheckMajority(ctx); err != nil {
 		return nil, err // the catalogue may be out of date
 	}
+	admits := d.admits(question.Editor)
 	for _, id := range question.IDs {
-		if card := d.catalogue.Card(id); card != nil && card.Filing().Admits(question.Editor) {
+		if admits(d.catalogue.Card(id)) {
 			admitted = append(admitted, id)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
-	"slices"
 
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
@@ -84,25 +83,6 @@ func (r roster) has(id string) bool {
 	return a.held() && a.ID() == id
 }
 
-// filing leaves out an assignee who has been removed.
-func (r roster) filing(f newsroom.Filing) newsroom.Filing {
-	if !r.has(f.Assignee) {
-		f.Assignee = ""
-	}
-	return f
-}
-
-// summary leaves out the editors who have been removed. It is for a conversation that some other editor may see.
-func (r roster) summary(s newsroom.Summary) newsroom.Summary {
-	if !r.has(s.Assignee) {
-		s.Assignee = ""
-	}
-	if remaining := slices.DeleteFunc(slices.Clone(s.Editors), func(id string) bool { return !r.has(id) }); len(remaining) > 0 {
-		s.Editors = remaining
-	}
-	return s
-}
-
 // look is the newsroom's Look at the visit's conversation, without the editors who have been removed.
 func (d *Desk) look(v *visit) (*newsroom.View, error) {
 	view, err := d.room.Look(v.ctx, v.id)
@@ -110,7 +90,7 @@ func (d *Desk) look(v *visit) (*newsroom.View, error) {
 		return view, err
 	}
 	r, err := d.roster(v.ctx)
-	view.Summary = r.summary(view.Summary)
+	view.Summary = r.shown().Summary(view.Summary)
 	return view, err
 }
 

@@ -1,10 +1,12 @@
 package screens
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/search"
 )
 
 // doneWords has each act as the inbox and the audit log say that it was done.
@@ -107,15 +109,27 @@ func (s *Screens) deleteForm(v *visit, q Query, picks []Pick) error {
 		}
 		return s.render(v, "delete", page{Title: "Delete", Data: struct {
 			Query
-			Picks []Pick
-			All   bool
-			Back  string
-		}{q, picks, form.Has("all"), back}})
+			Picks          []Pick
+			All            bool
+			Back, Nickname string
+		}{q, picks, form.Has("all"), back, s.nickname(v, picks)}})
 	}
 	for i := range picks {
 		picks[i].Grounds.Spare = form.Has("spare") || form.Has("all")
 	}
 	return s.act(v, q, Bulk{Act{Do: "delete"}, picks})
+}
+
+// nickname returns that of the only pick. In the editors' program it does not follow from the ID.
+func (s *Screens) nickname(v *visit, picks []Pick) string {
+	if !s.cfg.Program || len(picks) > 1 {
+		return search.Nickname(picks[0].ID)
+	}
+	c, err := s.store.Look(v.ctx, Looking{Target: Target{ID: picks[0].ID}, From: math.MaxInt32})
+	if err != nil {
+		return "this conversation"
+	}
+	return c.Nickname()
 }
 
 // selected returns the conversations that were ticked, or all that matched when the page was drawn.

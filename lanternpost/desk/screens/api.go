@@ -15,7 +15,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
-	"example.org/wick/lanternpost/search"
+	"example.org/wick/lanternpost/sealing"
 )
 
 type conversationJSON struct {
@@ -36,6 +36,9 @@ type conversationJSON struct {
 	Version   string         `json:"version"`
 	// Restored is set once the conversation has come back from a backup.
 	Restored *restoredJSON `json:"restored,omitempty"`
+	// The editors' program adds these.
+	Team        string         `json:"team,omitempty"`
+	Fingerprint lanternpost.ID `json:"fingerprint,omitzero"`
 }
 
 type restoredJSON struct {
@@ -43,13 +46,13 @@ type restoredJSON struct {
 	Length int       `json:"length"` // the conversation's, as it came back
 }
 
-func conversationOf(s filing.Summary, editor string) conversationJSON {
+func conversationOf(s Row, editor string) conversationJSON {
 	var restored *restoredJSON
 	if !s.Restored.IsZero() {
 		restored = &restoredJSON{s.Restored, s.RestoredAt}
 	}
-	return conversationJSON{s.ID, search.Nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored}
+	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
+		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored, s.Team, s.Fingerprint}
 }
 
 type entryJSON struct {
@@ -65,6 +68,11 @@ type entryJSON struct {
 	Delivery  string        `json:"delivery,omitempty"`
 	Unseen    bool          `json:"unseen,omitempty"` // its source voided the codename without being shown it
 	Document  *documentJSON `json:"document,omitempty"`
+	// The editors' program adds these. Doubted is the text of someone who no longer has the conversation.
+	Seal    string `json:"seal,omitempty"`
+	Order   string `json:"order,omitempty"`
+	Doubted string `json:"doubted,omitempty"`
+	sealedJSON
 }
 
 type documentJSON struct {
@@ -78,8 +86,20 @@ type documentJSON struct {
 	Cancelled bool             `json:"cancelled,omitempty"`
 }
 
-func entryOf(e lanternpost.Entry) entryJSON {
-	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: NameOf(e.Author), AuthorID: e.Author, Text: clean(string(e.Text))}
+func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
+	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: NameOf(e.Author), AuthorID: e.Author}
+	switch {
+	case !s.cfg.Program && e.Format != lanternpost.Plain:
+		j.sealedJSON = sealedJSON{entryName(e.EntryID), entryName(e.Refers), e.Format, e.Text}
+	case e.Seal == sealing.Former && !unshown(e.Kind):
+		j.Doubted = clean(string(e.Doubted))
+	case e.Seal.Good() && !unshown(e.Kind):
+		j.Text = clean(string(e.Text))
+	}
+	if s.cfg.Program {
+		j.Seal = e.Seal.String()
+		j.Order = e.Order.String()
+	}
 	j.Invisible = invisible.Count(j.Text)
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
@@ -95,15 +115,15 @@ func entryOf(e lanternpost.Entry) entryJSON {
 func withBody[T any](fn func(*visit, T) error) func(*visit) error {
 	return func(v *visit) error {
 		var body T
-		if err := readJSON(v.r.Body, &body); err != nil {
+		if err := ReadJSON(v.r.Body, &body); err != nil {
 			return BadInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
 		}
 		return fn(v, body)
 	}
 }
 
-// readJSON refuses what the decoder alone would garble, or leave unread.
-func readJSON(r io.Reader, into any) error {
+// ReadJSON refuses what the decoder alone would garble, or leave unread.
+func ReadJSON(r io.Reader, into any) error {
 	text, err := io.ReadAll(r)
 	if err != nil {
 		return err
@@ -143,7 +163,7 @@ func (s *Screens) apiList(v *visit) error {
 	}
 	list := make([]conversationJSON, len(found.Rows))
 	for i, r := range found.Rows {
-		list[i] = conversationOf(r.Summary, v.editor.ID)
+		list[i] = conversationOf(r, v.editor.ID)
 	}
 	answer := map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}
 	if !found.Restored.IsZero() {
@@ -175,39 +195,63 @@ func (s *Screens) apiConversation(v *visit) error {
 	}
 	entries := make([]entryJSON, len(t.Items))
 	for i, e := range t.Items {
-		entries[i] = entryOf(e)
+		entries[i] = s.entryOf(e)
+	}
+	var introduction *sealedJSON
+	if len(t.Introduction.Body) > 0 && !s.cfg.Program {
+		introduction = &sealedJSON{Entry: entryName(t.Introduction.ID), Sealed: t.Introduction.Body}
 	}
 	return v.json(http.StatusOK, struct {
 		conversationJSON
-		Source    string      `json:"source"`
-		Heard     time.Time   `json:"heard,omitzero"`
-		Answering []string    `json:"answering,omitempty"`
-		Entries   []entryJSON `json:"entries"`
-	}{conversationOf(t.Summary, v.editor.ID), t.Source(), t.Status.Heard, t.Answering, entries})
+		Source       string      `json:"source"`
+		Heard        time.Time   `json:"heard,omitzero"`
+		Answering    []string    `json:"answering,omitempty"`
+		Entries      []entryJSON `json:"entries"`
+		Introduction *sealedJSON `json:"introduction,omitempty"`
+	}{conversationOf(t.Row, v.editor.ID), t.Source(), t.Status.Heard, t.Answering, entries, introduction})
+}
+
+// A textJSON has Text, or at a desk the Entry and the Sealed body that its writer has made of that.
+type textJSON struct {
+	ID, Text string
+	Entry    entryName
+	Sealed   []byte
+}
+
+func (t textJSON) message(note bool) filing.Message {
+	if t.Entry != 0 {
+		return filing.Message{ID: t.ID, Text: t.Sealed, Note: note, Entry: lanternpost.EntryID(t.Entry)}
+	}
+	return filing.Message{ID: t.ID, Text: []byte(t.Text), Note: note}
 }
 
 type messageJSON struct {
-	ID, Text string
-	Note     bool
+	textJSON
+	Note, Plain bool
+}
+
+type batchJSON struct {
+	Messages []textJSON
+	Plain    bool
 }
 
 func (s *Screens) apiSend(v *visit, m messageJSON) error {
-	positions, err := s.send(v, filing.Message{ID: m.ID, Text: []byte(m.Text), Note: m.Note})
+	positions, err := s.send(v, m.Plain, m.message(m.Note))
 	if err != nil {
 		return err
 	}
 	return v.json(http.StatusOK, map[string]int{"position": positions[0]})
 }
 
-func (s *Screens) apiSendBatch(v *visit, batch struct{ Messages []struct{ ID, Text string } }) error {
+func (s *Screens) apiSendBatch(v *visit, batch batchJSON) error {
 	var messages []filing.Message
 	for _, m := range batch.Messages {
-		messages = append(messages, filing.Message{ID: m.ID, Text: []byte(m.Text)})
+		messages = append(messages, m.message(false))
 	}
 	if len(messages) == 0 {
 		return BadInput("The batch is empty. List its messages.")
 	}
-	positions, err := s.send(v, messages...)
+	positions, err := s.send(v, batch.Plain, messages...)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/search"
 )
 
 // The outcomes of a line of the audit log.
@@ -43,6 +46,11 @@ type auditPage struct {
 func (p auditPage) BeginsDay(i int) bool {
 	e := p.Events[i]
 	return e.DayOnly && (i == 0 || !p.Events[i-1].DayOnly || !p.Events[i-1].Time.Equal(e.Time))
+}
+
+// Nickname is that of a conversation which a line names.
+func (p auditPage) Nickname(id lanternpost.ID) string {
+	return search.Nickname(cmp.Or(p.Fingerprints[id], id))
 }
 
 // Who returns whoever acted.

@@ -17,7 +17,6 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
-	"example.org/wick/lanternpost/search"
 )
 
 // justNow is how long something counts as having only just happened.
@@ -61,7 +60,6 @@ func (t thread) Later() int   { return t.From + len(t.Items) }
 type conversationPage struct {
 	thread
 	Staff     []Person
-	Seals     bool
 	MessageID string
 	Pick      Pick
 }
@@ -80,7 +78,7 @@ func (s *Screens) conversationPage(v *visit) error {
 	if err != nil {
 		from = -1
 	}
-	p := conversationPage{MessageID: rand.Text(), Seals: s.seals(v)}
+	p := conversationPage{MessageID: rand.Text()}
 	p.thread, err = s.look(v, Looking{From: from, Wait: v.live(), Details: true})
 	if err == nil && from > 0 && len(p.Items) == 0 { // it has become shorter, and an empty page would count as all of it
 		p.thread, err = s.look(v, Looking{From: -1, Details: true})
@@ -97,7 +95,7 @@ func (s *Screens) conversationPage(v *visit) error {
 	if err != nil {
 		return err
 	}
-	shown := page{Title: search.Nickname(v.ID), Data: p}
+	shown := page{Title: p.Nickname(), Data: p}
 	// A success says that the conversation has been read. But a live page takes nothing from a failure, and chat must go on.
 	if !v.live() && p.lacksAnyOfLast(p.Unread(v.editor.ID)) {
 		shown.Problem.Status = http.StatusServiceUnavailable
@@ -105,10 +103,20 @@ func (s *Screens) conversationPage(v *visit) error {
 	return s.render(v, "conversation", shown)
 }
 
+// lastShown returns the position of the entry that ends the page, or -1.
+func (t thread) lastShown() int {
+	for _, e := range slices.Backward(t.Items) {
+		if !unshown(e.Kind) {
+			return e.Position
+		}
+	}
+	return t.Later() - 1
+}
+
 // markShown marks a thread as read. If its news could not be shown that stays unread, and the conversation is only opened.
 func (s *Screens) markShown(v *visit, t thread) error {
 	unread := t.Unread(v.editor.ID)
-	last := t.Later() - 1
+	last := t.lastShown()
 	// A live page reads only what is new to it, or it would undo its own "Mark unread".
 	if unread <= 0 || last < 0 || v.r.Form.Get("shown") == strconv.Itoa(last) {
 		return nil
@@ -147,17 +155,28 @@ func (s *Screens) answering(v *visit) error {
 	return nil
 }
 
+var errSealedTwice = BadInput("Give this program the text. It does the sealing.")
+
 // send saves one note, or some replies, and returns their positions.
-func (s *Screens) send(v *visit, messages ...filing.Message) ([]int, error) {
+func (s *Screens) send(v *visit, plain bool, messages ...filing.Message) ([]int, error) {
 	for _, m := range messages {
-		if m.ID == "" {
-			return nil, ErrNoID
-		}
-		if err := checkText(m.Text); err != nil {
+		if err := s.check(m); err != nil {
 			return nil, err
 		}
 	}
-	return s.store.Submit(v.ctx, Submission{Target: v.Target, Messages: messages})
+	return s.store.Submit(v.ctx, Submission{v.Target, messages, plain})
+}
+
+func (s *Screens) check(m filing.Message) error {
+	switch {
+	case m.ID == "":
+		return ErrNoID
+	case m.Entry == 0:
+		return checkText(m.Text)
+	case s.cfg.Program:
+		return errSealedTwice
+	}
+	return nil
 }
 
 func checkText(text []byte) error {
@@ -186,11 +205,19 @@ func (v *visit) typed(field string) []byte {
 	return []byte(strings.TrimSpace(text))
 }
 
+// shortestFormID is that of [rand.Text].
+const shortestFormID = 26
+
 // sendForm saves a form's message, and then returns the editor to the box it came from.
 func (s *Screens) sendForm(v *visit, m filing.Message, box string) error {
 	// A retry repeats the form's id. One that was edited first is another message, and must not be dropped.
-	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", v.r.PostForm.Get("id"), m.Note, m.Text)))
-	_, err := s.send(v, m)
+	// The form's id is random, and the editors' program gives it to no desk, so the hash tells a desk nothing of the text.
+	id := v.r.PostForm.Get("id")
+	if s.cfg.Program && len(id) < shortestFormID {
+		return ErrNoID
+	}
+	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", id, m.Note, m.Text)))
+	_, err := s.send(v, v.r.PostForm.Has("plain"), m)
 	return v.finish(err, box)
 }
 

@@ -12,12 +12,6 @@ import (
 	"example.org/wick/lanternpost"
 )
 
-// seals reports whether the newsroom has keys for sources to seal their documents to.
-func (s *Screens) seals(v *visit) bool {
-	masthead, err := s.store.Masthead(v.ctx)
-	return err == nil && masthead.Seals()
-}
-
 // ownName is a name that no other document has, or a command meant for one would open another. It is safe
 // to save under, and to paste into a shell between quotes.
 func ownName(id lanternpost.ID, position int, name string) string {

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/search"
+	"example.org/wick/lanternpost/sealing"
 )
 
 var errNoExport = Problem{http.StatusConflict, "An export is always sealed, and this newsroom has no key to seal to. Ask your operator to add one with “lanternpost-desk masthead”."}
@@ -37,12 +37,16 @@ func (s *Screens) sendExport(ctx context.Context, v *visit) error {
 	if err != nil {
 		return err
 	}
-	if !masthead.Seals() {
-		return errNoExport
+	if masthead.Sealing != nil && !s.cfg.Program {
+		return ErrSealed
 	}
 	view, err := s.tryReading(ctx, v.Target)
 	if err != nil {
 		return err
+	}
+	masthead = masthead.ForTeam(view.TeamNumber)
+	if !masthead.Seals() {
+		return errNoExport
 	}
 	plain, w := io.Pipe()
 	defer plain.Close()
@@ -59,7 +63,7 @@ func (s *Screens) sendExport(ctx context.Context, v *visit) error {
 	if err != nil {
 		return err
 	}
-	v.attach(exportName(v.ID) + ".age")
+	v.attach(exportName(&view.Row) + ".age")
 	if _, err := io.Copy(v.w, sealed); err != nil {
 		s.cfg.Log.Warn("an export stopped short", "err", err)
 		return ErrStoppedShort
@@ -116,7 +120,7 @@ func (s *Screens) tryReading(ctx context.Context, t Target) (*Conversation, erro
 		return nil, err
 	}
 	for e, err := range s.entries(ctx, first) {
-		if err == nil && e.Document != nil && entryOf(e).downloadable() {
+		if err == nil && e.Document != nil && s.entryOf(e).downloadable() {
 			err = s.withDocument(ctx, Part{first.target(), e.Position}, func(io.Reader) error { return nil })
 		}
 		if err != nil || time.Now().After(deadline) {
@@ -135,8 +139,8 @@ func (s *Screens) withDocument(ctx context.Context, p Part, use func(io.Reader) 
 	return use(content)
 }
 
-func exportName(id lanternpost.ID) string {
-	return strings.ToLower(strings.ReplaceAll(search.Nickname(id), " ", "-")) + ".zip"
+func exportName(r *Row) string {
+	return strings.ToLower(strings.ReplaceAll(r.Nickname(), " ", "-")) + ".zip"
 }
 
 // Pack writes a zip file of a conversation, given its first stretch: for people, then for programs, and then its documents.
@@ -160,7 +164,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 		io.WriteString(file, start) // if this fails, so does the next
 		for e, err := range s.entries(ctx, view) {
 			if err == nil {
-				_, err = io.WriteString(file, show(entryOf(e)))
+				_, err = io.WriteString(file, show(s.entryOf(e)))
 			}
 			if err != nil {
 				return err
@@ -171,7 +175,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	}
 	// A document may finish between the two readings. The first decides, so that all parts of the export agree.
 	documents := map[int]entryJSON{}
-	err := addChat("conversation.txt", fmt.Sprintf("%s (%s)\n", search.Nickname(view.ID), view.ID), "", func(e entryJSON) string {
+	err := addChat("conversation.txt", fmt.Sprintf("%s (%s)\n", view.Nickname(), view.ID), "", func(e entryJSON) string {
 		if e.Document != nil {
 			documents[e.Position] = e
 		}
@@ -180,7 +184,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	if err != nil {
 		return err
 	}
-	summary, _ := json.MarshalIndent(conversationOf(view.Summary, editor), "", "  ") // plain structs always encode
+	summary, _ := json.MarshalIndent(conversationOf(view.Row, editor), "", "  ") // plain structs always encode
 	start := strings.TrimSuffix(string(summary), "\n}") + ",\n  \"entries\": ["
 	err = addChat("conversation.json", start, "\n  ]\n}", func(e entryJSON) string {
 		if first, found := documents[e.Position]; found {
@@ -231,8 +235,11 @@ var indent = strings.NewReplacer("\n", "\n    ", "\u2028", "\n    ", "\u2029", "
 
 // transcribed indents every line of a message, so that a source cannot forge an editor's heading.
 func (e entryJSON) transcribed() string {
+	if e.Kind == lanternpost.Audience.String() || e.Kind == lanternpost.Share.String() {
+		return ""
+	}
 	who := "Source"
-	text := labelMarks(e.Text)
+	text := labelMarks(e.Text + e.Doubted)
 	switch {
 	case e.Kind == lanternpost.Lost.String():
 		who = "Lanternpost"
@@ -247,5 +254,16 @@ func (e entryJSON) transcribed() string {
 		who = "Source, a document"
 		text = "It is not here: it was deleted, or has not arrived whole."
 	}
-	return fmt.Sprintf("\n%s, %s\n    %s\n", e.when(), who, indent.Replace(text))
+	return fmt.Sprintf("\n%s, %s\n    %s\n", e.when(), who+e.doubts(), indent.Replace(text))
+}
+
+// doubts returns what a transcript adds to the heading of an entry that is not verified, or not in order.
+func (e entryJSON) doubts() (words string) {
+	if e.Seal != "" && e.Seal != sealing.Verified.String() {
+		words = " (not verified: " + e.Seal + ")"
+	}
+	if e.Order != "" {
+		words += " (order: " + e.Order + ")"
+	}
+	return words
 }

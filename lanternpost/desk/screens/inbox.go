@@ -44,7 +44,6 @@ type inboxPage struct {
 	Page
 	Views []View
 	report
-	Seals bool
 }
 
 // DrawnAt is the cursor that "all that match" starts after.
@@ -58,7 +57,7 @@ func (s *Screens) inboxPage(v *visit) error {
 	if err != nil {
 		return err
 	}
-	p := inboxPage{Query: q, Views: Views, report: reportOf(v.r.Form), Seals: s.seals(v)}
+	p := inboxPage{Query: q, Views: Views, report: reportOf(v.r.Form)}
 	p.Page, err = s.store.List(v.ctx, ListRequest{Query: q, Limit: PageSize, Counted: true, Inbox: true})
 	if err != nil {
 		return err

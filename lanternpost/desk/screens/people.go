@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"html/template"
+	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 
 	"example.org/wick/lanternpost/landing"
@@ -102,15 +104,27 @@ func (s *Screens) accountForm(v *visit, do string) error {
 	return v.redirect("/people")
 }
 
+// An invitation is pasted into a command, on a computer that has keys.
+var invitationPath = regexp.MustCompile(`^/join/[\w-]+$`)
+
+var errStrangeInvitation = Problem{http.StatusBadGateway, "What the desk gave is no invitation. Tell your operator."}
+
 func (s *Screens) inviteForm(v *visit) error {
 	p := peoplePage{Name: PlainName(v.r.PostForm.Get("name")), Admin: v.r.PostForm.Has("admin")}
 	path, err := s.store.Invite(v.ctx, Invitation{Name: p.Name, Admin: p.Admin})
+	if err == nil && !invitationPath.MatchString(path) {
+		err = errStrangeInvitation
+	}
 	if err != nil {
 		return s.renderPeople(v, p, err)
 	}
-	p.Link = "https://" + v.r.Host + path
-	if v.r.TLS == nil {
+	switch {
+	case s.cfg.Program: // its own address is a secret, and of no use elsewhere
+		p.Link = path
+	case v.r.TLS == nil:
 		p.Link = "http://" + v.r.Host + path
+	default:
+		p.Link = "https://" + v.r.Host + path
 	}
 	return s.renderPeople(v, p, nil)
 }

@@ -40,6 +40,7 @@ var (
 	ErrNotAdmin     = Problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
 	ErrChanged      = Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or it is gone and its source has begun another. Look at it again."}
 	ErrSignedOut    = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
+	ErrSealed       = Problem{http.StatusConflict, "This newsroom seals its messages, so its desk cannot write, search, restrict or export them. Do that through lanternpost-editor, on your own computer."}
 	ErrNoID         = BadInput("Give the message an id of your own, so that a retry is delivered once.")
 	ErrArchive      = Problem{http.StatusServiceUnavailable, "The place where documents are kept is down, or has lost this one. Try again; if this goes on, tell your operator."}
 	ErrStoppedShort = Problem{http.StatusServiceUnavailable, "It stopped short. Try again."}
@@ -57,6 +58,12 @@ func Explain(err error, log *slog.Logger) Problem {
 	if errors.Is(err, filing.ErrChanged) {
 		return ErrChanged
 	}
+	if errors.Is(err, filing.ErrSealed) {
+		return ErrSealed
+	}
+	if errors.Is(err, filing.ErrBadKeys) {
+		return sentence(err)
+	}
 	if errors.Is(err, filing.ErrIDTaken) {
 		return Problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
 	}
@@ -64,13 +71,18 @@ func Explain(err error, log *slog.Logger) Problem {
 		return Problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
 	}
 	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, filing.ErrLongName, filing.ErrManyLabels, filing.ErrLargeBatch, filing.ErrDamaged,
-		filing.ErrManyEditors, filing.ErrShutOut} {
-		if text := known.Error(); errors.Is(err, known) {
-			return BadInput(strings.ToUpper(text[:1]) + text[1:] + ".")
+		filing.ErrManyEditors, filing.ErrShutOut, filing.ErrBadSeal} {
+		if errors.Is(err, known) {
+			return sentence(known)
 		}
 	}
 	if !errors.Is(err, context.Canceled) {
 		log.Warn("a request failed", "err", err)
 	}
 	return Problem{http.StatusServiceUnavailable, "The newsroom's cluster did not answer. It is safe to try again; if this goes on, tell your operator."}
+}
+
+func sentence(refusal error) Problem {
+	text := refusal.Error()
+	return BadInput(strings.ToUpper(text[:1]) + text[1:] + ".")
 }

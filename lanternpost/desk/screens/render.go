@@ -14,19 +14,24 @@ import (
 	"unicode"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/invisible"
-	"example.org/wick/lanternpost/search"
 	"example.org/wick/lanternpost/theme"
 )
 
 type page struct {
-	Title   string
-	Editor  *Person
-	Program bool
-	Problem Problem
-	Back    string // the page that a problem came from
-	Data    any
+	Title    string
+	Editor   *Person
+	Program  bool
+	Problem  Problem
+	Back     string // the page that a problem came from
+	Data     any
+	Masthead lanternpost.Masthead
 }
+
+// Opens reports that the page shows sealed entries with their verdicts, and Closed that it cannot open them.
+func (p page) Opens() bool  { return p.Program && p.Masthead.Sealing != nil }
+func (p page) Closed() bool { return !p.Program && p.Masthead.Sealing != nil }
 
 // Trouble is the problem's text, if there is one.
 func (p page) Trouble() string { return p.Problem.Text }
@@ -36,7 +41,7 @@ var templates = func() map[string]*template.Template {
 		"clean": func(b []byte) string { return clean(string(b)) }, "marked": marked,
 		"gist": func(b []byte) string { return invisible.Remove(preview(b)) }, "fileName": fileName, "ownName": ownName, "exportName": exportName,
 		"pick": PickOf, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
-		"nickname": search.Nickname, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
+		"verdict": verdict, "unshown": unshown, "unopened": unopened, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },
 		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
 		"when":  func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04 UTC") },
@@ -52,6 +57,9 @@ var templates = func() map[string]*template.Template {
 func (s *Screens) render(v *visit, name string, p page) error {
 	p.Editor = v.editor
 	p.Program = s.cfg.Program
+	if v.editor != nil {
+		p.Masthead, _ = s.store.Masthead(v.ctx) // without it, the page promises nothing
+	}
 	var b bytes.Buffer
 	if err := templates[name].Execute(&b, p); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
 )
 
@@ -40,7 +41,7 @@ func (r Roster) Editors() (all []Person) {
 
 // Credit returns the name to show for whoever did something. It never passes one holder of a name off as another.
 func (r Roster) Credit(id string) string {
-	if p, known := r[NameOf(id)]; known && (p.Removed || p.ID != id) {
+	if _, known := r[NameOf(id)]; known && !r.Has(id) {
 		return NameOf(id) + " (removed)"
 	}
 	return NameOf(id)
@@ -49,4 +50,29 @@ func (r Roster) Credit(id string) string {
 // PlainName is a name as it is from any keyboard, and however it is pasted.
 func PlainName(typed string) string {
 	return strings.ToLower(strings.TrimSpace(norm.NFKC.String(invisible.Remove(typed))))
+}
+
+// Has reports whether an ID is that of an editor who has not been removed.
+func (r Roster) Has(id string) bool {
+	p, known := r[NameOf(id)]
+	return known && !p.Removed && p.ID == id
+}
+
+// Filing leaves out an assignee who has been removed.
+func (r Roster) Filing(f filing.Filing) filing.Filing {
+	if !r.Has(f.Assignee) {
+		f.Assignee = ""
+	}
+	return f
+}
+
+// Summary leaves out the editors who have been removed. It is for a conversation that some other editor may see.
+func (r Roster) Summary(s filing.Summary) filing.Summary {
+	if !r.Has(s.Assignee) {
+		s.Assignee = ""
+	}
+	if remaining := slices.DeleteFunc(slices.Clone(s.Editors), func(id string) bool { return !r.Has(id) }); len(remaining) > 0 {
+		s.Editors = remaining
+	}
+	return s
 }

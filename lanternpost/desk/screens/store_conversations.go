@@ -11,9 +11,12 @@ import (
 // A ListRequest asks for a [Page].
 type ListRequest struct {
 	Query Query
-	Limit int // up to [MaxBulk]
-	// Counted asks for Counts and Labels, and Inbox for Drawn, Reminders and InSpam.
+	// Limit is up to [MaxBulk]. Zero asks for no rows, but for all that is around them, and for the Roster.
+	Limit int
+	// Counted asks for Counts, Labels and Stranded, and Inbox for Drawn, Reminders and InSpam.
 	Counted, Inbox bool
+	// Searched tells the audit log that the editors' program has made a search.
+	Searched bool `json:",omitempty"`
 }
 
 // A Page is some conversations, the latest first.
@@ -35,6 +38,7 @@ type Page struct {
 	Reminders []Reminder
 	// InSpam says that the first page of a search has found nothing, and that Spam has something.
 	InSpam bool
+	Roster Roster `json:",omitempty"`
 
 	// Warnings and Progress are the editors' program's own word.
 	Warnings []string `json:"-"`
@@ -50,6 +54,7 @@ type Row struct {
 	// Fingerprint is the source's, and Team the name of the team that it chose. Only the editors' program knows them.
 	Fingerprint lanternpost.ID `json:"-"`
 	Team        string         `json:"-"`
+	TeamNumber  uint16         `json:"-"`
 }
 
 // A Target is the conversation that a call is about.

@@ -2,7 +2,9 @@ package screens
 
 import (
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -89,4 +91,22 @@ func ParseCursor(cursor string) (p filing.Place, err error) {
 		return p, BadInput("That page's address is cut short. Start again from the first page.")
 	}
 	return p, nil
+}
+
+// Counts returns how many conversations an editor has in each view, and under each label, given how many have each filing.
+func Counts(editor string, r Roster, tally iter.Seq2[filing.Filing, int]) (byView, byLabel map[string]int) {
+	byView = map[string]int{}
+	labels := LabelCounts{}
+	for f, count := range tally {
+		f = r.Filing(f)
+		for _, view := range Views {
+			if view.Has(editor, f) {
+				byView[view.Key] += count
+			}
+		}
+		if f.Admits(editor) && !f.Spam {
+			labels.Add(count, slices.Collect(f.Labels.All())...)
+		}
+	}
+	return byView, labels.BySpelling()
 }

@@ -51,9 +51,13 @@ func (v *visit) readPath() error {
 	return nil
 }
 
-// readVersion holds the visit to the version of its conversation that it names. The pages name one in every form.
+// readVersion holds the visit to the source, and the version of its conversation, that it names. The pages name a version in every form.
 func (v *visit) readVersion() error {
-	text := cmp.Or(v.r.URL.Query().Get("version"), v.r.PostForm.Get("version")) // in that order, for clash.go
+	query := v.r.URL.Query()
+	if text := query.Get("fingerprint"); text != "" && v.Fingerprint.UnmarshalText([]byte(text)) != nil {
+		return ErrNoPage
+	}
+	text := cmp.Or(query.Get("version"), v.r.PostForm.Get("version")) // in that order, for clash.go
 	if v.r.PathValue("id") == "" || text == "" {
 		return nil
 	}

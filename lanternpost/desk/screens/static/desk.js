@@ -47,6 +47,7 @@ function localTimes(root) {
 // patch makes a node like a fresh one, and touches only what differs, so that a
 // selection or the focus survives, and a screen reader hears only the news.
 function patch(node, fresh) {
+  if (node.open && "kept" in node.dataset) fresh.open = true;
   if (node.isEqualNode(fresh)) return;
   if (!node.cloneNode().isEqualNode(fresh.cloneNode())) return node.replaceWith(fresh);
   for (const child of [...node.children]) {
