@@ -60,3 +60,12 @@ func TestAnyShufflingOfAChainIsUndoneAndTold(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedDocumentHidesNoMissingMessage(t *testing.T) {
+	var s State
+	s.Follow(KindMessage, Name{1}, nil)
+	s.Follow(KindDocument, Name{2}, s.Parents(KindDocument))
+	if _, flaws := Arrange([]Placed{{Name: Name{2}}, {Name: Name{3}, Parents: s.Parents(KindMessage)}}); flaws[1] != Missing {
+		t.Error("nobody is told")
+	}
+}

@@ -11,10 +11,15 @@ import (
 func keysOf(name string) *Keys { return Seed(sha256.Sum256([]byte(name))).Keys() }
 
 var (
-	ana, bo, cy, dee = keysOf("ana"), keysOf("bo"), keysOf("cy"), keysOf("dee")
-	safe, desk       = keysOf("safe"), keysOf("desk")
-	source, other    = keysOf("source"), keysOf("another source")
-	epoch            = time.Unix(1_800_000_000, 0).UTC()
+	ana    = keysOf("ana")
+	bo     = keysOf("bo")
+	cy     = keysOf("cy")
+	dee    = keysOf("dee")
+	safe   = keysOf("safe")
+	desk   = keysOf("desk")
+	source = keysOf("source")
+	other  = keysOf("another source")
+	epoch  = time.Unix(1_800_000_000, 0).UTC()
 )
 
 // An office is a newsroom's keys. Team 0 starts as ana, bo and cy, and team 5 as cy.

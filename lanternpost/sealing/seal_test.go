@@ -317,7 +317,8 @@ func TestSealingABatchChangesNothingAndChainsIt(t *testing.T) {
 	again := o.thread(ana)
 	must.Succeed(t, again.UnmarshalBinary(before))
 	for _, sealed := range batch {
-		if taken, opened := a.Take(o.Trust, sealed.Letter), again.Open(o.Trust, sealed.Entry); !reflect.DeepEqual(taken, opened) {
+		taken := a.Take(o.Trust, sealed.Letter)
+		if opened := again.Open(o.Trust, sealed.Entry); !reflect.DeepEqual(taken, opened) {
 			t.Errorf("its writer has %+v, and a reader %+v", taken, opened)
 		}
 	}

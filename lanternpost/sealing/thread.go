@@ -135,6 +135,9 @@ func (s *State) Follow(kind Kind, name Name, parents []Name) {
 	if kind == KindNote {
 		heads = &s.Notes
 	}
+	if kind == KindDocument { // a deleted one names nothing, so the next entry must name its parents too
+		parents = nil
+	}
 	kept := slices.DeleteFunc(slices.Clone(*heads), func(head Name) bool { return head == name || slices.Contains(parents, head) })
 	*heads = latest(append(kept, name), maxHeads)
 }

@@ -196,6 +196,7 @@ func (d *Device) Receipt(m Moment, u Upload, state format.State) error {
 		return nil
 	}
 	e = d.learn(e, state.Fate)
+	d.follow(e)
 	if u.Filed && cutOff(e) {
 		d.upload(m, "", *e.Document, u.Copy, &e)
 		return nil

@@ -159,7 +159,7 @@ func (s *story) resend(at, position int) {
 	p.do(func(d *device.Device) {
 		before := d.Entries
 		if !p.session.overFor && d.Resend(p.moment(), position) == nil && d.Entries > before {
-			words := wordsOf(d, d.Entry(position))
+			words := s.wordsOf(d, d.Entry(position))
 			s.tell("%d sends %s again", at, words)
 			s.written[words].decisions++
 		}
@@ -174,9 +174,12 @@ func (s *story) reply() {
 	words := fmt.Sprint("r", s.count)
 	s.tell("an editor writes %s", words)
 	s.written[words] = &writing{number: s.count}
+	messages := s.compose(words)
 	s.step(s.pointer, func(step *conversation.Step) {
-		_, err := step.Accept(conversation.Message{ID: words, Text: []byte(words)})
-		s.must(err)
+		for _, m := range messages {
+			_, err := step.Accept(m)
+			s.must(err)
+		}
 	})
 }
 
@@ -217,15 +220,15 @@ func (s *story) judge() {
 		replies := map[string]bool{}
 		for position := range d.Entries {
 			e := d.Entry(position)
-			words := wordsOf(d, e)
+			words := s.wordsOf(d, e)
 			if e.Kind == format.Reply {
 				s.require(!replies[words], "%s is shown twice", words)
 				replies[words] = true
 				s.had[words] = true
-			} else if d.Standing(e) == device.Arrived && !s.everFiled[words] {
+			} else if d.Standing(e) == device.Arrived && !e.Unopened && !s.everFiled[words] {
 				// Bytes that are acknowledged are in the spool, but a restore can take them before any step has filed them.
 				held := s.holder(wick.SessionID(d.Conversation))
-				waiting := held != nil && bytes.Contains(held.pipes[0].up.peek(), []byte(words))
+				waiting := held != nil && bytes.Contains(s.opened(held.pipes[0].up.peek()), []byte(words))
 				s.require(waiting || s.era > 1, "%s is shown as saved, and was never filed", words)
 			}
 		}
@@ -274,12 +277,12 @@ func (s *story) compare(d *device.Device, filed []lanternpost.Entry, seen map[de
 	}
 	sendings := map[string]int{}
 	for position := range d.Entries {
-		sendings[wordsOf(d, d.Entry(position))]++
+		sendings[s.wordsOf(d, d.Entry(position))]++
 	}
 	var shown []string
 	for _, position := range d.Order() {
 		e := d.Entry(position)
-		words := wordsOf(d, e)
+		words := s.wordsOf(d, e)
 		standing := d.Standing(e)
 		seen[standing]++
 		alone := sendings[words] == 1 && s.written[words] != nil && s.written[words].decisions == 0

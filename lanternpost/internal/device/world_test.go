@@ -17,6 +17,7 @@ import (
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 type world struct {
@@ -34,6 +35,7 @@ type world struct {
 	phones   []*phone
 
 	everFiled map[string]bool // by their words
+	office    *office
 }
 
 // A spool is what a backup has.
@@ -115,7 +117,7 @@ func (w *world) step(box wick.SessionID, fn func(*conversation.Step)) {
 func (w *world) finish(box wick.SessionID, held *session, s *conversation.Step) {
 	w.must(s.Finish())
 	for _, e := range s.Received {
-		w.everFiled[whole(e)] = true
+		w.everFiled[whole(w.plain(e))] = true
 	}
 	if held != nil && (s.Detach || held.failed && len(s.Uploads) == 0) {
 		held.box = wick.SessionID{}
@@ -194,6 +196,9 @@ func (w *world) filed(box wick.SessionID) []lanternpost.Entry {
 			entries = append(entries, d.Entry)
 		}
 	}
+	for i, e := range entries {
+		entries[i] = w.plain(e)
+	}
 	return entries
 }
 
@@ -240,6 +245,7 @@ type phone struct {
 	w       *world
 	records device.Map
 	session *session
+	thread  *sealing.Thread
 	lastIDs [format.Document + 1]format.EntryID
 }
 
@@ -252,6 +258,7 @@ func (w *world) newPhone(returning bool) *phone {
 }
 
 func (p *phone) restart() {
+	p.thread = sealing.NewThread(sourceKeys, sealing.Source, [16]byte{}, nil)
 	for kind := range p.lastIDs {
 		p.lastIDs[kind] = format.EntryID(p.w.rand.Uint64()>>2 + 1)
 	}
@@ -273,7 +280,7 @@ func (p *phone) load() *device.Device {
 // do is one step.
 func (p *phone) do(fn func(*device.Device)) {
 	d := p.load()
-	d.MaySendPlain()
+	p.dress(d)
 	if fn != nil {
 		fn(d)
 	}
@@ -326,7 +333,7 @@ func (p *phone) upload(d *device.Device) {
 			p.w.require(ok, "a document is not offered")
 			u.Stream = uint32(len(p.session.pipes))
 			u.Start = int64(len(format.Encode(offer)))
-			p.session.pipes = append(p.session.pipes, &pipe{up: half{bytes: append(format.Encode(offer), contentOf(string(offer.Body))...)}})
+			p.session.pipes = append(p.session.pipes, &pipe{up: half{bytes: append(format.Encode(offer), contentOf(d.Entry(u.Position).Document.Name)...)}})
 			d.Gone(*u)
 		}
 		if u.Start == 0 {
@@ -373,7 +380,10 @@ func (p *phone) settle() {
 	}
 }
 
-func wordsOf(d *device.Device, e device.Entry) string {
+func (w *world) wordsOf(d *device.Device, e device.Entry) string {
+	if e.Unopened {
+		return w.office.replies[e.ID]
+	}
 	if e.Document != nil {
 		return e.Document.Name
 	}
