@@ -17,3 +17,13 @@ func SetReopenAfter(t testing.TB, after time.Duration) {
 	reopenAfter = after
 	t.Cleanup(func() { reopenAfter = before })
 }
+
+// SetListPatience is for a test that is not parallel.
+func SetListPatience(t *testing.T, d time.Duration) {
+	was := listPatience
+	listPatience = d
+	t.Cleanup(func() { listPatience = was })
+}
+
+// StopOpening leaves all that comes unopened, as a crash just after saving it would.
+func (c *Conversation) StopOpening() { c.opening.Store(true) }

@@ -1,0 +1,46 @@
+package terminal
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	office := r.SealMessages(false)
+	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
+
+	first := begin(t, r, t.TempDir())
+	codename := first.noteCodename()
+	first.expect("Sealed to all the editors.")
+	first.expect("/to 5")
+	first.say("/to Team 5", "a tip")
+	first.expect("Sealed to team 5.")
+	first.expect("Saved by the newsroom")
+	id := r.Find(codename)
+	if got := office.Editor("cy").Read(id); !slices.Equal(got, []string{"verified: a tip"}) {
+		t.Errorf("cy has %q", got)
+	}
+	office.Editor("cy").Write(id, lanternpost.FromEditor, "thank you")
+	first.expect("│ thank you")
+	office.Publish(map[uint16][]string{0: {"ana"}})
+	first.expect("spare key alone")
+	first.say("/to 0")
+	if err := first.end(); err != lanternpost.ErrTeamFixed {
+		t.Errorf("a second choice gives %v", err)
+	}
+
+	second := begin(t, r, t.TempDir())
+	second.say(string(codename), "yes")
+	second.expect("a reply from someone who no longer")
+	second.expect("/show")
+	second.say("/show")
+	second.expect("│ thank you")
+	must.Succeed(t, second.end())
+}
