@@ -13,10 +13,16 @@ import (
 )
 
 // BenchmarkReturn brings a history to a new device, at the usual pacing.
-func BenchmarkReturn(b *testing.B) {
+func BenchmarkReturn(b *testing.B)       { benchmarkReturn(b, false) }
+func BenchmarkSealedReturn(b *testing.B) { benchmarkReturn(b, true) }
+
+func benchmarkReturn(b *testing.B, sealed bool) {
 	for _, entries := range []int{1_000, 10_000} {
 		b.Run(fmt.Sprint(entries), func(b *testing.B) {
 			r := rig.Start(b, 1, 0, newsroom.Config{})
+			if sealed {
+				r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
+			}
 			s := r.Begin()
 			for i := range entries {
 				s.Say(fmt.Sprint(strings.Repeat("word ", 20), i))

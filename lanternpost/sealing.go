@@ -105,8 +105,8 @@ func readCard(address wick.Address, card wick.Card) *reading {
 }
 
 // dress tells the device whether the newsroom seals, and returns what it is to trust if so. Until this run has had a view,
-// and a card that it can read, no entry leaves.
-func (c *Conversation) dress(d *device.Device, card wick.Card) *sealing.Trust {
+// and a card that it can read, no entry leaves. Nor is any sealed while there is no gateway, since an editor may be removed meanwhile.
+func (c *Conversation) dress(d *device.Device, card wick.Card, linked bool) *sealing.Trust {
 	r := readCard(c.address, card)
 	current := r.err == nil && !card.Began.IsZero()
 	if errors.Is(r.err, wick.ErrNewer) {
@@ -120,7 +120,7 @@ func (c *Conversation) dress(d *device.Device, card wick.Card) *sealing.Trust {
 	}
 	keys, trust := r.at(card.Began, d)
 	d.Believe(keys, trust, c.thread().Anchor)
-	if current && (trust.InDate() || c.waitedForList()) {
+	if current && linked && (trust.InDate() || c.waitedForList()) {
 		d.MaySeal(c.thread())
 	}
 	return trust

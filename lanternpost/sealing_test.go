@@ -1,10 +1,13 @@
 package lanternpost_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,5 +151,36 @@ func TestAnOpenConversationSealsOnceTheNewsroomDoes(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("one end has %q", got)
 		}
+	}
+}
+
+func TestWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	office := r.SealMessages(false)
+	office.Publish(map[uint16][]string{0: {"ana", "bo"}})
+	s := r.Begin()
+	online, cut := context.WithCancel(ctx)
+	defer cut()
+	var mended atomic.Bool
+	s.Config.Wick.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && !mended.Load() {
+			context.AfterFunc(online, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	s.Resume()
+	s.Say("online")
+	must.Succeed(t, s.WaitSent(ctx))
+	cut()
+	testnet.Eventually(t, "it has no gateway", func() bool { return s.Session().Status().Gateways == 0 })
+	s.Say("offline")
+	office.Publish(map[uint16][]string{0: {"ana"}})
+	mended.Store(true)
+	must.Succeed(t, s.WaitSent(ctx))
+	if got := append(office.Editor("bo").Read(s.ID), office.Editor("ana").Read(s.ID)[1]); !slices.Equal(got, []string{"verified: online", "no_key: ", "verified: offline"}) {
+		t.Errorf("bo, and then ana, have %q", got)
 	}
 }

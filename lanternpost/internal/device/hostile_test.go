@@ -14,8 +14,10 @@ import (
 )
 
 var (
-	mine, ana, bo = sealing.Seed{1}.Keys(), sealing.Seed{2}.Keys(), sealing.Seed{3}.Keys()
-	teamKeys      = sealing.Seed{4}.Keys()
+	mine     = sealing.Seed{1}.Keys()
+	ana      = sealing.Seed{2}.Keys()
+	bo       = sealing.Seed{3}.Keys()
+	teamKeys = sealing.Seed{4}.Keys()
 )
 
 // A sealedTale's list has ana, in teams 0 and 5. Its editors' list has bo as well.
@@ -94,13 +96,14 @@ func TestADropARepeatAndAStrippingAreEachShown(t *testing.T) {
 	k := newSealed(t, Route{})
 	first := k.reply(ana, "1")
 	dropped := k.reply(ana, "2")
-	k.hear(welcome, plainReply("stripped"), first, first, k.reply(ana, "3"))
+	third := k.reply(ana, "3")
+	k.hear(welcome, plainReply("stripped"), first, first, third)
 	if k.Shown(k.Entry(1)) || k.Body(1) != nil || len(k.News) > 0 {
 		t.Error("an entry is shown before it is opened")
 	}
 	k.shows("forged, 1 verified repeated, 3 verified missing")
 	tombstone := format.Entry{ID: dropped.ID, Kind: format.Document, File: &format.File{Fate: format.Fate{Deleted: true}}}
-	k.comeBack(tombstone, welcome)
+	k.comeBack(first, tombstone, third, welcome)
 	k.shows("forged, 1 verified repeated, 3 verified missing, plain")
 }
 

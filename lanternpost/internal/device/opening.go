@@ -187,13 +187,13 @@ func (d *Device) noteRepeat(e *Entry) {
 	}
 }
 
-// Flaw says whether an entry has come twice, or follows one that this device lacks.
+// Flaw says whether an entry has come twice, or follows one that this device lacks. One that is lost says only that.
 func (d *Device) Flaw(e Entry) sealing.Flaw {
 	if e.Repeated {
 		return sealing.Repeated
 	}
 	for _, parent := range e.Parents {
-		if _, found := d.Named(parent); !found {
+		if _, found := d.Named(parent); !found && !d.Absent.Has(e.Position) {
 			return sealing.Missing
 		}
 	}

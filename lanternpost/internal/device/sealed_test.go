@@ -99,7 +99,7 @@ func (w *world) requireNoAlarm(d *device.Device) {
 		deleted := e.Document != nil && e.Document.Fate.Deleted && e.Verdict == sealing.Plain
 		w.require(e.Unopened || deleted || d.Verdict(e) == sealing.Verified, "%+v is %v at the source", e, d.Verdict(e))
 		flaw := d.Flaw(e)
-		w.require(flaw == sealing.InOrder || flaw == sealing.Missing && explained || !e.Foreign && !e.Repeated, "%+v is %v at the source", e, flaw)
+		w.require(flaw == sealing.InOrder || flaw == sealing.Missing && explained, "%+v is %v at the source", e, flaw)
 		if !e.Foreign {
 			e.Parents = nil
 		}
@@ -130,7 +130,7 @@ func frameOf(e lanternpost.Entry) format.Entry {
 
 // plain returns a newsroom's entry as it would be without sealing.
 func (w *world) plain(e lanternpost.Entry) lanternpost.Entry {
-	if w.office == nil || e.Document != nil && e.Document.Deleted {
+	if w.office == nil || e.Kind == lanternpost.Note || e.Document != nil && e.Document.Deleted { // the only notes are the desk's own
 		return e
 	}
 	letter := w.office.unseal(frameOf(e))
@@ -175,6 +175,9 @@ func (w *world) editorsState() sealing.State {
 	}
 	var placed []sealing.Placed
 	for _, e := range step.Resumed() {
+		if e.Kind == lanternpost.Note {
+			continue
+		}
 		if e.Document != nil && e.Document.Deleted {
 			placed = append(placed, sealing.Placed{Name: sealing.NameOf(sourceKeys.Identity().Fingerprint(), format.Document, format.EntryID(e.EntryID))})
 			continue

@@ -225,7 +225,7 @@ func (s *story) judge() {
 				s.require(!replies[words], "%s is shown twice", words)
 				replies[words] = true
 				s.had[words] = true
-			} else if d.Standing(e) == device.Arrived && !e.Unopened && !s.everFiled[words] {
+			} else if d.Standing(e) == device.Arrived && d.Shown(e) && !s.everFiled[words] {
 				// Bytes that are acknowledged are in the spool, but a restore can take them before any step has filed them.
 				held := s.holder(wick.SessionID(d.Conversation))
 				waiting := held != nil && bytes.Contains(s.opened(held.pipes[0].up.peek()), []byte(words))
@@ -282,6 +282,10 @@ func (s *story) compare(d *device.Device, filed []lanternpost.Entry, seen map[de
 	var shown []string
 	for _, position := range d.Order() {
 		e := d.Entry(position)
+		if e.Kind == format.Audience {
+			continue
+		}
+		s.require(!e.Unopened, "%+v is never opened", e)
 		words := s.wordsOf(d, e)
 		standing := d.Standing(e)
 		seen[standing]++
