@@ -145,7 +145,19 @@ func (s *Search) addWords(parts []string) {
 
 // In reports whether the term is in a text, as [Flatten] gives that for the term's Exact.
 func (t Term) In(flat string) bool {
-	return strings.Contains(flat, t.Wordings[0].text) || strings.Contains(flat, t.Wordings[1].text)
+	return t.Wordings[0].in(flat) || t.Wordings[1].text != t.Wordings[0].text && t.Wordings[1].in(flat)
+}
+
+// in looks for what follows the wording's first space, since a search is quick only while its first byte is rare.
+func (w Wording) in(flat string) bool {
+	for flat != "" {
+		at := strings.Index(flat[1:], w.text[1:])
+		if at < 0 || flat[at] == ' ' {
+			return at >= 0
+		}
+		flat = flat[at+1:]
+	}
+	return false
 }
 
 // Strike returns the terms that a text does not have, in their own memory.

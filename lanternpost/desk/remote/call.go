@@ -150,5 +150,14 @@ func readAnswer[A any](body io.Reader) (value A, rest io.Reader, err error) {
 	case status != screens.StatusUntold && (status < 400 || status > 599):
 		return value, nil, fmt.Errorf("a desk gave a problem the status %d", status)
 	}
-	return a.Value, nil, a.Problem
+	return a.Value, nil, attributed(a.Problem)
+}
+
+// attributed marks a desk's own words as such, so that it cannot give orders in the program's voice.
+func attributed(p screens.Problem) screens.Problem {
+	switch p {
+	case screens.ErrNoPage, screens.ErrNotAdmin, screens.ErrChanged, screens.ErrSignedOut, screens.ErrNoNews, screens.ErrArchive:
+		return p
+	}
+	return screens.Refusal(p.Status, fmt.Sprintf("The desk says: %.500q", p.Text))
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -22,7 +23,9 @@ const stride = 256
 // flatten puts each text on lines of its own, so that no phrase spans two.
 func flatten(texts []string, exact bool) (flat []byte) {
 	for _, text := range texts {
-		flat = append(append(flat, search.Flatten(text, exact)...), '\n')
+		for _, wording := range slices.Compact(strings.Split(search.Flatten(text, exact), "\n")) {
+			flat = append(append(flat, wording...), '\n')
+		}
 	}
 	return flat
 }

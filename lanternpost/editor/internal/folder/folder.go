@@ -36,14 +36,18 @@ const (
 
 	minPassphrase = 15 // characters, as for an account
 	saltSize      = 16
-	// A thief of the laptop can guess without limit, so Argon2id takes four times the memory that a desk gives it.
-	hashPasses = 3
-	hashKiB    = 256 << 10
-	hashLanes  = 4
+	hashPasses    = 3
+	hashLanes     = 4
 
 	// lockWait outlasts the exit of a program that has just been stopped.
 	lockWait = 2 * time.Second
 )
+
+// A thief of the laptop can guess without limit, so Argon2id takes four times the memory that a desk gives it.
+var hashKiB uint32 = 256 << 10
+
+// StretchLittle is for tests that make many folders, which then open only in such a test.
+func StretchLittle() { hashKiB = 64 }
 
 var keysFormat = version.Format{Name: "editor's folder", Oldest: 1, Newest: 1}
 

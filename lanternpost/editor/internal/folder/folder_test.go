@@ -150,7 +150,7 @@ func TestScrubbingLeavesNothingOfADeletedConversation(t *testing.T) {
 	}
 }
 
-// Each conversation has five entries of fifty words, from a vocabulary of 50,000 by Zipf's law.
+// Each conversation has five entries of fifty words, from a vocabulary of 50,000 by Zipf's law. Three have an apostrophe, and so two wordings.
 func BenchmarkHundredThousand(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	zipf := rand.NewZipf(random, 1.1, 2, 49_999)
@@ -169,6 +169,9 @@ func BenchmarkHundredThousand(b *testing.B) {
 			texts := make([]string, 5)
 			for i := range 5 * 50 {
 				texts[i%5] += words[zipf.Uint64()] + " "
+			}
+			for i := range 3 {
+				texts[i] += "isn't"
 			}
 			batch.Updates = append(batch.Updates, update(x, thousand*1000+n+1, texts))
 		}

@@ -1,0 +1,172 @@
+package editor
+
+// Accounts are the desks' affair. The program only keeps its folder to one of them, and borrows that one's latest
+// sign-in for its work in the background. No token reaches the disk.
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+)
+
+// whoLasts is how long the program goes by a desk's word on whose a token is. A desk checks it again in every other call.
+const whoLasts = time.Second
+
+type logins struct {
+	// latest is the last token that a desk has vouched for.
+	latest atomic.Pointer[login]
+	// applied says that this run has left its identity at the desks.
+	applied atomic.Bool
+}
+
+type login struct {
+	token   string
+	editor  screens.Person
+	checked time.Time
+}
+
+// adopt takes a sign-in, unless it is not the folder's editor's.
+func (p *Program) adopt(token string, editor screens.Person) error {
+	if p.folder.secrets().Account == "" {
+		if err := p.folder.update(func(s *secrets) { s.Account = cmp.Or(s.Account, editor.ID) }); err != nil {
+			return local(err)
+		}
+	}
+	if owner := p.folder.secrets().Account; owner != editor.ID {
+		return screens.Refusal(http.StatusForbidden, "This program has the keys of another account, "+screens.NameOf(owner)+". Each editor needs a folder of their own.")
+	}
+	earlier := p.logins.latest.Swap(&login{token, editor, time.Now()})
+	if earlier == nil {
+		p.keysDue.raise()
+	}
+	return nil
+}
+
+// asEditor runs fn with the latest sign-in, and forgets that if it has ended.
+func (p *Program) asEditor(ctx context.Context, fn func(context.Context) error) error {
+	l := p.logins.latest.Load()
+	if l == nil {
+		return screens.ErrSignedOut
+	}
+	err := fn(screens.WithCaller(ctx, screens.Caller{Token: l.token}))
+	if err == screens.ErrSignedOut {
+		p.logins.latest.CompareAndSwap(l, nil)
+	}
+	return err
+}
+
+// Who implements [screens.Store].
+func (p *Program) Who(ctx context.Context) (screens.Person, error) {
+	token := screens.CallerOf(ctx).Token
+	if token == "" {
+		return screens.Person{}, screens.ErrSignedOut
+	}
+	if l := p.logins.latest.Load(); l != nil && l.token == token && time.Since(l.checked) < whoLasts {
+		return l.editor, nil
+	}
+	editor, err := p.desks.Who(ctx)
+	if err == nil {
+		err = p.adopt(token, editor)
+	}
+	if err != nil {
+		return screens.Person{}, err
+	}
+	return editor, nil
+}
+
+func (p *Program) signedIn(l screens.Login, err error) (screens.Login, error) {
+	if err != nil && !screens.Untold(err) {
+		return screens.Login{}, err
+	}
+	if err := p.adopt(l.Token, l.Editor); err != nil {
+		return screens.Login{}, err
+	}
+	return l, err
+}
+
+// SignIn implements [screens.Store].
+func (p *Program) SignIn(ctx context.Context, c screens.Credentials) (screens.Login, error) {
+	if p.folder.disk.HasPassphrase(c.Passphrase) {
+		return screens.Login{}, errSamePassphrase
+	}
+	return p.signedIn(p.desks.SignIn(ctx, c))
+}
+
+// Join implements [screens.Store].
+func (p *Program) Join(ctx context.Context, j screens.Joining) (screens.Login, error) {
+	if p.folder.disk.HasPassphrase(j.Passphrase) {
+		return screens.Login{}, errSamePassphrase
+	}
+	return p.signedIn(p.desks.Join(ctx, j))
+}
+
+var errSamePassphrase = screens.BadInput("That is the passphrase of this computer's folder, which a desk must never see, so it was not sent. Your account needs another.")
+
+// SignOut implements [screens.Store].
+func (p *Program) SignOut(ctx context.Context) error {
+	defer p.logins.latest.Store(nil)
+	return p.desks.SignOut(ctx)
+}
+
+// People adds where the accounts and the key list differ.
+func (p *Program) People(ctx context.Context) (screens.People, error) {
+	people, err := p.desks.People(ctx)
+	people.SourceAddress = p.cfg.Address.String()
+	people.Warnings = p.keyring.Load().mismatches(people.Roster)
+	return people, err
+}
+
+// ChangeAccount also takes a removed editor's key off the list, if this is the program that can.
+func (p *Program) ChangeAccount(ctx context.Context, c screens.AccountChange) error {
+	err := p.desks.ChangeAccount(ctx, c)
+	k := p.keyring.Load()
+	_, enrolled := called(c.Of, present(k.List, k.Personnel))
+	if c.Do == "remove" && enrolled && p.folder.secrets().enrols() && (err == nil || screens.Untold(err)) {
+		return cmp.Or(p.Remove(ctx, c.Of), err)
+	}
+	return err
+}
+
+// Audit adds what sources' nicknames come from.
+func (p *Program) Audit(ctx context.Context, q screens.AuditQuery) (screens.AuditPage, error) {
+	page, err := p.desks.Audit(ctx, q)
+	page.Fingerprints = map[lanternpost.ID]lanternpost.ID{}
+	for _, event := range page.Events {
+		for _, id := range event.Conversations {
+			if row := p.index.Row(id); row != nil {
+				page.Fingerprints[id] = row.Anchor
+			}
+		}
+	}
+	return page, err
+}
+
+// Invited implements [screens.Store].
+func (p *Program) Invited(ctx context.Context, invitation string) (screens.Person, error) {
+	return p.desks.Invited(ctx, invitation)
+}
+
+// Invite implements [screens.Store].
+func (p *Program) Invite(ctx context.Context, i screens.Invitation) (string, error) {
+	return p.desks.Invite(ctx, i)
+}
+
+// HandOver gives no keys. Those must come from the safe.
+func (p *Program) HandOver(ctx context.Context, h screens.HandOver) (screens.Tally, error) {
+	return p.desks.HandOver(ctx, h)
+}
+
+// Survey implements [screens.Store].
+func (p *Program) Survey(ctx context.Context, w screens.Window) ([]screens.Leavings, error) {
+	return p.desks.Survey(ctx, w)
+}
+
+// Purge implements [screens.Store].
+func (p *Program) Purge(ctx context.Context, purge screens.Purge) (screens.Purged, error) {
+	return p.desks.Purge(ctx, purge)
+}

@@ -1,0 +1,107 @@
+package editor
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+)
+
+// An outcome is what has come of fetching a conversation.
+type outcome int
+
+const (
+	unanswered outcome = iota
+	partial            // there is more to fetch
+	holed              // the archive did not give some entries
+	whole
+	gone
+)
+
+// fetch asks a desk once for what is new in some conversations, opens that on all cores, and fills in their outcomes.
+func (p *Program) fetch(ctx context.Context, ids []lanternpost.ID, outcomes []outcome) error {
+	wanted := make([]filing.From, len(ids))
+	for i, id := range ids {
+		wanted[i].ID = id
+		if row := p.index.Row(id); row != nil {
+			wanted[i].Position = max(row.Held-1, 0) // one comes again, to show that the history is still the same
+		}
+	}
+	number := p.fetches.Add(1)
+	logs, err := p.desks.Logs(ctx, wanted)
+	if err != nil {
+		return err
+	}
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for i, log := range logs {
+		if !log.Silent {
+			g.Go(func() (err error) {
+				outcomes[i], err = p.file(ctx, number, wanted[i], log)
+				return err
+			})
+		}
+	}
+	return g.Wait()
+}
+
+// file brings one conversation up to a log, which the fetch of that number has brought.
+func (p *Program) file(ctx context.Context, number uint64, asked filing.From, log filing.Log) (result outcome, err error) {
+	var lost screens.Submission
+	err = p.with(asked.ID, func(c *conversation) error {
+		switch {
+		case number < c.fetched: // one that began later has been filed
+			result = c.outcome()
+		case log.Gone:
+			c.fetched = number
+			p.forget(c)
+			result = gone
+		default:
+			c.fetched = number
+			result = c.takeLog(p.keyring.Load(), asked.Position, log)
+			lost = c.lostInRestore(p.keyring.Load())
+		}
+		return nil
+	})
+	if err == nil && len(lost.Messages) > 0 {
+		err = p.submitAll(ctx, lost)
+	}
+	if err != nil {
+		return unanswered, err
+	}
+	return result, nil
+}
+
+// catchUp fetches a conversation until the program has all that a desk can give.
+func (p *Program) catchUp(ctx context.Context, id lanternpost.ID) error {
+	for {
+		var result [1]outcome
+		err := p.fetch(ctx, []lanternpost.ID{id}, result[:])
+		switch {
+		case err != nil:
+			return err
+		case result[0] == unanswered:
+			return errSilent
+		case result[0] == gone:
+			return screens.ErrNoPage
+		case result[0] != partial:
+			return nil
+		}
+	}
+}
+
+// refresh has the next list show what this editor has just done. If it fails, the desks' changes bring the same.
+func (p *Program) refresh(ctx context.Context, ids ...lanternpost.ID) {
+	ctx, cancel := context.WithTimeout(ctx, 2*lagAllowed)
+	defer cancel()
+	for some := range slices.Chunk(ids, filing.MaxLogs) {
+		if p.keyring.Load().checkReader(p.me.Identity()) == nil {
+			p.fetch(ctx, some, make([]outcome, len(some)))
+		}
+	}
+}

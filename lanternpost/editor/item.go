@@ -1,0 +1,118 @@
+package editor
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/sealing"
+)
+
+// An item is what the program keeps of the entry at one position. It has no time: a desk says that when someone looks,
+// and so this disk never has one that the newsroom has blurred.
+type item struct {
+	Kind   lanternpost.Kind    `json:",omitempty"`
+	ID     lanternpost.EntryID `json:",omitempty"`
+	Format lanternpost.Format  `json:",omitempty"`
+	// File is a document's size and hash. It is nil once that is deleted.
+	File *sealing.File `json:",omitempty"`
+
+	Verdict    sealing.Verdict     `json:",omitempty"`
+	Text       []byte              `json:",omitempty"`
+	Signer     sealing.Fingerprint `json:",omitzero"` // if that is not the source
+	Name       sealing.Name        `json:",omitzero"`
+	Parents    []sealing.Name      `json:",omitempty"`
+	Wider      bool                `json:",omitempty"`
+	Recipients []sealing.KeyID     `json:",omitempty"`
+	sealing.Shared
+
+	// Sealed is the entry itself, while its verdict is bad.
+	Sealed *sealing.Entry `json:",omitempty"`
+}
+
+var kinds = map[lanternpost.Kind]sealing.Kind{
+	lanternpost.FromSource: sealing.KindMessage, lanternpost.FromEditor: sealing.KindReply, lanternpost.Upload: sealing.KindDocument,
+	lanternpost.Note: sealing.KindNote, lanternpost.Audience: sealing.KindAudience, lanternpost.Share: sealing.KindShare,
+}
+
+// travelled returns an entry as its writer sent it, if the desk is honest.
+func travelled(e lanternpost.Entry) sealing.Entry {
+	sent := sealing.Entry{ID: sealing.EntryID(e.EntryID), Kind: kinds[e.Kind], Format: sealing.BodyFormat(e.Format), Refers: sealing.EntryID(e.Refers), Body: e.Text}
+	if d := e.Document; d != nil && e.Kind == lanternpost.Upload {
+		sent.File = &sealing.File{Size: d.Size, Hash: d.Hash, Sealed: d.Sealed}
+		if e.Format == lanternpost.Plain {
+			sent.Body = []byte(d.Name)
+		}
+	}
+	return sent
+}
+
+func standsIn(kind lanternpost.Kind) bool {
+	return kind == lanternpost.Lost || kind == lanternpost.Unavailable
+}
+
+func unshown(kind lanternpost.Kind) bool {
+	return kind == lanternpost.Audience || kind == lanternpost.Share
+}
+
+func deleted(e lanternpost.Entry) bool {
+	return e.Kind == lanternpost.Upload && (e.Document == nil || e.Document.Deleted)
+}
+
+func (it *item) deleted() bool { return it.Kind == lanternpost.Upload && it.File == nil }
+
+// is reports whether the item can stand for an entry that a desk gives at its position.
+func (it *item) is(e lanternpost.Entry) bool {
+	switch {
+	case standsIn(e.Kind):
+		return it.Kind != lanternpost.Unavailable || e.Kind == it.Kind
+	case deleted(e):
+		return it.Kind == e.Kind
+	case it.Kind != e.Kind || it.ID != e.EntryID:
+		return false
+	case it.deleted(): // the desk's answer is from just before that
+		return true
+	case it.Sealed != nil:
+		return it.Format == e.Format && bytes.Equal(signedPart(*it.Sealed), signedPart(travelled(e)))
+	}
+	return it.Format == e.Format
+}
+
+// signedPart leaves out the source's wrap, which a desk erases at the source's wish.
+func signedPart(e sealing.Entry) []byte {
+	if e.Format == sealing.FormatPlain || len(e.Body) == 0 {
+		return e.Body
+	}
+	return e.Body[min(1+int(e.Body[0]), len(e.Body)):]
+}
+
+// digest stands for a verified entry's writer, kind, ID and text.
+func (it *item) digest() lanternpost.Hash { return sha256.Sum256(append(it.Name[:], it.Text...)) }
+
+// deskNote reports that an entry claims to be one of the notes that Lanternpost itself writes.
+func deskNote(e lanternpost.Entry) bool {
+	return e.Kind == lanternpost.Note && e.Format == lanternpost.Plain && e.Author == "Lanternpost"
+}
+
+// reworded returns the program's own words for what a desk has written, so that a desk cannot put words in a conversation.
+func reworded(e lanternpost.Entry) []byte {
+	says := func(words string) bool { return strings.Contains(string(e.Text), words) }
+	text := "The desk says that no codename leads to this conversation."
+	switch {
+	case e.Kind == lanternpost.Lost:
+		return []byte("Some entries are lost: the desk says that their record is missing or damaged.")
+	case e.Kind == lanternpost.Unavailable:
+		return []byte("Older entries are unavailable, because the archive does not answer. Try again later.")
+	case says("voided"):
+		text = "The desk says that the source has voided their codename."
+	case says("answer there"):
+		text = "The desk says that this source has another conversation under the same codename: answer there."
+	case says("disk"):
+		text = "The desk says that the newsroom's disk was damaged. Entries, changes or whole conversations may be lost."
+	}
+	if says("othing written here") {
+		text += " Nothing written here can reach the source."
+	}
+	return []byte(text)
+}

@@ -1,0 +1,214 @@
+package editor
+
+// The desks keep the personnel, and each team's seed wrapped to each member. The program takes what the view's list
+// bears out, keeps a copy of all that, and puts back what a restore has lost.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+)
+
+const (
+	// keysEvery is how often the key store is looked at, if nothing has said that it has changed.
+	keysEvery = time.Minute
+	// Only its recipient can tell a good wrap, so a few are kept for each key and recipient.
+	maxRivalWraps = 4
+	maxWrapSize   = 256
+	wrapsPerCall  = 500
+	// newsLasts is how long the inbox tells of a newcomer to a team.
+	newsLasts = 7 * 24 * time.Hour
+)
+
+func (p *Program) keepKeys(ctx context.Context) error {
+	for ctx.Err() == nil {
+		pause := keysEvery
+		if p.asEditor(ctx, p.tendKeys) != nil {
+			pause = retryAfter
+		}
+		p.keysDue.await(ctx, pause)
+	}
+	return nil
+}
+
+func (p *Program) tendKeys(ctx context.Context) error {
+	store, err := p.exchangeKeys(ctx)
+	if err != nil {
+		return err
+	}
+	if err := p.putBackKeys(ctx, store); err != nil {
+		return err
+	}
+	return p.tendList(ctx, store)
+}
+
+// exchangeKeys takes what is new in the key store, and leaves this editor's identity there.
+func (p *Program) exchangeKeys(ctx context.Context) (filing.KeyStore, error) {
+	store, err := p.desks.KeyStore(ctx)
+	if err != nil {
+		return store, err
+	}
+	err = p.learn(nil, func(s *secrets) {
+		s.takePersonnel(store, p.me.Identity().Fingerprint())
+		s.takeWraps(store.Wraps, p.me, p.keyring.Load().Recovery)
+	})
+	if err != nil {
+		return store, local(err)
+	}
+	return store, p.apply(ctx, store.Applicants)
+}
+
+// apply leaves the identity. It displaces another only once in a run, or two computers would take turns for ever.
+func (p *Program) apply(ctx context.Context, applicants []filing.Applicant) error {
+	mine := filing.Applicant{Account: p.folder.secrets().Account, Identity: p.me.Identity()}
+	i := slices.IndexFunc(applicants, func(a filing.Applicant) bool { return a.Account == mine.Account })
+	_, enrolled := p.keyring.Load().people[p.me.Identity().Fingerprint()]
+	if enrolled || i >= 0 && (applicants[i].Identity == mine.Identity || p.logins.applied.Load()) {
+		return nil
+	}
+	err := p.desks.AddToKeyStore(ctx, filing.KeyStore{Applicants: []filing.Applicant{mine}})
+	p.logins.applied.Store(err == nil)
+	return err
+}
+
+// takePersonnel keeps those that the card's list names.
+func (s *secrets) takePersonnel(store filing.KeyStore, me sealing.Fingerprint) {
+	list, err := sealing.ParseList(s.Card.Delegated)
+	if err != nil {
+		return
+	}
+	candidates := append([][]byte{s.Verified.Personnel, s.Own.Personnel}, store.Personnel...)
+	i := slices.IndexFunc(candidates, func(b []byte) bool { return sha256.Sum256(b) == list.Personnel })
+	if i < 0 {
+		return
+	}
+	if !bytes.Equal(s.Verified.List, s.Card.Delegated) || s.Verified.Serial != s.Card.DelegatedSerial {
+		s.announce(list, parsePersonnel(candidates[i]), me)
+		s.Verified = edition{Serial: s.Card.DelegatedSerial, List: s.Card.Delegated, Personnel: candidates[i]}
+	}
+	signed, err := directory.ParseCharter(store.List)
+	if err == nil && signed.Address == s.Card.Delegate && signed.Serial == s.Verified.Serial {
+		s.Verified.Signed = store.List
+	}
+}
+
+// announce notes who has joined one of this editor's teams, since the enrolment key can add anyone.
+func (s *secrets) announce(list *sealing.List, personnel *sealing.Personnel, me sealing.Fingerprint) {
+	earlier, err := sealing.ParseList(s.Verified.List)
+	if err != nil {
+		return
+	}
+	s.News = slices.DeleteFunc(slices.Clone(s.News), func(n news) bool { return time.Since(n.Day) > newsLasts })
+	for _, team := range list.Teams {
+		for _, editor := range present(list, personnel) {
+			them := editor.Identity.Fingerprint()
+			if earlier.Member(me, team.Number) && list.Member(them, team.Number) && !earlier.Member(them, team.Number) {
+				text := fmt.Sprintf("A key of %s has joined %s, and can read what is sent there.", editor.Name, describeTeam(team))
+				s.News = append(s.News, news{time.Now().UTC().Truncate(24 * time.Hour), text})
+			}
+		}
+	}
+}
+
+func describeTeam(team sealing.Team) string {
+	if team.Number == 0 {
+		return "the newsroom"
+	}
+	return "the team “" + team.Name + "”"
+}
+
+// A wrapSet has the wraps of each key and recipient.
+type wrapSet map[wrapName][][]byte
+
+type wrapName struct {
+	key sealing.KeyID
+	to  sealing.Fingerprint
+}
+
+func setOf(wraps []filing.Wrap) wrapSet {
+	set := wrapSet{}
+	for _, w := range wraps {
+		set.add(w)
+	}
+	return set
+}
+
+// add reports whether the wrap is new, and there was room for it.
+func (set wrapSet) add(w filing.Wrap) bool {
+	name := wrapName{w.Key, w.To}
+	if len(set[name]) >= maxRivalWraps || slices.ContainsFunc(set[name], func(had []byte) bool { return bytes.Equal(had, w.Sealed) }) {
+		return false
+	}
+	set[name] = append(set[name], w.Sealed)
+	return true
+}
+
+// takeWraps opens this editor's, and keeps those that could be a colleague's or the safe's.
+func (s *secrets) takeWraps(wraps []filing.Wrap, me *sealing.Keys, recovery sealing.Identity) {
+	personnel := parsePersonnel(s.Verified.Personnel)
+	keys := map[sealing.KeyID]sealing.TeamKey{}
+	for _, key := range personnel.Keys {
+		keys[key.Key.ID()] = key
+	}
+	recipients := map[sealing.Fingerprint]bool{recovery.Fingerprint(): true}
+	for _, editor := range personnel.Editors {
+		recipients[editor.Identity.Fingerprint()] = true
+	}
+	kept := setOf(s.Wraps)
+	s.Wraps = slices.Clip(s.Wraps)
+	mine := me.Identity().Fingerprint()
+	for _, w := range wraps {
+		key, known := keys[w.Key]
+		if !known || !recipients[w.To] || len(w.Sealed) > maxWrapSize {
+			continue
+		}
+		added := kept.add(w)
+		if added {
+			s.Wraps = append(s.Wraps, w)
+		}
+		if w.To != mine || slices.ContainsFunc(s.Teams, func(t teamSeed) bool { return t.Key == w.Key }) {
+			continue
+		}
+		if seed, err := me.UnwrapTeam(s.Address, key.Key, w.Sealed); err == nil {
+			s.Teams = append(slices.Clip(s.Teams), teamSeed{w.Key, seed})
+		}
+	}
+}
+
+// putBackKeys gives the desks the wraps, and then the list, that they lack.
+func (p *Program) putBackKeys(ctx context.Context, store filing.KeyStore) error {
+	s := p.folder.secrets()
+	theirs := setOf(store.Wraps)
+	lacking := slices.DeleteFunc(slices.Clone(s.Wraps), func(w filing.Wrap) bool { return !theirs.add(w) })
+	if err := p.storeWraps(ctx, lacking); err != nil {
+		return err
+	}
+	latest := s.Verified
+	if s.enrols() && !s.usurped() {
+		latest = s.Own
+	}
+	ours, err := directory.ParseCharter(latest.Signed)
+	if err != nil || ours.Address != s.Card.Delegate {
+		return nil
+	}
+	if had, err := directory.ParseCharter(store.List); err == nil && had.Address == ours.Address && had.Serial >= ours.Serial {
+		return nil
+	}
+	return p.desks.PublishList(ctx, latest.Signed, latest.Personnel)
+}
+
+func (p *Program) storeWraps(ctx context.Context, wraps []filing.Wrap) error {
+	for some := range slices.Chunk(wraps, wrapsPerCall) {
+		if err := p.desks.AddToKeyStore(ctx, filing.KeyStore{Wraps: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package editor
+
+import (
+	"context"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/editor/internal/folder"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/search"
+)
+
+// searchTime is how long one page of a search takes up further conversations. The next page goes on from there.
+const searchTime = 850 * time.Millisecond
+
+var top = filing.Place{Active: math.MaxInt64}
+
+func (p *Program) allRows() iter.Seq[*folder.Row] {
+	return p.index.Rows(top, func(filing.Filing) bool { return true })
+}
+
+// A listing is one request's way through the index.
+type listing struct {
+	index    *folder.Index
+	editor   string
+	roster   screens.Roster
+	deadline time.Time
+}
+
+// List answers from the index. A desk is asked only how the newsroom stands, and is told that there was a search.
+func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Page, error) {
+	q := req.Query
+	l := listing{index: p.index, editor: p.folder.secrets().Account, deadline: time.Now().Add(searchTime)}
+	said, err := p.desks.List(ctx, screens.ListRequest{Inbox: req.Inbox, Searched: q.Search != ""})
+	if err == nil && q.Search != "" {
+		err = local(p.save())
+	}
+	if err != nil {
+		return screens.Page{}, err
+	}
+	l.roster = said.Roster
+	k := p.keyring.Load()
+	page := screens.Page{Stranded: said.Stranded, Silent: said.Silent, Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.notices(k)}
+	current, progress := p.backlog.standing()
+	page.Incomplete = !current || said.Incomplete
+	if k.checkReader(p.me.Identity()) == nil {
+		page.Progress = progress
+	}
+	rows, err := l.page(q, req.Limit, &page)
+	for _, row := range rows {
+		page.Rows = append(page.Rows, screens.Row{Summary: l.roster.Summary(row.Summary), Fingerprint: row.Anchor, Team: k.teamName(row.Team), TeamNumber: row.Team})
+	}
+	if req.Counted {
+		page.Counts, page.Labels = l.counts()
+	}
+	if req.Inbox && q.Search != "" && len(rows) == 0 && q.After == "" && q.View.Key != screens.ViewSpam {
+		spam, _, _ := l.find(screens.Query{View: screens.View{Key: screens.ViewSpam}, Search: q.Search}, top, 1) // it is only a hint
+		page.InSpam = len(spam) > 0
+	}
+	return page, local(err)
+}
+
+// page returns a query's rows, and sets the page's Next. A conversation that is added to moves to the top, where the later
+// pages of a search do not look. So their cursors also have the place down to which the first found nothing, and the last looks there again.
+func (l listing) page(q screens.Query, limit int, page *screens.Page) ([]*folder.Row, error) {
+	cursor, above, continued := strings.Cut(q.After, "~")
+	after, err := screens.ParseCursor(cursor)
+	if err != nil {
+		return nil, err
+	}
+	rows, next, err := l.find(q, after, limit)
+	page.Next = next
+	switch {
+	case err != nil || q.Search == "" || !continued && cursor != "":
+		return rows, err
+	case !continued && len(rows) > 0:
+		above = screens.CursorOf(rows[0].Place())
+	case !continued:
+		above = next
+	}
+	if next != "" {
+		page.Next += "~" + above
+	} else if continued {
+		page.Incomplete = page.Incomplete || l.mayMatchAbove(q, above)
+	}
+	return rows, nil
+}
+
+func (l listing) mayMatchAbove(q screens.Query, cursor string) bool {
+	limit, err := screens.ParseCursor(cursor)
+	if err != nil {
+		return true
+	}
+	above := func(yield func(*folder.Row) bool) {
+		for row := range l.shown(q, top) {
+			if row.Place().Compare(limit) >= 0 || !yield(row) {
+				return
+			}
+		}
+	}
+	found, stopped, err := l.index.Find(above, searchOf(q), 0, time.Now().Add(searchTime))
+	return len(found) > 0 || stopped != nil || err != nil
+}
+
+func (l listing) shown(q screens.Query, after filing.Place) iter.Seq[*folder.Row] {
+	return l.index.Rows(after, func(f filing.Filing) bool { return q.Shows(l.editor, l.roster.Filing(f)) })
+}
+
+func searchOf(q screens.Query) search.Search {
+	s := search.Parse(q.Search)
+	s.ByName = !q.Spare
+	return s
+}
+
+// find returns up to a number of rows, and a cursor if there may be more.
+func (l listing) find(q screens.Query, after filing.Place, limit int) (found []*folder.Row, next string, err error) {
+	var stopped *folder.Row
+	if q.Search == "" {
+		for row := range l.shown(q, after) {
+			found = append(found, row)
+			if len(found) > limit {
+				break
+			}
+		}
+	} else if s := searchOf(q); len(s.Terms) > 0 { // a search for "$$$" must not find everything, to be marked as spam
+		found, stopped, err = l.index.Find(l.shown(q, after), s, limit, l.deadline)
+	}
+	if len(found) > limit && limit > 0 {
+		stopped = found[limit-1]
+	}
+	if stopped != nil {
+		next = screens.CursorOf(stopped.Place())
+	}
+	return found[:min(len(found), limit)], next, err
+}
+
+func (l listing) counts() (byView, byLabel map[string]int) {
+	return screens.Counts(l.editor, l.roster, l.index.Tally())
+}

@@ -1,0 +1,208 @@
+package editor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/sealing"
+)
+
+// Look asks a desk, which has the times and deliveries and keeps the audit log, and puts this program's verdicts and
+// texts in the place of the sealed bodies.
+func (p *Program) Look(ctx context.Context, l screens.Looking) (*screens.Conversation, error) {
+	if _, err := p.reader(ctx); err != nil {
+		return nil, err
+	}
+	for range 3 { // an honest desk's answers differ only across a restore
+		shown, err := p.look(ctx, l)
+		if err != errDisagrees {
+			return shown, err
+		}
+		l.Wait = false
+	}
+	return nil, errDisagrees
+}
+
+var errDisagrees = unavailable("The desk's answers about this conversation contradict each other, so it is not shown. Try again; if this goes on, tell your colleagues and your operator.")
+
+func (p *Program) look(ctx context.Context, l screens.Looking) (*screens.Conversation, error) {
+	held := 0
+	if row := p.index.Row(l.ID); row != nil {
+		held = row.Held
+	}
+	shown, err := p.desks.Look(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	reveal := func(c *conversation) error {
+		k := p.keyring.Load()
+		if shown.Entries < held || !answers(shown, l) || !c.takeLook(k, shown) {
+			return errDisagrees
+		}
+		p.reveal(k, c, shown)
+		return c.check(l.Target)
+	}
+	err = p.with(l.ID, reveal)
+	if err == errDisagrees { // most likely the program is behind
+		err = p.catchUp(ctx, l.ID)
+		if err == nil {
+			err = p.with(l.ID, reveal)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return shown, nil
+}
+
+// answers reports whether a stretch is the one that was asked for, with nothing left out.
+func answers(shown *screens.Conversation, l screens.Looking) bool {
+	for i, e := range shown.Items {
+		if e.Position != shown.From+i || e.Position >= shown.Entries {
+			return false
+		}
+	}
+	if l.From < 0 {
+		return shown.From >= 0 && shown.From+len(shown.Items) == shown.Entries
+	}
+	return shown.From == l.From && (len(shown.Items) > 0 || l.From >= shown.Entries)
+}
+
+// takeLook opens what is new in a stretch, and reports whether the program then has all that it needs to show it.
+func (c *conversation) takeLook(k *keyring, shown *screens.Conversation) bool {
+	if !c.listed || !shown.Restored.Equal(c.row.Restored) || shown.Keyed != c.row.Keyed || shown.Changed.After(c.row.Changed) {
+		return false
+	}
+	fits := c.merge(k, shown.Items)
+	return fits && len(c.items) >= shown.Entries
+}
+
+func (c *conversation) check(t screens.Target) error {
+	if t.Fingerprint != (lanternpost.ID{}) && t.Fingerprint != lanternpost.ID(c.thread.Anchor) {
+		return errOtherSource
+	}
+	return nil
+}
+
+// reveal leaves nothing in a stretch that a desk could have worded.
+func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversation) {
+	shown.ID = c.row.ID
+	shown.Preview = c.listing().Preview
+	shown.Fingerprint = lanternpost.ID(c.thread.Anchor)
+	shown.TeamNumber = c.thread.Team
+	shown.Team = k.teamName(c.thread.Team)
+	shown.Reading = screens.Reading{Audience: c.audience(k), Plain: c.plain(k), Warnings: p.warnings(k, c)}
+	a := c.arrange()
+	moved := false
+	for i, e := range shown.Items {
+		e.Order = a.flaws[e.Position]
+		moved = moved || e.Order == sealing.Moved
+		shown.Items[i] = c.entry(k, e, &c.items[e.Position])
+	}
+	if moved { // a document that has merely overtaken a message keeps its position
+		slices.SortStableFunc(shown.Items, func(e, f lanternpost.Entry) int { return cmp.Compare(a.ranks[e.Position], a.ranks[f.Position]) })
+	}
+}
+
+// entry joins what a desk says of an entry to what the program has made of it.
+func (c *conversation) entry(k *keyring, e lanternpost.Entry, it *item) lanternpost.Entry {
+	said := e
+	e.Seal = c.thread.Revise(it.Verdict)
+	e.Wider = it.Wider
+	e.Text = nil
+	e.Document = nil
+	switch {
+	case standsIn(e.Kind) || deskNote(e):
+		e.Seal = sealing.Plain
+		e.Text = reworded(said)
+		return e
+	case deleted(said) || it.deleted():
+		e.Seal = sealing.Verified // nothing is left to doubt
+		d := cmp.Or(said.Document, new(lanternpost.Document))
+		e.Document = &lanternpost.Document{Verdict: d.Verdict, Cancelled: d.Cancelled, Deleted: true}
+		return e
+	case e.Seal.Good():
+		e.Text = it.Text
+	case e.Seal == sealing.Former:
+		e.Doubted = it.Text
+	}
+	if kinds[e.Kind] == 0 {
+		e.Kind = lanternpost.Note
+	}
+	if e.Seal != sealing.Plain && e.Seal != sealing.Stored {
+		e.Author = k.people[it.Signer].Account
+	}
+	if e.Kind == lanternpost.Upload {
+		e.Document = new(*said.Document)
+		it.describe(e.Document, e.Text)
+		e.Text = nil
+	}
+	return e
+}
+
+// describe gives a document its name, and the size and hash that came with that.
+func (it *item) describe(d *lanternpost.Document, name []byte) {
+	d.Name = string(name)
+	if it.File != nil {
+		d.Size = it.File.Size
+		d.Hash = it.File.Hash
+		d.Sealed = it.File.Sealed
+	}
+}
+
+// An arrangement has the flaw of each item, and its rank in the order in which they are shown.
+type arrangement struct {
+	flaws []sealing.Flaw
+	ranks []int
+}
+
+func (c *conversation) arrange() *arrangement {
+	if c.arranged != nil {
+		return c.arranged
+	}
+	placed := make([]sealing.Placed, len(c.items))
+	for i := range c.items {
+		it := &c.items[i]
+		placed[i] = sealing.Placed{Name: it.Name, Parents: it.Parents, Document: it.Kind == lanternpost.Upload}
+		if it.deleted() {
+			placed[i].Name = sealing.NameOf(c.thread.Anchor, sealing.KindDocument, sealing.EntryID(it.ID))
+		}
+	}
+	order, flaws := sealing.Arrange(placed)
+	c.arranged = &arrangement{flaws, make([]int, len(placed))}
+	for rank, position := range order {
+		c.arranged.ranks[position] = rank
+	}
+	return c.arranged
+}
+
+// plain reports that the conversation is from before sealing, and that its source has shown no key.
+func (c *conversation) plain(k *keyring) bool {
+	return !k.Converted.IsZero() && !c.row.Keyed && c.thread.Anchor == sealing.Fingerprint{}
+}
+
+// warnings are what an editor should know before writing.
+func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
+	if err := p.checkWriter(k, c); err != nil {
+		warnings = append(warnings, err.Error())
+	}
+	if c.thread.Audience.HandedOver {
+		warnings = append(warnings, "Who may read this conversation was set by a key that has since been removed. Check that it is right.")
+	}
+	if c.closedToSome(k) {
+		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. To give them the keys, set who may read it again.")
+	}
+	if n := len(c.Vanished); n > 0 {
+		warnings = append(warnings, fmt.Sprintf("Lost at the newsroom: the desk no longer has %d of the entries that this program had verified.", n))
+	}
+	for _, other := range p.index.Anchored(c.thread.Anchor) {
+		if other != c.row.ID {
+			return append(warnings, "The conversation "+other.String()+" has the same source. Either the source began again under one codename, or a desk has made a copy.")
+		}
+	}
+	return warnings
+}

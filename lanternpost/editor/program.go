@@ -1,0 +1,151 @@
+// Package editor is the program that holds an editor's keys. It stands between the desk's screens, which it serves on
+// the editor's own computer, and the desks. docs/editor.md describes it.
+//
+// It promises that a desk is given no text, search or key that it could read, that what a desk says is shown as
+// someone's words only with the verdict of package sealing, and that it gives a key to nobody unless its user asks.
+//
+//	program.go, secrets.go                 starting, and the file of keys
+//	keyring.go, keystore.go                what it trusts, and its copy of what desks keep of keys
+//	follow.go, fetch.go                    keeping up with the desks
+//	conversation.go, cache.go              opening entries, and keeping them
+//	accounts.go, list.go, look.go,
+//	write.go, restrict.go, document.go     the screens' Store
+//	revision.go, enrol.go, share.go        changing who the editors are
+//	recovery.go, safe.go                   asking the safe, and its answer
+//	server.go, keyspage.go, notices.go     what the browser and scripts reach
+package editor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/editor/internal/folder"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+)
+
+// retryAfter is the pause after a desk has failed a call that no person waits for.
+const retryAfter = time.Second
+
+// Desks are a newsroom's desks, as package remote reaches them.
+type Desks interface {
+	screens.Accounts
+	screens.Conversations
+	filing.Vault
+}
+
+// Config says where a newsroom is.
+type Config struct {
+	// Address can never change, once the folder has seen that newsroom's card.
+	Address wick.Address
+	// Cards follows the newsroom's card, and must not come from a desk: see [wick.WatchCard].
+	Cards func(context.Context) (iter.Seq[wick.Card], error)
+	Desks Desks
+	// Log is never told a text. If it is nil, slog's default is used.
+	Log *slog.Logger
+}
+
+// A Program is a [screens.Store]. It answers only while [Program.Run] runs.
+type Program struct {
+	cfg     Config
+	desks   Desks
+	folder  *Folder
+	me      *sealing.Keys
+	index   *folder.Index
+	cache   cache
+	backlog backlog
+	logins  logins
+
+	keyring  atomic.Pointer[keyring]
+	learning sync.Mutex // held while the keyring is replaced
+	revising turn       // held while a list is made and published
+	keysDue  signal
+	fetches  atomic.Uint64 // numbers them as they begin
+}
+
+var _ screens.Store = (*Program)(nil)
+
+// New opens the folder's index. The caller closes the program, and then the folder.
+func New(f *Folder, cfg Config) (*Program, error) {
+	if err := f.Remember(f.secrets().Settings, cfg.Address); err != nil {
+		return nil, err
+	}
+	index, err := f.disk.OpenIndex(f.secrets().IndexKey)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	p := &Program{cfg: cfg, desks: cfg.Desks, folder: f, me: f.secrets().Seed.Keys(), index: index, revising: newTurn(), keysDue: newSignal()}
+	p.cache.init()
+	p.backlog.init()
+	p.keyring.Store(new(keyring))
+	return p, nil
+}
+
+// Run follows the network's view and the desks until ctx ends, or the folder cannot be written.
+func (p *Program) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepSaving} {
+		g.Go(func() error { return loop(ctx) })
+	}
+	return g.Wait()
+}
+
+// Close saves the index, and closes it.
+func (p *Program) Close() error { return errors.Join(p.save(), p.index.Close()) }
+
+// A signal wakes one goroutine, however often it is raised meanwhile.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) await(ctx context.Context, limit time.Duration) {
+	select {
+	case <-s:
+	case <-time.After(limit):
+	case <-ctx.Done():
+	}
+}
+
+// A turn is a lock for which one can stop waiting.
+type turn chan struct{}
+
+func newTurn() turn { return make(turn, 1) }
+
+func (t turn) take(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return errBusy
+	}
+}
+
+func (t turn) give() { <-t }
+
+// eventually waits for something that is rarely awaited, and reports whether it came about in time.
+func eventually(ctx context.Context, limit time.Duration, so func() bool) bool {
+	for deadline := time.Now().Add(limit); !so(); time.Sleep(20 * time.Millisecond) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,187 @@
+package editor
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestADaysWork(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0)
+	mara.reply(s, "we are listening")
+	w.hears(s, "we are listening")
+	w.say(s, "Peña's harbour invoices")
+	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
+	w.say(s)
+	mara.call(200, "POST", path(s)+"/messages", object{"id": "n", "text": "harbour master", "note": true})
+	for range 2 {
+		mara.call(200, "POST", path(s)+"/batch", object{"messages": []object{{"id": "a", "text": "one"}, {"id": "b", "text": "two"}}})
+	}
+	mara.call(409, "POST", path(s)+"/messages", object{"id": "a", "text": "another"})
+	w.hears(s, "two")
+	w.tip(0, "unrelated")
+	all := []string{"we are listening", "Peña's harbour invoices", "ledger.txt", "harbour master", "one", "two"}
+	mara.reads(s, all...)
+	mara.lists("", "two", "unrelated")
+
+	mara.stop()
+	for _, name := range []string{"keys", "index"} {
+		if bytes.Contains(must.Get(os.ReadFile(filepath.Join(mara.dir, name)))(t), []byte("harbour")) {
+			t.Errorf("the file %s has a word in the clear", name)
+		}
+	}
+	mara.start()
+	mara.reads(s, all...)
+	mara.lists("q=pena+invoice+ledger+master", "two")
+	if history := fmt.Sprintf("%s", encoded(must.Get(mara.program.Audit(mara.context(), screens.AuditQuery{Action: "search"}))(t).Events)); strings.Contains(history, "pena") || !strings.Contains(history, "search") {
+		t.Errorf("the audit log has %s", history)
+	}
+	for _, e := range must.Get(w.Rooms[0].History(t.Context(), s.ID))(t) {
+		if bytes.Contains(e.Text, []byte("harbour")) {
+			t.Errorf("the newsroom has %q", e.Text)
+		}
+	}
+	for part, want := range map[string]string{"/documents/2": "the figures", "/export": "harbour master"} {
+		opened := must.Get(age.Decrypt(bytes.NewReader(mara.call(200, "GET", path(s)+part, nil)), w.documents))(t)
+		if got := must.Get(io.ReadAll(opened))(t); !bytes.Contains(got, []byte(want)) {
+			t.Errorf("%s has %q", part, got)
+		}
+	}
+	mara.desks.document.Store(new(strings.Repeat("x", 1000)))
+	if status, got, err := mara.try("GET", path(s)+"/documents/2", nil); err == nil && status == 200 {
+		t.Errorf("a swapped document came whole: %q", got)
+	}
+
+	mara.call(204, "DELETE", path(s)+"/documents/2", nil)
+	mara.lists("q=ledger")
+	mara.call(204, "PATCH", path(s), object{"spam": true})
+	mara.lists("view=spam&q=harbour", "two")
+	mara.stop()
+	must.Succeed(t, w.Rooms[0].Delete(t.Context(), s.ID))
+	mara.start()
+	mara.lists("view=spam")
+}
+
+func TestEditorsWhoWriteAtOnceRaiseNoAlarm(t *testing.T) {
+	w, mara := sealed(t)
+	omar := mara.hire("omar", true)
+	s := w.tip(0, "tip")
+	var writers sync.WaitGroup
+	for i, l := range []*laptop{mara, mara, omar, omar} {
+		writers.Go(func() {
+			for n := range 15 {
+				l.reply(s, fmt.Sprint(i, "-", n))
+			}
+		})
+	}
+	w.say(s, "a", "b", "c")
+	writers.Wait()
+	mara.reply(s, "last")
+	w.hears(s, "last")
+	for _, l := range []*laptop{mara, omar} {
+		if page := l.call(200, "GET", path(s), nil); bytes.Count(page, []byte(`"seal":"verified"`)) != 65 || bytes.Contains(page, []byte(`"order"`)) {
+			t.Errorf("%s reads %s", l.editor, page)
+		}
+	}
+}
+
+func TestADeskThatTampersIsFoundOut(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "one", "two", "three")
+	others := must.Get(w.Rooms[0].History(t.Context(), w.tip(0, "another source").ID))(t)
+	mara.lists("", "another source", "three")
+	lie := func(edit func(*filing.Log), want ...string) {
+		t.Helper()
+		mara.desks.lie(func(l *filing.Log) {
+			if l.Summary.ID == s.ID {
+				edit(l)
+			}
+		})
+		mara.reads(s, want...)
+	}
+	lie(func(l *filing.Log) { l.Entries = slices.Delete(l.Entries, 1, 2) }, "one", "missing three")
+	lie(func(l *filing.Log) { l.Entries[1].Text[200]++ }, "one", "forged", "missing three")
+	lie(func(l *filing.Log) { l.Entries[1], l.Entries[2] = l.Entries[2], l.Entries[1] }, "one", "two", "moved three")
+	lie(func(l *filing.Log) { l.Entries = append(l.Entries, l.Entries[0]) }, "one", "two", "three", "repeated one")
+	lie(func(l *filing.Log) { l.Entries[2].Format = 0 }, "one", "two", "forged")
+	lie(func(l *filing.Log) { l.Entries = l.Entries[:2] }, "one", "two")
+	if c := must.Get(mara.program.Look(mara.context(), screens.Looking{Target: screens.Target{ID: s.ID}}))(t); !strings.Contains(fmt.Sprint(c.Reading.Warnings), "no longer has 1 ") {
+		t.Errorf("the warnings are %q", c.Reading.Warnings)
+	}
+	lie(func(l *filing.Log) { l.Entries = slices.Clone(others) }, "forged")
+
+	// Nor does a deletion clear the pin.
+	lie(func(l *filing.Log) { l.Gone = true }, "404")
+	mara.stop()
+	mara.start()
+	lie(func(l *filing.Log) { l.Entries = slices.Clone(others) }, "forged")
+	mara.refused(s, "key has not arrived")
+	lie(func(*filing.Log) {}, "one", "two", "three")
+	mara.reply(s, "as before")
+	w.hears(s, "as before")
+}
+
+func TestAConversationFromBeforeSealing(t *testing.T) {
+	t.Parallel()
+	w := unsealed(t)
+	s := w.tip(0, "an old tip")
+	s.Close()
+	mara := w.laptop("mara").join()
+	mara.refused(s, "does not seal")
+	w.converted = newsroom.DayOf(time.Now())
+	w.name(mara)
+	mara.awaitReady().reads(s, "plain an old tip")
+	mara.refused(s, "plain")
+	mara.call(200, "POST", path(s)+"/messages", object{"id": "a", "text": "come back", "plain": true})
+	mara.call(200, "POST", path(s)+"/messages", object{"id": "b", "text": "a sealed note", "note": true})
+	s.Resume()
+	w.say(s, "here I am")
+	mara.reads(s, "plain an old tip", "plain come back", "a sealed note", "here I am")
+	mara.call(200, "POST", path(s)+"/messages", object{"id": "c", "text": "sealed all the same", "plain": true})
+	w.hears(s, "sealed all the same")
+}
+
+func TestThePortIsOnlyForItsEditor(t *testing.T) {
+	w, mara := sealed(t)
+	api := must.Get(url.Parse(mara.api))(t)
+	pages := must.Get(url.Parse(mara.pages))(t)
+	for _, c := range []struct {
+		host, path string
+		want       int
+	}{
+		{api.Host, api.Path + "/api/keys", 200}, {pages.Host, "/keys", 200}, {pages.Host, "/", 200},
+		{api.Host, "/api/keys", 421}, {"other.localhost", "/keys", 421}, {"rebound.example", api.Path + "/api/keys", 421}, {api.Host, api.Path + "/keys", 404},
+	} {
+		r := must.Get(http.NewRequest("GET", "http://"+api.Host+c.path, nil))(t)
+		r.Host = c.host
+		r.Header.Set("Authorization", "Bearer "+mara.token)
+		r.AddCookie(&http.Cookie{Name: "lanternpost-editor", Value: mara.token})
+		response := must.Get(scripts.Transport.RoundTrip(r))(t)
+		response.Body.Close()
+		if response.StatusCode != c.want {
+			t.Errorf("%+v gave %d", c, response.StatusCode)
+		}
+	}
+	if _, err := mara.program.SignIn(t.Context(), screens.Credentials{Name: "mara", Passphrase: folderPassphrase}); err != errSamePassphrase {
+		t.Errorf("the folder's passphrase gave %v", err)
+	}
+	mara.token = w.laptop("omar").join().token
+	mara.call(403, "GET", "/api/conversations", nil)
+}

@@ -1,0 +1,173 @@
+package editor
+
+// What no colleague can open, the safe can. The program writes a request, which is carried there, and takes the answer.
+// Neither file has anything that a desk does not.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/base/settings"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+)
+
+const (
+	requestFormat = "lanternpost recovery request 1"
+	answerFormat  = "lanternpost recovery answer 1"
+	// requestBytes of sealed entries end a request. The rest is for the next.
+	requestBytes = 256 << 20
+)
+
+type request struct {
+	Format string
+	// Editor is who asks, and Recovery the key that the masthead names.
+	Editor, Recovery sealing.Identity
+	Converted        time.Time `json:",omitzero"`
+	// List is as it was signed.
+	List, Personnel []byte
+	Wraps           []filing.Wrap
+	Conversations   []requested
+}
+
+type requested struct {
+	ID      lanternpost.ID
+	Entries []sealing.Entry
+}
+
+type answer struct {
+	Format        string
+	Editor        sealing.Identity
+	Wraps         []filing.Wrap
+	Conversations []answered
+}
+
+type answered struct {
+	ID       lanternpost.ID
+	Messages []filing.Message
+}
+
+// decode reads a file into a value, whose format must then be the one wanted.
+func decode(file []byte, into any, format *string, want string) error {
+	if json.Unmarshal(settings.WithoutMark(file), into) != nil || *format != want {
+		return fmt.Errorf("that file is not a %s, or is cut short: copy it again, and use the same release at both ends", want[:len(want)-2])
+	}
+	return nil
+}
+
+// Request returns a file that asks the safe for the earlier keys of this editor's teams, and for the conversations
+// that the desks show this editor and that those keys would not open.
+func (p *Program) Request(ctx context.Context) ([]byte, error) {
+	store, err := p.exchangeKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	k, err := p.reader(ctx)
+	s := p.folder.secrets()
+	switch {
+	case err != nil:
+		return nil, err
+	case !k.current || s.Verified.Signed == nil:
+		return nil, errNoPersonnel
+	case !p.awaitCurrent(ctx):
+		return nil, errCatchingUp
+	}
+	r := request{Format: requestFormat, Editor: p.me.Identity(), Recovery: k.Recovery, Converted: k.Converted, List: s.Verified.Signed, Personnel: s.Verified.Personnel}
+	r.Wraps = slices.DeleteFunc(slices.Concat(s.Wraps, store.Wraps), func(w filing.Wrap) bool { return k.people[w.To].Account != "" })
+	size := 0
+	for row := range p.allRows() {
+		needed := false
+		if (row.Doubtful || row.Restricted()) && !row.Spam && size < requestBytes {
+			err = p.with(row.ID, func(c *conversation) error {
+				needed = c.needsSafe(k, p.me.Identity())
+				return nil
+			})
+		}
+		var entries []sealing.Entry
+		if needed && err == nil {
+			entries, err = p.sealedHistory(ctx, row.ID)
+			r.Conversations = append(r.Conversations, requested{row.ID, entries})
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			size += len(e.Body)
+		}
+	}
+	return encoded(r), nil
+}
+
+// needsSafe reports that an editor cannot write here, or cannot open an entry even with every key of their teams.
+func (c *conversation) needsSafe(k *keyring, me sealing.Identity) bool {
+	if !c.thread.Admits(&k.Trust, me) || c.row.Restricted() && !c.thread.Restricted() {
+		return true
+	}
+	return slices.ContainsFunc(c.items, func(it item) bool {
+		return it.Verdict == sealing.NoKey && !sealedToTeamOf(&k.Trust, me, it.Recipients)
+	})
+}
+
+func sealedToTeamOf(t *sealing.Trust, editor sealing.Identity, recipients []sealing.KeyID) bool {
+	return slices.ContainsFunc(t.Personnel.Keys, func(key sealing.TeamKey) bool {
+		return slices.Contains(recipients, key.Key.ID()) && t.List.Member(editor.Fingerprint(), key.Team)
+	})
+}
+
+// sealedHistory fetches a conversation's sealed entries, as they travelled.
+func (p *Program) sealedHistory(ctx context.Context, id lanternpost.ID) (entries []sealing.Entry, err error) {
+	for from := 0; ; {
+		logs, err := p.desks.Logs(ctx, []filing.From{{ID: id, Position: from}})
+		if err != nil {
+			return nil, err
+		}
+		log := logs[0]
+		if log.Silent {
+			return nil, errSilent
+		}
+		if given := log.Summary.Introduction; from == 0 && given.Body != nil {
+			entries = append(entries, sealing.Entry{ID: sealing.EntryID(given.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: given.Body})
+		}
+		for _, e := range log.Entries {
+			if e.Format != lanternpost.Plain {
+				entries = append(entries, travelled(e))
+			}
+		}
+		from += len(log.Entries)
+		if len(log.Entries) == 0 || from >= log.Summary.Entries {
+			return entries, nil
+		}
+	}
+}
+
+// TakeAnswer gives the desks what the safe has answered. It is safe to repeat.
+func (p *Program) TakeAnswer(ctx context.Context, file []byte) error {
+	var a answer
+	if err := decode(file, &a, &a.Format, answerFormat); err != nil {
+		return worded(http.StatusBadRequest, err)
+	}
+	if a.Editor != p.me.Identity() {
+		return screens.BadInput("That answer is for another editor's key. Give it to the program that made the request.")
+	}
+	if err := p.storeWraps(ctx, a.Wraps); err != nil {
+		return err
+	}
+	if _, err := p.exchangeKeys(ctx); err != nil {
+		return err
+	}
+	for _, c := range a.Conversations {
+		err := p.submitAll(ctx, screens.Submission{Target: screens.Target{ID: c.ID}, Messages: c.Messages})
+		if err != nil && !errors.Is(err, screens.ErrNoPage) {
+			return err
+		}
+		p.refresh(ctx, c.ID)
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package editor
+
+// Who may read a conversation is what its signed audience entries say. The desk's own restriction is made in the same
+// step, and only keeps the conversation out of the others' inboxes.
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+)
+
+var (
+	errUnsigned = conflict("The desk shows a restriction that no editor has signed, so what you write would be sealed to more editors than it names. Set who may read this conversation before you write.")
+	errAsAsked  = errors.New("the conversation is restricted so already")
+)
+
+// audience returns the accounts of those who are named and can still read, or nil for the whole team.
+// If all who were named have gone, it returns theirs.
+func (c *conversation) audience(k *keyring) []string {
+	if !c.thread.Restricted() {
+		return nil
+	}
+	var named, admitted []string
+	for _, editor := range c.thread.Audience.Named {
+		account := k.people[editor.Fingerprint()].Account
+		if account == "" {
+			account = editor.Fingerprint().String()
+		}
+		named = append(named, account)
+		if c.thread.Admits(&k.Trust, editor) {
+			admitted = append(admitted, account)
+		}
+	}
+	if len(admitted) == 0 {
+		return sorted(named)
+	}
+	return sorted(admitted)
+}
+
+func sorted(accounts []string) []string {
+	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(accounts)))...)
+}
+
+// checkWriter fails if this editor may not write, or what they wrote could reach more than the editors whom the desk shows.
+func (p *Program) checkWriter(k *keyring, c *conversation) error {
+	p.recallSerial(c)
+	beyond := func(account string) bool { return !c.row.Admits(account) }
+	switch {
+	case !k.InDate():
+		return errExpired
+	case !c.thread.Admits(&k.Trust, p.me.Identity()):
+		return worded(http.StatusConflict, sealing.ErrNotAdmitted)
+	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
+		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case c.thread.AudienceMissing():
+		return worded(http.StatusConflict, sealing.ErrAudienceMissing)
+	case c.row.Restricted() && (!c.thread.Restricted() || slices.ContainsFunc(c.audience(k), beyond)):
+		return errUnsigned
+	case !c.thread.Fixed && slices.ContainsFunc(c.row.Teams, func(team uint16) bool { return team != 0 }):
+		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write.")
+	}
+	return nil
+}
+
+// A desk could copy a restricted conversation under another ID, and leave out its audience entries. So the greatest serial
+// is kept for each source, and a conversation that has a lesser one counts as lacking an entry.
+
+func serialName(c *conversation) string { return "serial " + c.thread.Anchor.String() }
+
+func (p *Program) greatestSerial(c *conversation) uint32 {
+	kept, _ := p.remnant(serialName(c)) // a damaged index fails the next read too
+	if len(kept) != 4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(kept)
+}
+
+func (p *Program) recallSerial(c *conversation) {
+	c.thread.Seen = max(c.thread.Seen, p.greatestSerial(c))
+}
+
+func (p *Program) noteSerial(c *conversation) {
+	if c.thread.Anchor != (sealing.Fingerprint{}) && c.thread.Audience.Serial > p.greatestSerial(c) {
+		p.cache.mu.Lock()
+		defer p.cache.mu.Unlock()
+		p.cache.remnants[serialName(c)] = binary.BigEndian.AppendUint32(nil, c.thread.Audience.Serial)
+	}
+}
+
+// restrict signs a change's Editors as the audience. It finds their keys in the signed personnel, and never asks a desk.
+func (p *Program) restrict(ctx context.Context, change screens.Change) error {
+	return p.setAudience(ctx, change.Target, change.ShareStored, func(k *keyring, c *conversation) ([]sealing.Person, error) {
+		named, err := p.chosen(k, c, *change.Editors, change.Script)
+		if err != nil || change.Version == (filing.Version{}) || change.Version == c.row.Version() {
+			return named, err
+		}
+		accounts := accountsOf(named)
+		if slices.Equal(accounts, c.row.Editors) && slices.Equal(accounts, c.audience(k)) && p.checkWriter(k, c) == nil {
+			return nil, errAsAsked
+		}
+		return nil, screens.ErrChanged
+	})
+}
+
+func accountsOf(editors []sealing.Person) []string {
+	var accounts []string
+	for _, editor := range editors {
+		accounts = append(accounts, editor.Account)
+	}
+	return sorted(accounts)
+}
+
+// chosen returns the editors whom a request names. A page gives IDs, since a name may pass to someone else while it is open.
+func (p *Program) chosen(k *keyring, c *conversation, choices []string, byName bool) (named []sealing.Person, err error) {
+	if !k.current {
+		return nil, errNoPersonnel
+	}
+	if len(choices) > sealing.MaxNamed {
+		return nil, worded(http.StatusBadRequest, filing.ErrManyEditors)
+	}
+	for _, choice := range choices {
+		editor, found := called(choice, present(k.List, k.Personnel))
+		switch {
+		case !found || !byName && editor.Account != choice:
+			return nil, screens.BadInput(fmt.Sprintf("No editor called %q is enrolled. Choose another.", screens.NameOf(choice)))
+		case !k.List.Member(editor.Identity.Fingerprint(), c.thread.Team):
+			return nil, screens.BadInput(editor.Name + " is not in the team that the source chose. Choose among its members.")
+		case !slices.Contains(named, editor):
+			named = append(named, editor)
+		}
+	}
+	if len(named) > 0 && !slices.ContainsFunc(named, func(e sealing.Person) bool { return e.Identity == p.me.Identity() }) {
+		return nil, screens.BadInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
+	}
+	return named, nil
+}
+
+// setAudience files an audience entry for the editors that choose returns, or with none for the whole team. If the
+// conversation was restricted before, shares follow with the keys of all that has verified.
+func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool, choose func(*keyring, *conversation) ([]sealing.Person, error)) error {
+	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
+		p.recallSerial(c)
+		named, err := choose(k, c)
+		b.Target = screens.Target{ID: t.ID, Version: c.row.Version()}
+		b.Messages = []filing.Message{audienceMessage(named)}
+		if c.thread.Restricted() || c.row.Restricted() {
+			b.Messages = append(b.Messages, shareMessages(c.keys(stored))...)
+		} else {
+			b.Messages = append(b.Messages, shareMessages(c.closedTo(k, nil))...)
+		}
+		return b, err
+	})
+	switch err {
+	case nil:
+		return local(p.save())
+	case errAsAsked:
+		return nil
+	}
+	return err
+}
+
+func audienceMessage(named []sealing.Person) filing.Message {
+	var identities []sealing.Identity
+	for _, editor := range named {
+		identities = append(identities, editor.Identity)
+	}
+	return filing.Message{ID: rand.Text(), Kind: lanternpost.Audience, Text: sealing.AudienceText(identities), Editors: new(accountsOf(named))}
+}
+
+func shareMessages(keys []sealing.Shared) (messages []filing.Message) {
+	for some := range slices.Chunk(keys, sealing.MaxShared) {
+		messages = append(messages, filing.Message{ID: rand.Text(), Kind: lanternpost.Share, Text: sealing.ShareText(some)})
+	}
+	return messages
+}
+
+// keys returns those of the entries that were signed for this conversation, and on request of those that a desk has sealed.
+func (c *conversation) keys(stored bool) (keys []sealing.Shared) {
+	if c.Introduction != (sealing.Shared{}) {
+		keys = append(keys, c.Introduction)
+	}
+	for _, it := range c.items {
+		signed := it.Verdict == sealing.Verified || it.Verdict == sealing.Former
+		if signed && it.Kind != lanternpost.Share || stored && c.thread.Revise(it.Verdict) == sealing.Stored {
+			keys = append(keys, it.Shared)
+		}
+	}
+	return keys
+}
+
+// closedTo returns the keys of the signed entries that are neither sealed nor shared to a team, or to an editor if one is given.
+// A source goes on sealing to an earlier audience until it hears of the change, so those can come after the shares.
+func (c *conversation) closedTo(k *keyring, editor *sealing.Identity) (keys []sealing.Shared) {
+	var own sealing.KeyID
+	if editor != nil {
+		own = editor.Key().ID()
+	}
+	opens := func(id sealing.KeyID) bool { return k.teamKeys[id] || k.teams[id] != nil || editor != nil && id == own }
+	shared := map[string]bool{}
+	for _, it := range slices.Backward(c.items) {
+		switch open := slices.ContainsFunc(it.Recipients, opens); {
+		case it.Verdict != sealing.Verified && it.Verdict != sealing.Former:
+		case it.Kind == lanternpost.Share && open:
+			for pair := range slices.Chunk(it.Text, len(it.Salt)+len(it.Key)) {
+				shared[string(pair)] = true
+			}
+		case it.Kind != lanternpost.Share && !open && !shared[string(sealing.ShareText([]sealing.Shared{it.Shared}))]:
+			keys = append(keys, it.Shared)
+		}
+	}
+	return keys
+}
+
+// closedToSome reports that this editor can open an entry which another who has the conversation cannot.
+func (c *conversation) closedToSome(k *keyring) bool {
+	if !c.thread.Restricted() {
+		return c.row.Unshown > 0 && len(c.closedTo(k, nil)) > 0
+	}
+	return slices.ContainsFunc(c.thread.Audience.Named, func(editor sealing.Identity) bool {
+		return c.thread.Admits(&k.Trust, editor) && len(c.closedTo(k, &editor)) > 0
+	})
+}
+
+// idOf returns the id under which an audience entry or a share is submitted. Every program that puts it back uses the same.
+func idOf(entry lanternpost.EntryID) string { return fmt.Sprintf("sealed-%x", uint64(entry)) }
+
+// lacking returns the audience entries and shares that a restore has taken.
+func (c *conversation) lacking() []copied {
+	if c.row.Restored.IsZero() || c.outcome() != whole {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.Copies), func(kept copied) bool {
+		return slices.ContainsFunc(c.items, func(it item) bool { return it.ID == kept.ID })
+	})
+}
+
+// lostInRestore returns those to put back. Only the audience entry that stands changes the desk's restriction.
+func (c *conversation) lostInRestore(k *keyring) screens.Submission {
+	s := screens.Submission{Target: screens.Target{ID: c.row.ID, Version: c.row.Version()}}
+	for _, kept := range c.lacking() {
+		m := filing.Message{ID: idOf(kept.ID), Entry: kept.ID, Kind: kept.Kind, Text: kept.Body}
+		if kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial {
+			m.Editors = new(sorted(c.audience(k)))
+		}
+		s.Messages = append(s.Messages, m)
+	}
+	return s
+}

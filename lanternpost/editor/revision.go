@@ -1,0 +1,158 @@
+package editor
+
+// A revision is the next key list, while it is being made. This file has no I/O.
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+)
+
+type revision struct {
+	serial    uint64 // of the list that it follows
+	list      *sealing.List
+	personnel *sealing.Personnel
+	// rekey gives every team a new key, and not only those whose members have changed.
+	rekey bool
+	// wraps are to be stored before it is published, and seeds are those of this editor's own teams.
+	wraps []filing.Wrap
+	seeds []teamSeed
+}
+
+// firstRevision has team 0, with no key and no members.
+func firstRevision() *revision {
+	return &revision{list: &sealing.List{Teams: []sealing.Team{{}}}, personnel: new(sealing.Personnel), rekey: true}
+}
+
+// following returns a revision that changes nothing yet.
+func following(e edition) (*revision, error) {
+	list, err := sealing.ParseList(e.List)
+	if err != nil {
+		return nil, err
+	}
+	personnel, err := sealing.ParsePersonnel(e.Personnel, list)
+	return &revision{serial: e.Serial, list: list, personnel: personnel}, err
+}
+
+func (r *revision) present() []sealing.Person { return present(r.list, r.personnel) }
+
+// setTeams lists a key with these teams, or with none as former.
+func (r *revision) setTeams(key sealing.Identity, teams []uint16) {
+	listed := sealing.Listed{Fingerprint: key.Fingerprint(), Teams: teams}
+	r.list.Editors = slices.DeleteFunc(r.list.Editors, func(e sealing.Listed) bool { return e.Fingerprint == listed.Fingerprint })
+	r.list.Editors = append(r.list.Editors, listed)
+}
+
+func (r *revision) teamsOf(key sealing.Identity) []uint16 {
+	listed, _ := r.list.Editor(key.Fingerprint())
+	return slices.Clone(listed.Teams)
+}
+
+// add enrols an editor in some teams.
+func (r *revision) add(editor sealing.Person, teams []uint16) {
+	r.personnel.Editors = slices.DeleteFunc(r.personnel.Editors, func(e sealing.Person) bool { return e.Identity == editor.Identity })
+	r.personnel.Editors = append(r.personnel.Editors, editor)
+	r.setTeams(editor.Identity, teams)
+}
+
+// setTeam makes a team or changes its members. With none it ends the team, whose number is never used again.
+func (r *revision) setTeam(name string, members []sealing.Person) {
+	i := slices.IndexFunc(r.list.Teams, func(t sealing.Team) bool { return t.Name == name && t.Number != 0 })
+	if i < 0 {
+		i = len(r.list.Teams)
+		team := sealing.Team{Number: 1, Name: name}
+		for _, key := range r.personnel.Keys {
+			team.Number = max(team.Number, key.Team+1)
+		}
+		r.list.Teams = append(r.list.Teams, team)
+	}
+	number := r.list.Teams[i].Number
+	for _, editor := range r.present() {
+		teams := slices.DeleteFunc(r.teamsOf(editor.Identity), func(t uint16) bool { return t == number })
+		if slices.Contains(members, editor) {
+			teams = append(teams, number)
+		}
+		r.setTeams(editor.Identity, teams)
+	}
+	if len(members) == 0 {
+		r.list.Teams = slices.Delete(r.list.Teams, i, i+1)
+	}
+}
+
+// remove makes an editor former, and ends the teams that had no other member: sources must not be offered those.
+func (r *revision) remove(editor sealing.Person) {
+	teams := r.teamsOf(editor.Identity)
+	r.setTeams(editor.Identity, nil)
+	r.list.Teams = slices.DeleteFunc(r.list.Teams, func(t sealing.Team) bool {
+		return t.Number != 0 && slices.Contains(teams, t.Number) && len(r.members(t.Number)) == 0
+	})
+}
+
+func (r *revision) members(team uint16) []sealing.Person {
+	return slices.DeleteFunc(r.present(), func(e sealing.Person) bool { return !r.list.Member(e.Identity.Fingerprint(), team) })
+}
+
+func (r *revision) wrap(address wick.Address, seed sealing.Seed, to sealing.Identity) error {
+	w, err := wrapTo(address, seed, to)
+	r.wraps = append(r.wraps, w)
+	return err
+}
+
+func wrapTo(address [32]byte, seed sealing.Seed, to sealing.Identity) (filing.Wrap, error) {
+	sealed, err := sealing.WrapTeam(address, seed, to)
+	return filing.Wrap{Key: seed.Keys().Identity().Key().ID(), To: to.Fingerprint(), Sealed: sealed}, err
+}
+
+// rotate gives a team a new key, unless it has one that was made for these very members.
+func (r *revision) rotate(t *sealing.Trust, team *sealing.Team, me sealing.Identity) error {
+	recipients := []sealing.Identity{t.Recovery}
+	var members []sealing.Fingerprint
+	for _, editor := range r.members(team.Number) {
+		recipients = append(recipients, editor.Identity)
+		members = append(members, editor.Identity.Fingerprint())
+	}
+	fits := func(k sealing.TeamKey) bool { return k.Key == team.Key && slices.Equal(k.Members, members) }
+	if !r.rekey && slices.ContainsFunc(r.personnel.Keys, fits) {
+		return nil
+	}
+	seed := newTeamSeed(team.Number)
+	team.Key = seed.Keys().Identity().Key()
+	r.personnel.Keys = append(r.personnel.Keys, sealing.TeamKey{Team: team.Number, Key: team.Key, Members: members})
+	if slices.Contains(recipients, me) {
+		r.seeds = append(r.seeds, teamSeed{team.Key.ID(), seed})
+	}
+	for _, to := range recipients {
+		if err := r.wrap(t.Address, seed, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sign completes the revision.
+func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e edition, err error) {
+	for i := range r.list.Teams {
+		if err := r.rotate(t, &r.list.Teams[i], me); err != nil {
+			return e, err
+		}
+	}
+	for _, editor := range r.personnel.Editors { // the oldest former ones make way
+		if len(r.list.Editors) > sealing.MaxEditors {
+			r.list.Editors = slices.DeleteFunc(r.list.Editors, func(e sealing.Listed) bool {
+				return len(e.Teams) == 0 && e.Fingerprint == editor.Identity.Fingerprint()
+			})
+		}
+	}
+	e = edition{Serial: r.serial + 1, Personnel: r.personnel.Marshal(), Recovery: t.Recovery}
+	r.list.Address = t.Address
+	r.list.Expires = t.Began.Add(sealing.ListLife)
+	r.list.Personnel = sha256.Sum256(e.Personnel)
+	e.List, err = r.list.Marshal()
+	if err == nil {
+		e.Signed = wick.SignDelegated(s.signer(), e.Serial, e.List)
+	}
+	return e, err
+}

@@ -1,0 +1,218 @@
+package editor
+
+// The safe's side of a recovery. It has no I/O, and believes nothing of a request that is not signed.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/search"
+)
+
+// A Safe answers requests with the recovery key.
+type Safe struct {
+	// Keys are the recovery key, and any that it has replaced.
+	Keys []sealing.Seed
+	// Enrolment is the public key that must have signed the request's list.
+	Enrolment [32]byte
+	// Code is from the screen of the editor who asks.
+	Code string
+	// HandOver also gives that editor the conversations that were sealed to others, and makes them their only reader.
+	//
+	// It recovers a conversation whose audience has all gone; there is no gain to measure. It is off because it overrides a
+	// source's choice, or a restriction. Set it once a run without has shown what it would give. See journal/editors-program.md.
+	HandOver bool
+	Now      time.Time
+}
+
+// A Report says what an answer gives.
+type Report struct {
+	Editor   string
+	TeamKeys int
+	// Given and Withheld have a line for each conversation.
+	Given, Withheld []string
+}
+
+// A recovery is the work on one request.
+type recovery struct {
+	sealing.Trust
+	handOver bool
+	me       *sealing.Keys
+	keys     map[sealing.KeyID]*sealing.Keys // the teams', and earlier recovery keys
+	editor   sealing.Person
+	theirs   map[sealing.KeyID]bool // the keys of that editor's teams, and those that their account has had
+	answer   answer
+	report   Report
+}
+
+// Answer returns the file that answers a request.
+func (s Safe) Answer(file []byte) ([]byte, Report, error) {
+	var asked request
+	if err := decode(file, &asked, &asked.Format, requestFormat); err != nil {
+		return nil, Report{}, err
+	}
+	r, err := s.check(asked)
+	if err == nil {
+		err = r.rewrap(asked.Wraps)
+	}
+	if err != nil {
+		return nil, Report{}, err
+	}
+	for _, c := range asked.Conversations {
+		r.recover(c)
+	}
+	return encoded(r.answer), r.report, nil
+}
+
+func (s Safe) check(asked request) (r *recovery, err error) {
+	signed, err := directory.ParseCharter(asked.List)
+	if err != nil || signed.Address != s.Enrolment {
+		return nil, errors.New("the request's key list is not signed by that enrolment key: check the key against the masthead's file")
+	}
+	r = &recovery{handOver: s.HandOver, keys: map[sealing.KeyID]*sealing.Keys{}, answer: answer{Format: answerFormat, Editor: asked.Editor}}
+	r.List, err = sealing.ParseList(signed.Card)
+	if err == nil {
+		r.Personnel, err = sealing.ParsePersonnel(asked.Personnel, r.List)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.Address = r.List.Address
+	r.Recovery = asked.Recovery
+	r.Converted = asked.Converted
+	r.Began = s.Now
+	for _, seed := range s.Keys {
+		keys := seed.Keys()
+		r.keys[keys.Identity().Key().ID()] = keys
+	}
+	r.me = r.keys[asked.Recovery.Key().ID()]
+	r.editor, _ = r.Personnel.Person(asked.Editor.Fingerprint())
+	r.report.Editor = r.editor.Name
+	r.theirs = map[sealing.KeyID]bool{}
+	for _, person := range r.Personnel.Editors {
+		r.theirs[person.Identity.Key().ID()] = person.Account == r.editor.Account
+	}
+	switch {
+	case r.me == nil || r.me.Identity() != asked.Recovery:
+		return nil, errors.New("that is not the recovery key that the newsroom's masthead names: give that one too")
+	case !r.InDate():
+		return nil, fmt.Errorf("the request's key list lasts until %s, and is not in date by this computer's clock: set the clock, or make a new request", r.List.Expires.Format(time.DateOnly))
+	case !r.List.Member(asked.Editor.Fingerprint(), 0):
+		return nil, errors.New("the request is from a key that is not enrolled: enrol it first")
+	case !sameCode(s.Code, codeOf(r.Address, asked.Editor, r.editor.Account)):
+		return nil, errors.New("that is not the code of the editor who made the request: read it again from their own screen")
+	}
+	return r, nil
+}
+
+// rewrap opens every team's seed, and gives the editor those of their own teams.
+func (r *recovery) rewrap(wraps []filing.Wrap) error {
+	safes := map[sealing.Fingerprint]*sealing.Keys{}
+	for _, keys := range r.keys {
+		safes[keys.Identity().Fingerprint()] = keys
+	}
+	for _, key := range r.Personnel.Keys {
+		id := key.Key.ID()
+		for _, w := range wraps {
+			if w.Key != id || safes[w.To] == nil || r.keys[id] != nil {
+				continue
+			}
+			seed, err := safes[w.To].UnwrapTeam(r.Address, key.Key, w.Sealed)
+			if err != nil {
+				continue
+			}
+			r.keys[id] = seed.Keys()
+			if r.member(teamOf(seed)) {
+				r.theirs[id] = true
+				given, err := wrapTo(r.Address, seed, r.editor.Identity)
+				if err != nil {
+					return err
+				}
+				r.answer.Wraps = append(r.answer.Wraps, given)
+			}
+		}
+	}
+	r.report.TeamKeys = len(r.answer.Wraps)
+	return nil
+}
+
+func (r *recovery) member(team uint16) bool {
+	return r.List.Member(r.editor.Identity.Fingerprint(), team)
+}
+
+// recover answers for one conversation.
+func (r *recovery) recover(c requested) {
+	thread := sealing.NewThread(r.me, sealing.Recovery, c.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
+	due, others := r.open(thread, c.Entries)
+	named, replaced := renamed(&r.Trust, &thread.State, r.editor)
+	admitted := thread.Admits(&r.Trust, r.editor.Identity)
+	line := fmt.Sprintf("%s (%s): %d entries", search.Nickname(lanternpost.ID(thread.Anchor)), c.ID, len(due)+len(others))
+	var messages []filing.Message
+	switch {
+	case len(others) == 0 && !thread.AudienceMissing() && admitted:
+	case len(others) == 0 && !thread.AudienceMissing() && replaced:
+		line += "; the new key takes the place of the old one"
+		messages = append(messages, audienceMessage(named))
+	case r.handOver:
+		line += "; HANDED OVER from others"
+		due = append(due, others...)
+		messages = append(messages, audienceMessage([]sealing.Person{r.editor}))
+		if !r.member(thread.Team) {
+			thread.Team = 0
+		}
+	default:
+		r.report.Withheld = append(r.report.Withheld, line)
+		return
+	}
+	b := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: append(messages, shareMessages(due)...)}}
+	if len(b.Messages) == 0 {
+		return
+	}
+	if err := b.seal(&r.Trust, r.me, thread); err != nil { // a source's bad key costs only its own conversation
+		r.report.Withheld = append(r.report.Withheld, line+"; "+err.Error())
+		return
+	}
+	r.answer.Conversations = append(r.answer.Conversations, answered{c.ID, b.Messages})
+	r.report.Given = append(r.report.Given, line)
+}
+
+// open returns the keys of the entries that their writers meant for this editor, and those of the rest. It goes by each
+// entry's signed recipients, since whoever asks could leave out audience entries, or sign one of their own.
+func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (due, others []sealing.Shared) {
+	var opened []sealing.Opened
+	var shared []byte                   // what colleagues have shared with this editor
+	serials := map[uint32]bool{0: true} // of the audiences in which the source has counted this editor
+	for _, e := range entries {
+		o := thread.Open(&r.Trust, e)
+		switch {
+		case o.Key == sealing.EntryKey{} || e.Kind == sealing.KindAudience:
+		case e.Kind != sealing.KindShare:
+			opened = append(opened, o)
+			serials[o.Serial] = serials[o.Serial] || e.Kind.FromSource() && r.addressed(o)
+		case r.addressed(o):
+			shared = append(shared, o.Text...)
+		}
+	}
+	for _, o := range opened {
+		// While the list has expired, or all who were named have gone, a source seals to the safe alone.
+		meant := o.Verdict == sealing.Verified && len(o.Recipients) == 1 && serials[o.Serial] && r.member(o.Team)
+		if meant || r.addressed(o) || bytes.Contains(shared, o.Key[:]) {
+			due = append(due, o.Shared)
+		} else {
+			others = append(others, o.Shared)
+		}
+	}
+	return due, others
+}
+
+func (r *recovery) addressed(o sealing.Opened) bool {
+	return slices.ContainsFunc(o.Recipients, func(id sealing.KeyID) bool { return r.theirs[id] })
+}

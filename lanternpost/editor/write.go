@@ -1,0 +1,201 @@
+package editor
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
+)
+
+var errPlain = conflict(`This conversation is from before sealing, and its source has no key yet, so the desks can read a reply. To send it all the same, add "plain": true.`)
+
+// Submit seals messages, and has a desk file them. That is one call, unless the index is behind.
+func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, error) {
+	if len(s.Messages) > filing.MaxBatch {
+		return nil, worded(http.StatusBadRequest, filing.ErrLargeBatch)
+	}
+	return p.write(ctx, s.Target, p.backlog.vouchesFor(s.ID), func(k *keyring, c *conversation) (batch, error) {
+		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages)}}
+		if !c.plain(k) || slices.ContainsFunc(s.Messages, func(m filing.Message) bool { return m.Note }) {
+			return b, p.checkWriter(k, c)
+		}
+		b.Plain = true
+		if !s.Plain {
+			return b, errPlain
+		}
+		return b, nil
+	})
+}
+
+// A batch is some messages on their way to a desk.
+type batch struct {
+	screens.Submission
+	sealed []sealing.Sealed
+}
+
+func kindOf(m filing.Message) lanternpost.Kind {
+	if m.Note {
+		return lanternpost.Note
+	}
+	return cmp.Or(m.Kind, lanternpost.FromEditor)
+}
+
+// write seals the batch that draft returns, unless that is Plain, and submits it. If the index is trusted, the conversation
+// is fetched only if that fails without.
+func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, draft func(*keyring, *conversation) (batch, error)) ([]int, error) {
+	if _, err := p.reader(ctx); err != nil {
+		return nil, err
+	}
+	held, release := p.hold(t.ID)
+	defer release()
+	if err := held.writing.take(ctx); err != nil {
+		return nil, err
+	}
+	defer held.writing.give()
+	var b batch
+	seal := func(c *conversation) (err error) {
+		k := p.keyring.Load()
+		if !c.listed {
+			return screens.ErrNoPage
+		}
+		b, err = draft(k, c)
+		if err := cmp.Or(c.check(t), err); err != nil || b.Plain {
+			return err
+		}
+		return b.seal(&k.Trust, p.me, c.thread)
+	}
+	var err error
+	if trusted {
+		err = p.with(t.ID, seal)
+	}
+	if !trusted || err != nil {
+		err = p.catchUp(ctx, t.ID)
+		if err == nil {
+			err = p.with(t.ID, seal)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	positions, err := p.submitInBatches(ctx, b.Submission)
+	p.with(t.ID, func(c *conversation) error { // it is held, and so need not be read
+		c.filed(p.keyring.Load(), b, positions)
+		return nil
+	})
+	return positions, err
+}
+
+// seal puts a sealed body in the place of each message's text.
+func (b *batch) seal(t *sealing.Trust, me *sealing.Keys, thread *sealing.Thread) (err error) {
+	plain := make([]sealing.Entry, len(b.Messages))
+	for i, m := range b.Messages {
+		kind := kinds[kindOf(m)]
+		plain[i] = sealing.Entry{ID: me.EntryID(b.ID, kind, m.ID, m.Text), Kind: kind, Body: m.Text}
+	}
+	b.sealed, err = thread.Seal(t, plain...)
+	for i, s := range b.sealed {
+		m := &b.Messages[i]
+		m.Entry = lanternpost.EntryID(s.Entry.ID)
+		m.Text = s.Entry.Body
+		if unshown(m.Kind) {
+			m.ID = idOf(m.Entry)
+		}
+	}
+	return worded(http.StatusConflict, err)
+}
+
+// submitInBatches returns no more positions than there are messages, and with no error no fewer.
+func (p *Program) submitInBatches(ctx context.Context, s screens.Submission) (positions []int, err error) {
+	for some := range slices.Chunk(s.Messages, filing.MaxBatch) {
+		s.Messages = some
+		more, err := p.desks.Submit(ctx, s)
+		positions = append(positions, more[:min(len(more), len(some))]...)
+		if err != nil || len(more) < len(some) {
+			return positions, cmp.Or(err, errSilent)
+		}
+		s.Version = filing.Version{} // an audience entry has changed it
+	}
+	return positions, nil
+}
+
+func (p *Program) submitAll(ctx context.Context, s screens.Submission) error {
+	_, err := p.submitInBatches(ctx, s)
+	return err
+}
+
+// filed notes which of a batch's entries a desk has taken. The next entry follows those, and an audience holds from now, whatever
+// the desk shows later. They become items once they are fetched, since after a retry the desk has an earlier sealing.
+func (c *conversation) filed(k *keyring, b batch, positions []int) {
+	for i, position := range positions[:min(len(positions), len(b.sealed))] {
+		s := b.sealed[i]
+		kind := kindOf(b.Messages[i])
+		fetched := position >= 0 && position < len(c.items) && c.items[position].Name == s.Letter.Name
+		switch {
+		case fetched:
+			continue
+		case unshown(kind):
+			c.thread.Take(&k.Trust, s.Letter)
+			c.keepCopy(copied{kind, b.Messages[i].Entry, s.Letter.Serial, s.Entry.Body})
+			c.touch(len(c.items))
+		default:
+			c.thread.Follow(s.Entry.Kind, s.Letter.Name, s.Letter.Parents)
+		}
+		if c.sent == nil {
+			c.sent = map[int]sealing.Sealed{}
+		}
+		c.sent[position] = s
+	}
+}
+
+// Shown implements [screens.Store].
+func (p *Program) Shown(ctx context.Context, s screens.Shown) error {
+	defer p.refresh(ctx, s.ID)
+	return p.desks.Shown(ctx, s)
+}
+
+// Answering implements [screens.Store].
+func (p *Program) Answering(ctx context.Context, t screens.Target) error {
+	return p.desks.Answering(ctx, t)
+}
+
+// Change makes a restriction first, and then the rest.
+func (p *Program) Change(ctx context.Context, c screens.Change) error {
+	defer p.refresh(ctx, c.ID)
+	if c.Editors == nil {
+		return p.desks.Change(ctx, c)
+	}
+	if err := p.restrict(ctx, c); err != nil || len(c.Acts) == 0 {
+		return err
+	}
+	if err := p.catchUp(ctx, c.ID); err != nil {
+		return err
+	}
+	row := p.index.Row(c.ID)
+	if row == nil {
+		return screens.ErrNoPage
+	}
+	c.Editors = nil
+	c.Version = row.Version()
+	return p.desks.Change(ctx, c)
+}
+
+// Delete implements [screens.Store].
+func (p *Program) Delete(ctx context.Context, t screens.Target) error {
+	defer p.refresh(ctx, t.ID)
+	return p.desks.Delete(ctx, t)
+}
+
+// Bulk implements [screens.Store].
+func (p *Program) Bulk(ctx context.Context, b screens.Bulk) (screens.Tally, error) {
+	var ids []lanternpost.ID
+	for _, pick := range b.Picks {
+		ids = append(ids, pick.ID)
+	}
+	defer p.refresh(ctx, ids...)
+	return p.desks.Bulk(ctx, b)
+}
