@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -123,11 +122,7 @@ func TestASealedDeskFilesBytesAndRefusesTexts(t *testing.T) {
 	bo.want(404, "GET", api, nil)
 	ada.want(200, "GET", "/api/audit", nil, `"action":"restricted","detail":"ada"`)
 	ada.lack("/api/audit", "harbour")
-
-	// The entry that ends the conversation is not on its page, which must still not undo its own mark.
-	ada.want(200, "POST", page+"/file", url.Values{"do": {"unread"}})
-	ada.want(200, "GET", page+"?shown=1", nil)
-	ada.want(200, "GET", api, nil, `"unread":1`)
+	ada.want(200, "GET", api, nil, `"unread":1`) // its page could not show it
 }
 
 func TestADeskListsATeamsConversationToItsMembersAlone(t *testing.T) {

@@ -155,7 +155,7 @@ func TestASearchFindsATipOrSaysThatItMayNot(t *testing.T) {
 
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
-	if h := d.find(over, request, nil, newsroom.Top); !h.missed {
+	if h := d.find(over, request, d.wanted(listRequest{}, nil), newsroom.Top); !h.missed {
 		t.Error("a conversation that could not be read is passed over in silence")
 	}
 }

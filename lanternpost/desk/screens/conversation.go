@@ -67,7 +67,7 @@ type conversationPage struct {
 // pickFor counts only what this page shows, or the editor had read before.
 func (t thread) pickFor(editor string) Pick {
 	known := t.Summary
-	if unread := t.Unread(editor); t.Later() < t.Entries || t.lacksAnyOfLast(unread) {
+	if unread := t.Unread(editor); t.Later() < t.Entries || t.lacksAnyOfLast(unread, unavailable) {
 		known.Arrived -= unread
 	}
 	return PickOf(known)
@@ -97,7 +97,7 @@ func (s *Screens) conversationPage(v *visit) error {
 	}
 	shown := page{Title: p.Nickname(), Data: p}
 	// A success says that the conversation has been read. But a live page takes nothing from a failure, and chat must go on.
-	if !v.live() && p.lacksAnyOfLast(p.Unread(v.editor.ID)) {
+	if !v.live() && p.lacksAnyOfLast(p.Unread(v.editor.ID), unavailable) {
 		shown.Problem.Status = http.StatusServiceUnavailable
 	}
 	return s.render(v, "conversation", shown)
@@ -122,7 +122,7 @@ func (s *Screens) markShown(v *visit, t thread) error {
 		return nil
 	}
 	read := t.Later()
-	if t.lacksAnyOfLast(unread) {
+	if t.lacksAnyOfLast(unread, s.withholds) {
 		if t.Seen {
 			return nil
 		}
@@ -131,13 +131,15 @@ func (s *Screens) markShown(v *visit, t thread) error {
 	return s.store.Shown(v.ctx, Shown{Target{ID: t.ID, Version: t.Version()}, read})
 }
 
-// lacksAnyOfLast reports that one of the source's last few entries may be unavailable.
-func (t thread) lacksAnyOfLast(few int) bool {
+func unavailable(e lanternpost.Entry) bool { return e.Kind == lanternpost.Unavailable }
+
+// lacksAnyOfLast reports that one of the source's last few entries may be lacking.
+func (t thread) lacksAnyOfLast(few int, lacking func(lanternpost.Entry) bool) bool {
 	for _, e := range slices.Backward(t.Items) {
 		switch {
 		case few == 0:
 			return false
-		case e.Kind == lanternpost.Unavailable:
+		case lacking(e):
 			return true
 		case e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload:
 			few--

@@ -156,15 +156,17 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 		return err
 	}
 	// A chat can be 64 MiB, and six times that as JSON, so it is written an entry at a time.
-	addChat := func(name, start, end string, show func(entryJSON) string) error {
+	addChat := func(name, start, between, end string, show func(entryJSON) string) error {
 		file, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Now().UTC()})
 		if err != nil {
 			return err
 		}
 		io.WriteString(file, start) // if this fails, so does the next
+		before := ""
 		for e, err := range s.entries(ctx, view) {
 			if err == nil {
-				_, err = io.WriteString(file, show(s.entryOf(e)))
+				_, err = io.WriteString(file, before+show(s.entryOf(e)))
+				before = between
 			}
 			if err != nil {
 				return err
@@ -175,7 +177,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	}
 	// A document may finish between the two readings. The first decides, so that all parts of the export agree.
 	documents := map[int]entryJSON{}
-	err := addChat("conversation.txt", fmt.Sprintf("%s (%s)\n", view.Nickname(), view.ID), "", func(e entryJSON) string {
+	err := addChat("conversation.txt", fmt.Sprintf("%s (%s)\n", view.Nickname(), view.ID), "", "", func(e entryJSON) string {
 		if e.Document != nil {
 			documents[e.Position] = e
 		}
@@ -186,7 +188,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	}
 	summary, _ := json.MarshalIndent(conversationOf(view.Row, editor), "", "  ") // plain structs always encode
 	start := strings.TrimSuffix(string(summary), "\n}") + ",\n  \"entries\": ["
-	err = addChat("conversation.json", start, "\n  ]\n}", func(e entryJSON) string {
+	err = addChat("conversation.json", start, ",", "\n  ]\n}", func(e entryJSON) string {
 		if first, found := documents[e.Position]; found {
 			return first.listed()
 		}
@@ -225,10 +227,7 @@ func (e entryJSON) when() string {
 // listed returns the entry as a member of a JSON list of all.
 func (e entryJSON) listed() string {
 	text, _ := json.MarshalIndent(e, "    ", "  ") // plain structs always encode
-	if e.Position == 0 {
-		return "\n    " + string(text)
-	}
-	return ",\n    " + string(text)
+	return "\n    " + string(text)
 }
 
 var indent = strings.NewReplacer("\n", "\n    ", "\u2028", "\n    ", "\u2029", "\n    ")

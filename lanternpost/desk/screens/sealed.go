@@ -18,11 +18,13 @@ import (
 func (r *Row) Nickname() string { return search.Nickname(cmp.Or(r.Fingerprint, r.ID)) }
 
 // Link is the address of the conversation's page. It leads to no other source.
-func (r *Row) Link() string {
-	if !r.Pinned() {
-		return "/c/" + r.ID.String()
+func (r *Row) Link() string { return r.target().link() }
+
+func (t Target) link() string {
+	if t.Fingerprint == (lanternpost.ID{}) {
+		return "/c/" + t.ID.String()
 	}
-	return "/c/" + r.ID.String() + "?fingerprint=" + r.Fingerprint.String()
+	return "/c/" + t.ID.String() + "?fingerprint=" + t.Fingerprint.String()
 }
 
 // Pinned reports that the source's key is known.
@@ -36,6 +38,20 @@ func unshown(k lanternpost.Kind) bool { return k == lanternpost.Audience || k ==
 
 // unopened reports that the editors' program has no text for an entry.
 func unopened(v sealing.Verdict) bool { return v == sealing.NoKey || v == sealing.Forged }
+
+// withholds reports that a page does not show what a source has sent, though it may be read later, or elsewhere.
+func (s *Screens) withholds(e lanternpost.Entry) bool {
+	closed := e.Seal == sealing.NoKey || !s.cfg.Program && e.Format != lanternpost.Plain
+	return unavailable(e) || closed && (e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload)
+}
+
+// Names reports that a conversation is restricted to an editor, among others. The editors' program goes by no desk's word for that.
+func (p page) Names(c *Conversation, editor string) bool {
+	if p.Opens() {
+		return slices.Contains(c.Reading.Audience, editor)
+	}
+	return slices.Contains(c.Editors, editor)
+}
 
 func verdict(v sealing.Verdict) state {
 	switch v {

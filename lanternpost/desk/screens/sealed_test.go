@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +21,7 @@ type shelf struct {
 	Store
 	only       Conversation
 	invitation string
+	marked     []int
 }
 
 func (*shelf) Who(context.Context) (Person, error) {
@@ -38,6 +40,11 @@ func (s *shelf) Look(context.Context, Looking) (*Conversation, error) { return &
 func (s *shelf) Invite(context.Context, Invitation) (string, error)   { return s.invitation, nil }
 func (*shelf) People(context.Context) (People, error)                 { return People{}, nil }
 func (*shelf) Submit(context.Context, Submission) ([]int, error)      { return []int{0}, nil }
+
+func (s *shelf) Shown(_ context.Context, shown Shown) error {
+	s.marked = append(s.marked, shown.Read)
+	return nil
+}
 
 func ask(h http.Handler, method, path, body string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
@@ -87,6 +94,33 @@ func TestTheProgramShowsEachVerdictAndNoTextThatItCannotVouchFor(t *testing.T) {
 		if strings.Contains(shown, "PLANTED") || strings.Contains(shown, search.Nickname(store.only.ID)) {
 			t.Errorf("the desk's word is in:\n%s", shown)
 		}
+	}
+}
+
+func TestAPageMarksAsReadOnlyWhatItHasNewlyShown(t *testing.T) {
+	store := &shelf{only: Conversation{
+		Row:   Row{Summary: filing.Summary{ID: lanternpost.ID{1}, Entries: 2, Arrived: 1}},
+		Items: []lanternpost.Entry{{Seal: sealing.NoKey}, {Position: 1, Kind: lanternpost.Audience}},
+	}}
+	s := New(store, Options{Program: true})
+	ask(s, "GET", store.only.Link(), "")
+	store.only.Items[0].Seal = sealing.Verified
+	ask(s, "GET", store.only.Link()+"?shown=0", "")
+	ask(s, "GET", store.only.Link(), "")
+	if !slices.Equal(store.marked, []int{filing.OnlyOpened, 2}) {
+		t.Errorf("it marked %v", store.marked)
+	}
+}
+
+func TestADeskTicksNobodyForTheKeysOfAConversation(t *testing.T) {
+	store := &shelf{only: Conversation{
+		Row:     Row{Summary: filing.Summary{ID: lanternpost.ID{1}, Editors: []string{"ada", "mole"}}},
+		Roster:  Roster{"bo": {ID: "bo", Name: "bo"}, "mole": {ID: "mole", Name: "mole"}},
+		Reading: Reading{Audience: []string{"ada", "bo"}},
+	}}
+	page := ask(New(store, Options{Program: true}), "GET", store.only.Link(), "").Body.String()
+	if !strings.Contains(page, `"bo" checked`) || strings.Contains(page, `"mole" checked`) {
+		t.Error(page)
 	}
 }
 

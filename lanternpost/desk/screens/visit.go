@@ -87,7 +87,7 @@ func (v *visit) conversationPath() string {
 	if v.ID == (lanternpost.ID{}) {
 		return ""
 	}
-	return "/c/" + v.ID.String()
+	return v.link()
 }
 
 func (v *visit) redirect(to string) error {
