@@ -302,7 +302,7 @@ func (w *world) build() {
 		hostList(w.role("relay:1")), hostList(w.role("relay:2")), hostList(w.role("relay:3")), hostList(w.role("gateway")), hostList(w.cell(0)), settings)
 	w.identity, err = age.GenerateX25519Identity()
 	must(err)
-	write(filepath.Join(main, "masthead.toml"), fmt.Sprintf("name = \"The Record\"\nrecipients = [%q]\n", w.identity.Recipient()))
+	write(filepath.Join(main, "masthead.toml"), fmt.Sprintf("name = \"The Record\"\nunsealed_messages = true\nrecipients = [%q]\n", w.identity.Recipient()))
 	sh(main, "wick", "keygen", "--service", root)
 	sh(main, "lanternpost-desk", "masthead", "masthead.toml", root)
 	for c := range w.cells {

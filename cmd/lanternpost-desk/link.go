@@ -49,7 +49,7 @@ func (c linkCmd) writeSite(address string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.Masthead, err)
 		}
-		site.Masthead = masthead
+		site.Masthead = masthead.unsealed()
 	}
 	return site.Write(c.Site)
 }

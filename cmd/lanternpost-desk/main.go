@@ -27,7 +27,8 @@ type commands struct {
 	Check       checkCmd       `cmd:"" help:"Try the desk's file: its keys, its spool, its certificate, its bucket, its mail server and its webhook."`
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
-	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that documents are sealed to. Run it where the root key is."`
+	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that messages and documents are sealed to. Run it where the root key is."`
+	SealStored  sealStoredCmd  `cmd:"" help:"Seal the messages from before the newsroom sealed them."`
 	Link        linkCmd        `cmd:"" help:"Print the link for sources, and write its QR code or a landing page."`
 	Backup      backupCmd      `cmd:"" help:"Save the whole newsroom, while it runs: every cell's spool, and the documents and history in its folder or bucket."`
 	Restore     restoreCmd     `cmd:"" help:"Bring all that back."`
@@ -89,6 +90,9 @@ func (c runCmd) Run(ctx context.Context) error {
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 	if masthead, err := room.Masthead(); !masthead.Seals() {
 		log.Warn("documents are not sealed, so this server can read them: see `lanternpost-desk masthead`", "err", err)
+	}
+	if !room.Sealed() {
+		log.Warn(`messages are not sealed, so this server can read them: see docs/deploy.md, "Sealing an existing newsroom"`)
 	}
 
 	g, running := errgroup.WithContext(ctx)

@@ -10,12 +10,14 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
 )
 
 func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
 	dir := t.TempDir()
 	c := mastheadCmd{Masthead: filepath.Join(dir, "masthead.toml"), Root: filepath.Join(dir, "root.key")}
 	must.Get(intake.NewKey(c.Root))(t)
+	must.Succeed(t, intake.SignCard(c.Root, must.Get(lanternpost.Masthead{}.Marshal())(t)))
 	key := must.Get(age.GenerateX25519Identity())(t)
 	recipients := "recipients = ['" + key.Recipient().String() + "']\n"
 	for text, advice := range map[string]string{

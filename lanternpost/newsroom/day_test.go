@@ -56,11 +56,7 @@ func TestLoadADay(t *testing.T) {
 			http.NotFound(w, r)
 			return
 		}
-		var p conversation.Page
-		for position, text := range c.Texts() {
-			p.Runs = append(p.Runs, conversation.Run{Kind: lanternpost.Kind(position % 2), Seq: position / 2, Texts: [][]byte{text}})
-		}
-		sealed := new(format.DocumentKey(c.Key())).Seal(0, p.Encode())
+		sealed := segmentOf(c)
 		w.Write(binary.BigEndian.AppendUint32(sealed, crc32.ChecksumIEEE(sealed)))
 	}))
 	defer bucket.Close()
@@ -69,12 +65,21 @@ func TestLoadADay(t *testing.T) {
 	io.Copy(io.Discard, os.Stdin)
 }
 
+func segmentOf(c yesterday.Conversation) []byte {
+	var p conversation.Page
+	for position, text := range c.Texts() {
+		p.Runs = append(p.Runs, conversation.Run{Kind: lanternpost.Kind(position % 2), Seq: position / 2, Texts: [][]byte{text}})
+	}
+	return new(format.DocumentKey(c.Key())).Seal(0, p.Encode())
+}
+
 // endedSession returns a conversation as its vault has it.
 func endedSession(c yesterday.Conversation, active time.Time) vault.Session {
 	own, id := c.IDs()
 	h := head{Stage: conversation.Live, Key: c.Key(), Sharp: DayOf(active), Stamped: DayOf(active), Segments: []conversation.Segment{{End: c.Length()}}}
 	h.Summary = Summary{ID: own, Opened: active.Add(-time.Hour), Active: active, Entries: c.Length(), Over: true}
 	h.Lookup = own
+	h.PlainEnd = h.Entries
 	h.Session = id
 	h.Sent = []format.Span{{First: 1 << 60, Count: 1}}
 	h.Count = [4]int{(h.Entries + 1) / 2, h.Entries / 2}
@@ -95,7 +100,7 @@ func endedSession(c yesterday.Conversation, active time.Time) vault.Session {
 }
 
 // loadDay returns the conversation that has each name in the archive.
-func loadDay(t *testing.T, spool *replica.Replica, count int) map[string]yesterday.Conversation {
+func loadDay(t testing.TB, spool *replica.Replica, count int) map[string]yesterday.Conversation {
 	var ops []replica.Op
 	size := 0
 	flush := func() {

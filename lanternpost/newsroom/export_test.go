@@ -22,3 +22,9 @@ func (n *Newsroom) TurnWithOldRatchet(name string) (conversation.Ratchet, error)
 	old := conversation.Ratchet{Period: conversation.PeriodOf(n.clock().Add(-7 * day))}
 	return old, n.turnRatchets(n.ctx, []conversation.Ratchets{{name: old}})
 }
+
+// These make a day's conversations.
+var (
+	LoadDay   = loadDay
+	SegmentOf = segmentOf
+)

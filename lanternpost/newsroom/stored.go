@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// A cell is asked for so many conversations at a time, and works on so many at once.
-	storedPerBatch = 256
-	storedAtOnce   = 16
+	// A cell is asked for so many conversations at a time, and works on so many at once, since each waits for two commits.
+	storedPerBatch = 2048
+	storedAtOnce   = 128
 	// storedTries is how often a conversation is begun again, if it is folded or restricted meanwhile.
 	storedTries = 5
 )

@@ -121,6 +121,7 @@ func buildCheckout(t *testing.T, source string) string {
 	dist := filepath.Join(checkout, "dist", "linux-"+runtime.GOARCH)
 	shell(t, source, fmt.Sprintf(`
 		go build -o %[2]s/ ./cmd/wick ./cmd/wick-node ./cmd/lanternpost-desk ./cmd/lanternpost-page
+		[ ! -e cmd/lanternpost-editor ] || go build -o %[2]s/ ./cmd/lanternpost-editor
 		GOOS=js GOARCH=wasm GOFLAGS=-trimpath go build -o %[2]s/lanternpost.wasm ./cmd/lanternpost-wasm
 		cp "$(go env GOROOT)/lib/wasm/wasm_exec.js" %[2]s/
 		[ -e %[1]s/dist/linux-amd64 ] || ln -s %[2]s %[1]s/dist/linux-amd64
@@ -138,7 +139,7 @@ func followApart(t *testing.T, checkout string) {
 // shell runs a script that must succeed, and returns what it prints.
 func shell(t *testing.T, dir, script string) string {
 	t.Helper()
-	cmd := exec.Command("sh", "-ec", script)
+	cmd := exec.Command("sh", "-ec", "alias lanternpost-editor=typing\n"+script)
 	cmd.Dir = dir
 	out, err := cmd.CombinedOutput()
 	if err != nil {
@@ -195,7 +196,9 @@ func followGuide(t *testing.T, checkout string) {
 	t.Log(shell(t, checkout, "set -x\n"+m.steps))
 	first := must.Get(wick.LoadNetwork(folder + "/network.toml"))(t)
 	checkMonitoring(t, func() map[string]string { return scrape(t) })
+	program := joinProgram(t)
 	sendDocument(t, first, 1)
+	readNames(t, program, "verified")
 	m.follow(t, "See the desks' state", 1, "")
 
 	do(t, `
@@ -253,6 +256,7 @@ func followGuide(t *testing.T, checkout string) {
 	must.Get(bucket.PutObject("tips2", "mark/0", mark.Metadata, mark.Contents, mark.Size, nil))(t)
 	sendDocument(t, first, 3)
 	openDocuments(t, "desk2", 3)
+	readNames(t, rejoinProgram(t, "desk2"), "verified verified verified")
 
 	m.follow(t, "Cells", 1, "desk5 desk1 desk2 desk4")
 	m.follow(t, "Cells", 2, "desk5")
@@ -263,7 +267,8 @@ func followGuide(t *testing.T, checkout string) {
 	do(t, "head -c -$(wc -c <~/cell1/stanza.toml) hosts.toml >rest && mv rest hosts.toml")
 	m.follow(t, "Cells", 1, "desk1 desk2 desk4")
 	checkMistakes(t)
-	delete(m.blocks, "Three sites") // see TestALostSiteIsReplaced
+	delete(m.blocks, "Three sites")                  // see TestALostSiteIsReplaced
+	delete(m.blocks, "Sealing an existing newsroom") // see TestUpgradeByTheGuide
 	for heading, left := range m.blocks {
 		if len(left) > 0 {
 			t.Errorf("%d blocks under %q have not been run", len(left), heading)
@@ -319,19 +324,24 @@ func openDocuments(t *testing.T, desk string, want int) {
 
 // signIn makes an account, and returns a way to ask the desk's API.
 func signIn(t *testing.T, host string) (get func(route string) []byte) {
+	name := "e" + strings.ToLower(rand.Text()[:8]) // a name begins with a letter
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	invitation := do(t, "ssh root@"+host+" lanternpost-desk invite /etc/wick/desk.toml "+name+" 2>/dev/null")
+	return join(t, client, name, invitation, "https://"+host+":8443")
+}
+
+// join takes up an invitation, and signs in at a desk or at an editor's program.
+func join(t *testing.T, client *http.Client, name, invitation, server string) (get func(route string) []byte) {
 	const (
 		passphrase = "four unrelated words here"
 		secret     = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
 	)
-	name := "e" + strings.ToLower(rand.Text()[:8]) // a name begins with a letter
 	code := func(ahead time.Duration) string { return must.Get(totp.GenerateCode(secret, time.Now().Add(ahead)))(t) }
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
-	invitation := do(t, "ssh root@"+host+" lanternpost-desk invite /etc/wick/desk.toml "+name+" 2>/dev/null")
 	must.Get(client.PostForm(strings.TrimSpace(invitation), url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {code(0)}}))(t).Body.Close()
 
 	var login struct{ Token string }
 	ask := func(method, route, body string) []byte {
-		request := must.Get(http.NewRequest(method, "https://"+host+":8443/api/"+route, strings.NewReader(body)))(t)
+		request := must.Get(http.NewRequest(method, server+"/api/"+route, strings.NewReader(body)))(t)
 		request.Header.Set("Authorization", "Bearer "+login.Token)
 		response := must.Get(client.Do(request))(t)
 		defer response.Body.Close()

@@ -178,6 +178,7 @@ func (f *folder) finish(plan *netplan.Plan, out io.Writer) error {
 		return err
 	}
 	f.warnOfSites(out)
+	f.warnIfUnsealed(out)
 	if len(f.hosts.Guests) > 0 {
 		fmt.Fprintf(out, "Send %s to the other organisations, and %s too to those that run an authority.\n", netplan.NetworkFile, netplan.RosterFile)
 	}

@@ -79,6 +79,14 @@ func (f *folder) certifyDesks(root string) error {
 	return keyfile.RequireList(f.path(serviceFile), time.Now())
 }
 
+// warnIfUnsealed goes by the delegate, which a masthead has only if it seals messages.
+func (f *folder) warnIfUnsealed(out io.Writer) {
+	keys, err := keyfile.Load(f.path(serviceFile))
+	if err == nil && keys.Charter.Delegate == [32]byte{} {
+		fmt.Fprintln(out, `Messages are NOT sealed, so whoever takes a desk can read them. See docs/deploy.md, "Sealing an existing newsroom".`)
+	}
+}
+
 // signDesks has the root certify the desks, and no longer those that have left this folder's list.
 func (f *folder) signDesks(root string, desks []*machine) error {
 	keys, err := keyfile.LoadRoot(root)

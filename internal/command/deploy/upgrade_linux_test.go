@@ -69,4 +69,14 @@ func followUpgrade(t *testing.T, checkout string) {
 	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 1)
 	openDocuments(t, "desk3", 2)
 	wantSaid(do(t, "sh install.sh desk1.example.org"), "needs no restart")
+
+	sealing := readManual(t).blocks["Sealing an existing newsroom"]
+	wantSaid(do(t, "set -x\n"+sealing[0]+sealing[1]), "sources are told that they were not until")
+	program := rejoinProgram(t, "desk1")
+	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 2)
+	readNames(t, program, "verified plain plain")
+	wantSaid(do(t, sealing[2]), "Conversations sealed: 2.")
+	do(t, "rm ~/.lanternpost-editor/index")
+	readNames(t, rejoinProgram(t, "desk2"), "verified stored stored")
+	openDocuments(t, "desk3", 3)
 }

@@ -52,3 +52,34 @@ func TestAGatewayBringsBackARevocationThoughTheAuthorityHasSignedSince(t *testin
 	w.authorities[1].remind(w.now, old.Bulletin())
 	w.until("the revocation is published", 5*time.Second, func() bool { return w.view.Charter(root.Address()).Revocations == 1 })
 }
+
+func TestADelegatesCharterIsPublishedWhileItsServiceNamesIt(t *testing.T) {
+	root := rootkey.New([32]byte{1})
+	delegate := rootkey.New([32]byte{2})
+	stranger := rootkey.New([32]byte{3})
+	list := delegate.Charter(0, 5, []byte("a list"))
+	w := newWorld(t, 1, 3, 2)
+	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
+	published := func() bool { return w.view.Charter(delegate.Address()).Signed == list.Signed }
+	for _, a := range w.authorities {
+		w.boot(a)
+		a.takeCharter(root.Sign(charter.Charter{Serial: 1, Delegate: delegate.Address()}))
+	}
+	w.authorities[0].takeCharter(list)
+	w.until("it is published", 10*time.Second, published)
+
+	for _, a := range w.authorities {
+		w.boot(a)
+		for range 200 {
+			a.takeCharter(delegate.Charter(0, 4, nil))
+			a.takeCharter(delegate.Charter(1, 6, nil))
+			a.takeCharter(stranger.Charter(0, 1, nil))
+			w.run(100 * time.Millisecond)
+			if !published() || len(w.view.Charters()) != 2 {
+				t.Fatalf("the view has %v", w.view.Charters().List())
+			}
+		}
+	}
+	w.authorities[0].takeCharter(root.Sign(charter.Charter{Serial: 2, Delegate: [32]byte{4}}))
+	w.until("it is dropped", 10*time.Second, func() bool { return len(w.view.Charters()) == 1 })
+}

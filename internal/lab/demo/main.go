@@ -129,7 +129,7 @@ func (d *demo) signMasthead() error {
 	if err != nil {
 		return err
 	}
-	masthead := fmt.Sprintf("name = 'The Daily Example'\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
+	masthead := fmt.Sprintf("name = 'The Daily Example'\nunsealed_messages = true\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
 	err = errors.Join(
 		os.WriteFile(d.path(documentsKey), []byte(key.String()+"\n"), 0o600),
 		os.WriteFile(d.path("masthead.toml"), []byte(masthead), 0o600),

@@ -88,7 +88,7 @@ func (s *Step) SealRecords(from Storing, sealer Sealer) (Storing, error) {
 	s.dirty = true
 	next := Storing{Waiting: from.Waiting}
 	written := 0
-	for _, key := range s.keysToSeal(from.After) {
+	for i, key := range s.keysToSeal(from.After) {
 		stored, waiting, err := s.sealRecord(key, sealer)
 		switch {
 		case err != nil:
@@ -100,9 +100,10 @@ func (s *Step) SealRecords(from Storing, sealer Sealer) (Storing, error) {
 		case stored != nil:
 			s.tx.Put(key, stored)
 		}
-		next = Storing{key, next.Waiting || waiting}
+		next.Waiting = next.Waiting || waiting
 		written += len(stored)
-		if written >= bytesPerStoring {
+		if written >= bytesPerStoring || i+1 == recordsPerStoring {
+			next.After = key
 			break
 		}
 	}
@@ -111,12 +112,12 @@ func (s *Step) SealRecords(from Storing, sealer Sealer) (Storing, error) {
 
 func (s *Step) keysToSeal(after string) (keys []string) {
 	for _, table := range []string{DocumentTable, IDTable, LogTable} { // in the order of their keys
-		switch {
-		case len(keys) > 0:
+		switch room := recordsPerStoring - len(keys); {
+		case room == 0:
 		case strings.HasPrefix(after, table):
-			keys = s.tx.KeysAfter(table, after, recordsPerStoring)
+			keys = append(keys, s.tx.KeysAfter(table, after, room)...)
 		case after < table:
-			keys = s.tx.KeysAfter(table, "", recordsPerStoring)
+			keys = append(keys, s.tx.KeysAfter(table, "", room)...)
 		}
 	}
 	return keys
