@@ -46,6 +46,8 @@ var namingAttacks = []Attack{
 	namingAttack("flicker", "the service changes its era for so short a time that only some gateways publish it", flicker),
 	namingAttack("timing", "the service fires volleys, and times each gateway's work", timeGateways),
 	namingAttack("casting-vote", "the service and one authority list an intake node at one gateway at a time", castVote),
+	namingAttack("list-flicker", "the service replaces a key list so soon that only some gateways publish it", flickerLists),
+	namingAttack("list-vote", "the service and one authority show each gateway a key list of its own", castVoteOnLists),
 }
 
 func namingAttack(name, title string, play func(testnet.T) []Finding) Attack {
@@ -271,6 +273,32 @@ type flash struct {
 	messages  map[session.ID]int
 }
 
+// refill is the fewest messages that count as one.
+const refill = 4
+
+func (f flash) publishers() (gateways int) {
+	for _, published := range f.published {
+		gateways += count(published)
+	}
+	return gateways
+}
+
+// watchGateways has the service be a source at each gateway, and tells of every view that it is given there.
+func (s *spy) watchGateways(seen func(g int, v *directory.View)) {
+	for g, gateway := range s.gateways {
+		c, _ := s.greet(g, nil)
+		follower := directory.NewFollower(s.service.Net.Network)
+		updates := update.NewReader(s.service.Net.Network)
+		go func() {
+			for _, body, err := c.Receive(); err == nil; _, body, err = c.Receive() {
+				told, _ := updates.Read(body)
+				follower.Hear(time.Now(), gateway.Identity, told)
+				seen(g, follower.View())
+			}
+		}()
+	}
+}
+
 // flicker reports another era for about as long as a gateway waits before an edition. Gateways are at
 // different distances from the authorities, so only some publish it, and their sources send a refill.
 func flicker(t testnet.T) []Finding {
@@ -299,20 +327,11 @@ func flicker(t testnet.T) []Finding {
 		defer mu.Unlock()
 		now.messages[id]++
 	})
-	for g, gateway := range s.gateways { // it is itself a source at each
-		c, _ := s.greet(g, nil)
-		follower := directory.NewFollower(s.service.Net.Network)
-		updates := update.NewReader(s.service.Net.Network)
-		go func() {
-			for _, body, err := c.Receive(); err == nil; _, body, err = c.Receive() {
-				told, _ := updates.Read(body)
-				follower.Hear(time.Now(), gateway.Identity, told)
-				mu.Lock()
-				now.published[g] = now.published[g] || follower.View().Cell(s.service.Address, 0).Era == 2
-				mu.Unlock()
-			}
-		}()
-	}
+	s.watchGateways(func(g int, v *directory.View) {
+		mu.Lock()
+		defer mu.Unlock()
+		now.published[g] = now.published[g] || v.Cell(s.service.Address, 0).Era == 2
+	})
 	var flashes []flash
 	for range 1 + rounds {
 		time.Sleep(watch)
@@ -320,15 +339,14 @@ func flicker(t testnet.T) []Finding {
 		flashes = append(flashes, now)
 		now = flash{messages: map[session.ID]int{}}
 		mu.Unlock()
-		publishers := 0
-		for _, published := range flashes[len(flashes)-1].published {
-			publishers += count(published)
-		}
+		publishers := flashes[len(flashes)-1].publishers()
 		lasts.Add(int64(2 * (4 - publishers))) // it learns most when about four publish
 		beats.Store(2)
 	}
-	flashes = flashes[1:] // the change of node was itself a new era
+	return scoreFlashes(all, flashes[1:]) // the change of node was itself a new era
+}
 
+func scoreFlashes(all []*quarry, flashes []flash) []Finding {
 	// The control takes each session's gateways from the next one's messages.
 	other := func(q *quarry) []int { return bestFit(flashes, all[(slices.Index(all, q)+1)%len(all)].keys.id) }
 	return []Finding{
@@ -339,7 +357,6 @@ func flicker(t testnet.T) []Finding {
 
 // bestFit returns the pair of gateways whose editions best explain when a session sent a refill.
 func bestFit(flashes []flash, id session.ID) (best []int) {
-	const refill = 4 // messages
 	fewest := len(flashes) + 1
 	for b := range spiedGateways {
 		for a := range b {

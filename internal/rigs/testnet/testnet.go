@@ -54,6 +54,8 @@ type Options struct {
 	// listener what Lie makes of the truth. Lie may change both entries and keys.
 	Liars int
 	Lie   func(to link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor)
+	// Show, if Lie is set too, gives one more charter to sign for a listener, or nil.
+	Show func(to link.Key) *charter.Charter
 
 	// Intakes nodes of Service are put on the roster, for the test to run: so many in each
 	// of its Cells, or in one if that is zero. They are in the order of their cells.
@@ -197,7 +199,7 @@ func New(dir string, o Options) (*Net, error) {
 		}
 		if i >= o.Authorities-o.Liars {
 			nd.run = func(ctx context.Context) error {
-				return (&clerk{network: n.Network, roster: &n.plan.Roster, identity: nd.identity, lie: o.Lie, behind: &n.behind}).run(ctx, nd.Address)
+				return (&clerk{network: n.Network, roster: &n.plan.Roster, identity: nd.identity, lie: o.Lie, show: o.Show, behind: &n.behind}).run(ctx, nd.Address)
 			}
 		}
 		n.Authorities = append(n.Authorities, nd)
