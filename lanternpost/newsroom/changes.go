@@ -100,7 +100,11 @@ func (n *Newsroom) changesHere(ctx context.Context, q changesQuestion) (changesP
 	}
 	ctx, cancel := context.WithTimeout(ctx, fanout.Patience)
 	defer cancel()
-	if err := n.node.CatchUp(ctx, tableOf(conversation.HeadKey)); err != nil {
+	err := n.cells.CheckMajority(ctx)
+	if err == nil && len(q.Cursor.Feeds) == 0 { // only then, or a node whose cards lag in a flood would tell nothing at all
+		err = n.node.CatchUp(ctx, tableOf(conversation.HeadKey))
+	}
+	if err != nil {
 		return changesPage{}, err
 	}
 	page, woken, whole := n.catalogue.changes(q.Cursor, func(f Filing) bool {

@@ -304,7 +304,7 @@ func TestWhatWasStoredIsSealed(t *testing.T) {
 	c.awaitFolded(3)
 	c.session.Close()
 	reply(t, r.Rooms[0], c.id, "waiting") // so the rest stays in the spool
-	for range 70 { // more than one step takes
+	for range 70 {                        // more than one step takes
 		must.Get(r.Rooms[0].Send(t.Context(), c.id, newsroom.Message{Note: true, Text: []byte(long)}))(t)
 	}
 	must.Succeed(t, r.Rooms[0].Change(t.Context(), c.id, newsroom.Change{Editors: &[]string{"ana"}}))

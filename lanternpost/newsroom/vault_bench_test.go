@@ -3,7 +3,6 @@
 package newsroom_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,46 +10,16 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/internal/rigs/testnet"
-	"example.org/wick/internal/rigs/yesterday"
-	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// A dayFolder makes up a day's segments when it is asked for them.
-type dayFolder struct {
-	newsroom.Folder
-	day map[string]yesterday.Conversation
-}
-
-func (f *dayFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
-	if c, loaded := f.day[name]; loaded {
-		return newsroom.SegmentOf(c), nil
-	}
-	return f.Folder.Get(ctx, name, n)
-}
-
-// convertedDay returns a newsroom that has just begun to seal, and has so many folded conversations.
-func convertedDay(b *testing.B, count int) *newsroom.Newsroom {
-	folder := &dayFolder{Folder: newsroom.Folder(b.TempDir())}
-	r := rig.Start(b, 1, 0, newsroom.Config{Archive: folder})
-	office := r.SealMessages(true)
-	r.Rewrite(0, func(spool *replica.Replica) { folder.day = newsroom.LoadDay(b, spool, count) })
-	office.Publish(map[uint16][]string{0: {"ana"}})
-	go r.Rooms[0].Watch(b.Context())
-	testnet.Eventually(b, "the cell is read", func() bool {
-		_, whole := r.Rooms[0].Catalogue().Cards(newsroom.Top)
-		return whole && r.Rooms[0].HasChecked()
-	})
-	return r.Rooms[0]
-}
-
 // BenchmarkCatchingUp is the newsroom's part when an editor's program first fetches 100,000 conversations.
 func BenchmarkCatchingUp(b *testing.B) {
-	room := convertedDay(b, 100_000)
+	r, _, _ := convertedDay(b, 100_000)
+	room := r.Rooms[0]
 	var all []filing.From
 	b.Run("census", func(b *testing.B) {
 		for b.Loop() {
@@ -81,10 +50,10 @@ func BenchmarkSealingWhatIsStored(b *testing.B) {
 	const count = 3000
 	for range b.N {
 		b.StopTimer()
-		room := convertedDay(b, count)
+		r, _, _ := convertedDay(b, count)
 		began := cpuTime()
 		b.StartTimer()
-		if done := must.Get(room.SealStored(b.Context()))(b); done.Sealed != count {
+		if done := must.Get(r.Rooms[0].SealStored(b.Context()))(b); done.Sealed != count {
 			b.Fatalf("it has done %+v", done)
 		}
 		b.ReportMetric(float64((cpuTime()-began).Microseconds())/count, "cpu-µs/conversation")

@@ -18,7 +18,7 @@ const (
 	// maxPersonnel takes some 500 changes of a team of 50.
 	maxPersonnel = 1 << 20
 	// maxWrap leaves room over the 80 bytes that one takes.
-	maxWrap = 128
+	maxWrap = 256
 	// Each editor may give so many wraps, of so many keys, and so many of any one. The limits are each editor's
 	// own, so that none can fill the store, and so keep out the keys that would remove him.
 	maxWrapsGiven  = 40_000
@@ -98,7 +98,7 @@ func (c contents) newWraps(editor string, offered []filing.Wrap) (contents, erro
 		given[key]++
 		total++
 		switch {
-		case len(w.Sealed) == 0 || len(w.Sealed) > maxWrap:
+		case len(w.Sealed) > maxWrap:
 			return nil, errors.New("one is not a wrapped key")
 		case total > maxWrapsGiven || len(given) > maxKeysGiven || given[key] > maxWrapsOfAKey:
 			return nil, errors.New("this account has stored all that one may, so use another")
