@@ -14,4 +14,16 @@ folder, with no `.git`, and compares. It compiles for five systems, so it is a s
 **The release's name** is the changelog's first heading. A tag would be the usual way, but an archive has no tags, and so would give other bytes. The price is that
 `make dist` between releases says only "unreleased"; `make dist RELEASE=NAME` names such a build.
 
-**Not done.** Nothing is signed: the project has no key, nor anyone named to hold one. Builds have been compared on one machine only.
+**Not done.** The project has no signing key, nor anyone named to hold one. Builds have been compared on one machine only.
+
+## The commit, a signature and a package
+
+`--version` now adds the commit to that name. Git writes it into an archive (`export-subst`), so an archive and a clone still give the same bytes.
+
+The sums are signed with `ssh-keygen`, which Linux, macOS and Windows all ship. GPG and minisign would each be one more program for a source to install.
+
+The Debian package is built by nfpm, through `go run`. `dpkg-deb` would tie `make dist` to Debian, and the bytes to its compressor's version.
+The units name their programs without a folder, and systemd looks in `/usr/local/bin` and then `/usr/bin`, so both ways of installing share them.
+The operator's folder decides which way is used. Had each machine decided, by whether it has the package, a new `dist` would have upgraded nothing there in silence.
+
+Its test installs it with the real `dpkg`, but systemd is a stand-in: the timer has only passed `systemd-analyze verify`, and its command has been run.

@@ -5,5 +5,5 @@ import "embed"
 
 // Files are the systemd units and the two scripts.
 //
-//go:embed *.service *.sh
+//go:embed *.service *.timer *.sh
 var Files embed.FS

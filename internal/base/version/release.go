@@ -2,12 +2,12 @@ package version
 
 import "runtime/debug"
 
-// release is set by the linker, for a build that is made outside a checkout:
+// release is set by the linker, as the Makefile does:
 //
-//	go build -ldflags "-X example.org/wick/internal/base/version.release=v1.2.0"
+//	go build -ldflags "-X example.org/wick/internal/base/version.release=1.2.0+0123456789ab"
 var release string
 
-// Release names this build. It is the tag that was built, or else has the commit's date and hash.
+// Release names this build. It has the commit's hash, unless plain go built it from a tag or from an archive.
 // It is for people: no program decides anything by it, and a source never sends it.
 func Release() string {
 	if release != "" {

@@ -123,6 +123,8 @@ func (f *folder) addDesk(b *bundle, m *machine, node map[string]any) {
 	b.addSettings("etc/desk.toml", desk, f.hosts.Desk)
 	unit, err := deskUnit(f.hosts.Desk["documents"], f.hosts.Intake["dir"])
 	b.add(deskUnitFile, unit, err)
+	b.addShipped("lanternpost-backup.service")
+	b.addShipped("lanternpost-backup.timer")
 }
 
 // writeMachines replaces the machines' folders, once all the new ones are written and found sound.

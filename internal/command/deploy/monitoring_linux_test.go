@@ -31,7 +31,7 @@ func needPromtool(t *testing.T) {
 func TestAlerts(t *testing.T) {
 	t.Parallel()
 	needPromtool(t)
-	shell(t, shipped, "promtool test rules alerts_test.yml")
+	shell(t, shipped, "promtool test rules alerts_test.yml && promtool check config prometheus.yml")
 	tests := readShipped(t, "alerts_test.yml")
 	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readShipped(t, "alerts.yml"), -1) {
 		if !strings.Contains(tests, `"`+alert[1]+`"`) {
@@ -65,9 +65,10 @@ func TestUnits(t *testing.T) {
 		t.Skip("there is no systemd-analyze")
 	}
 	dir := t.TempDir()
-	for name, instance := range map[string]string{"wick@.service": "wick@gateway.service", "lanternpost-desk.service": "lanternpost-desk.service"} {
+	for _, instance := range []string{"wick@gateway.service", "lanternpost-desk.service", "lanternpost-backup.service", "lanternpost-backup.timer"} {
+		name := strings.Replace(instance, "gateway", "", 1)
 		// It also wants the program to be installed.
-		unit := regexp.MustCompile(`/usr/local/bin/\S+`).ReplaceAllString(readShipped(t, name), "/bin/true")
+		unit := regexp.MustCompile(`ExecStart=\S+`).ReplaceAllString(readShipped(t, name), "ExecStart=true")
 		must.Succeed(t, os.WriteFile(filepath.Join(dir, instance), []byte(unit), 0o644))
 		if out := shell(t, dir, "systemd-analyze verify ./"+instance); strings.Contains(out, instance) {
 			t.Errorf("%s: %s", name, out)
