@@ -100,7 +100,7 @@ func (n *Node) rouseHolders() {
 	for sh := range n.owned() {
 		for _, r := range sh.all() {
 			if r.buffered.Load() {
-				r.driver.Kick()
+				r.driver.KickInTurn()
 			}
 		}
 	}

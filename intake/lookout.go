@@ -22,7 +22,7 @@ func (n *Node) rouseOwing() {
 	for sh := range n.owned() {
 		for _, r := range sh.all() {
 			if r.owing.Load() || r.starved.Load() {
-				r.driver.Kick()
+				r.driver.KickInTurn()
 			}
 		}
 	}

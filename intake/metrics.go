@@ -51,6 +51,7 @@ func (n *Node) register(r prometheus.Registerer) {
 	counter("deferred_total", "Hellos, and strangers' packets, dropped unread under strain, which their sources send again.", &m.deferred)
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
 
+	gauge("waiting", "Sessions' passes, and calls, that wait for processor time.", n.turnstiles.waiting)
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
 	flag("replies_at_risk", "1 while this node cannot reach most first-layer relays, or most authorities.", func() bool {
 		why, _ := n.port.Trouble()

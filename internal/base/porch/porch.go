@@ -4,9 +4,11 @@ package porch
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"sync"
 )
 
@@ -54,7 +56,10 @@ type caller struct {
 
 type callerKey struct{}
 
+// enter runs in the server's loop of accepting. So a busy process begins one handshake in each round
+// of its other work, and none for a caller who has given up meanwhile.
 func (p *porch) enter(ctx context.Context, conn net.Conn) context.Context {
+	runtime.Gosched()
 	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 	c := &caller{porch: p, conn: conn, origin: Origin(host)}
 	ctx, c.cancel = context.WithCancel(ctx)
@@ -64,6 +69,9 @@ func (p *porch) enter(ctx context.Context, conn net.Conn) context.Context {
 	p.callers[conn] = c
 	p.mu.Unlock()
 	c.add(1)
+	if secure, ok := conn.(*tls.Conn); ok && hasHungUp(secure.NetConn()) {
+		c.hangUp()
+	}
 	return context.WithValue(ctx, callerKey{}, c)
 }
 

@@ -23,6 +23,10 @@ const (
 	leastStall = 400 * time.Millisecond
 	stalls     = 3
 	stallTicks = 12
+	// One that waits leastBehind as often is behind: a commit, which takes some twenty turns at a processor, may then miss
+	// its fence's time. The longest such wait is forgotten by one part in waitMemory at each tick, or by half in 7 s.
+	leastBehind = 100 * time.Millisecond
+	waitMemory  = 50
 
 	// A disk that takes tooSlow for tooSlowAfter is trouble even if no other is quicker: saving a reply then takes seconds.
 	tooSlow      = 250 * time.Millisecond
@@ -30,8 +34,9 @@ const (
 )
 
 type delay struct {
-	waits [stallTicks]time.Duration // the latest first
-	own   time.Duration
+	waits  [stallTicks]time.Duration // the latest first
+	lately time.Duration             // see waitMemory
+	own    time.Duration
 
 	// These are as of the last tick at which it was slow.
 	seen    time.Duration
@@ -44,20 +49,30 @@ type delay struct {
 }
 
 // tick reports whether the node is slower than the others at this moment.
-func (d *delay) tick(signs Signs, others []time.Duration, majority int) (slower bool) {
+func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 	copy(d.waits[1:], d.waits[:])
 	d.waits[0] = signs.Wait
+	stall := slices.Sorted(slices.Values(d.waits[:]))[stallTicks-stalls]
 	// A sync seems to last until its thread has a processor again.
 	usualWait := slices.Sorted(slices.Values(d.waits[:3]))[1]
+	if stall >= leastBehind {
+		usualWait = max(usualWait, stall)
+	}
+	d.lately = max(usualWait, d.lately-d.lately/waitMemory)
 	disk := max(signs.Sync-2*usualWait, 0)
-	stall := slices.Sorted(slices.Values(d.waits[:]))[stallTicks-stalls]
 	stalled := stall >= leastStall
 	d.own = disk
 	if stalled {
 		d.own = stall
 	}
 
-	all := append(others, d.own)
+	all := []time.Duration{d.own}
+	for _, v := range others {
+		if stalled {
+			v.Delay = max(v.Delay, v.Wait) // or one that waits a little under leastStall would pass for well
+		}
+		all = append(all, v.Delay)
+	}
 	slices.Sort(all)
 	slower = len(all) >= majority && d.own >= leastSlow && d.own >= slowTimes*all[majority-1]
 	if slower || disk >= tooSlow {

@@ -53,6 +53,7 @@ type Vitals struct {
 	Delay    time.Duration // that it adds to a commit by itself
 	Hears    []string      // the nodes that it knows to be running
 	Farthest time.Duration `json:",omitempty"` // see distance
+	Wait     time.Duration `json:",omitempty"` // for a processor, of late
 }
 
 // A Machine is one node's judgement of itself. It is not safe for concurrent use.
@@ -71,7 +72,8 @@ type Machine struct {
 	worse   [kinds]spell // another node is spared a trouble of that kind
 	resting [kinds]int   // ticks for which that kind still counts against the node
 	rest    time.Duration
-	served  int // ticks since any did
+	served  int  // ticks since any did
+	out     bool // it was withdrawn at the last tick
 }
 
 // New returns the Machine of the node at an address.
@@ -80,7 +82,7 @@ func New(address string) *Machine { return &Machine{address: address} }
 // Tick lets one TickEvery pass.
 func (m *Machine) Tick(signs Signs) {
 	m.peers.tick(signs.Peers)
-	slow := m.delay.tick(signs, m.peers.delays(), m.peers.majority())
+	slow := m.delay.tick(signs, m.peers.vitals(), m.peers.majority())
 	m.slowNow.tick(slow, resignAfter)
 	m.found = slices.Concat(m.peers.troubles(), m.delay.troubles())
 	m.current = 0
@@ -99,6 +101,8 @@ func (m *Machine) Tick(signs Signs) {
 			m.weigh(kind)
 		}
 	}
+	// Rest prolongs a withdrawal, and never begins one.
+	m.out = m.worseOff() && (m.out || m.held()&m.current != 0)
 	m.distance.tick(&m.peers, m.against().handicap() > 0)
 	m.offCentre.tick(signs.Leading && m.moreCentral() != "", offersWithin)
 }
@@ -144,12 +148,26 @@ func (m *Machine) own() Set { return m.current | m.held() }
 
 // Vitals returns what to tell the other nodes.
 func (m *Machine) Vitals() Vitals {
-	return Vitals{Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest}
+	return Vitals{Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest, Wait: m.delay.lately}
 }
 
 // Withdrawn reports whether the node is to have no shards. That is never so of the one that is best off.
-func (m *Machine) Withdrawn() bool {
+func (m *Machine) Withdrawn() bool { return m.out && m.worseOff() }
+
+func (m *Machine) worseOff() bool {
 	return m.held() != 0 && m.peers.anyRunning(func(theirs Set) bool { return theirs.burden() < m.own().burden() })
+}
+
+// Excuses reports whether load would explain why another node saves nothing for a while: that node is behind, or this one
+// is. To take its shards would then only move the load, and add that of the move.
+func (m *Machine) Excuses(address string) bool {
+	var theirs Vitals
+	if p := m.peers.at(address); p != nil && p.tells() {
+		theirs = p.vitals
+	}
+	sicker := theirs.Troubles.burden()&^Unsaved.set() > m.own().burden()
+	slower := theirs.Delay >= max(leastStall, slowTimes*m.delay.lately)
+	return max(theirs.Wait, m.delay.lately) >= leastBehind && !sicker && !slower
 }
 
 // against returns the kinds that count against the node as a leader.

@@ -131,13 +131,6 @@ func (ps *peers) vitals() (all []Vitals) {
 	return all
 }
 
-func (ps *peers) delays() (delays []time.Duration) {
-	for _, v := range ps.vitals() {
-		delays = append(delays, v.Delay)
-	}
-	return delays
-}
-
 // best returns the vitals of the node that is fittest to lead.
 func (ps *peers) best() (best Vitals, found bool) {
 	all := ps.vitals()

@@ -105,6 +105,8 @@ func (w *world) tick(n *node) {
 	n.Tick(signs)
 	if n.Withdrawn() && !n.withdrawn {
 		n.withdrawals++
+		_, told := n.verdict().Withdrawn()
+		w.expect(told, n.address+" can say why it withdraws")
 	}
 	n.withdrawn = n.Withdrawn()
 	for _, other := range w.others(n) {

@@ -31,6 +31,7 @@ type tenure struct {
 	name    string       // the node's address, a slash, and a random word
 	version int64        // of the fence, once every group that has been formed is saved
 	saved   atomic.Int64 // counts groups
+	took    atomic.Int64 // the time that the latest needed
 	wake    chan struct{}
 	ready   func() bool // see Handler
 
@@ -200,6 +201,7 @@ func (t *tenure) noteSaved(g *group, revision int64) {
 			c.shard.ownedAt(revision)
 		}
 	}
+	t.took.Store(int64(time.Since(g.formed)))
 	t.saved.Add(1)
 	t.store.pulse.Store(new(g.formed))
 }

@@ -20,10 +20,12 @@ const (
 	// A node that most of the others cannot hear loses its shards at once: see replica/rollcall.go. One that
 	// is heard, but saves nothing, loses them once its fence has stood still for deadAfter, and also for
 	// deadRounds rounds in which this node's own fence moved. The first condition rides out a slow disk. The
-	// second keeps an outage that all nodes shared from counting against it.
+	// second keeps an outage that all nodes shared from counting against it. Under load it has longer: see patience.
 	deadAfter  = limits.DeadAfter
 	deadRounds = 4
 	roundEvery = beatEvery
+	// excusedFor takes the place of deadAfter while load explains the silence.
+	excusedFor = limits.ExcusedFor
 	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
 	handOverEvery = 500 * time.Millisecond
 	// giveWayFor is several times as long as it takes to load a session.
@@ -141,7 +143,8 @@ type keeper struct {
 	owned   [Shards]*Shard
 	fences  map[string]*fence // by the tenure's name
 
-	saved        int64 // the tenure's count at the last round
+	saved        int64                     // the tenure's count at the last round
+	took         [deadRounds]time.Duration // its latest group, as of each of the last rounds in which it had saved one
 	gatherUntil  time.Time
 	nextHandOver time.Time
 }
@@ -153,9 +156,10 @@ type fence struct {
 	rounds   int       // since then, in which our own fence moved
 	// heard says that the roll call has had the node present during this tenure. One that comes
 	// back may begin a tenure before its signs of life get through again.
-	heard  bool
-	missed bool // a majority does not hear it now
-	gone   bool // it was heard, and is missed
+	heard   bool
+	missed  bool // a majority does not hear it now
+	gone    bool // it was heard, and is missed
+	excused bool // see [health.Machine.Excuses]
 }
 
 // A table is who is alive and who owns what, at one revision.
@@ -228,6 +232,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	k.countTakeovers(tab)
 	k.observe(tab, tick)
 	k.noteGone(k.tenure.store.replica.Gone)
+	k.tenure.store.checkup.with(k.noteExcused)
 	k.follow(ctx, tab)
 	if silent := k.silent(); len(silent) > 0 {
 		return true, k.takeOver(ctx, tab, silent)
@@ -283,6 +288,10 @@ func (k *keeper) observe(tab *table, tick bool) {
 		saved := k.tenure.saved.Load()
 		moved = saved != k.saved
 		k.saved = saved
+	}
+	if moved {
+		copy(k.took[1:], k.took[:])
+		k.took[0] = time.Duration(k.tenure.took.Load())
 	}
 	fences := make(map[string]*fence, len(tab.fences))
 	for name, revision := range tab.fences {

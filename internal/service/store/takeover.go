@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -17,10 +18,25 @@ func (k *keeper) noteGone(isGone func(address string) bool) {
 	}
 }
 
+func (k *keeper) noteExcused(m *health.Machine) {
+	for name, f := range k.fences {
+		f.excused = m.Excuses(addressOf(name))
+	}
+}
+
+// patience returns how long a fence may stand still. A node whose own commits are slow asks no more of another's.
+func (k *keeper) patience(f *fence) time.Duration {
+	if f.excused {
+		return excusedFor
+	}
+	own := deadRounds * slices.Max(k.took[:])
+	return min(max(deadAfter, own), excusedFor)
+}
+
 // silent returns the other nodes' tenures that are to be ended, in order.
 func (k *keeper) silent() (names []string) {
 	for name, f := range k.fences {
-		stuck := f.rounds >= deadRounds && time.Since(f.since) >= deadAfter
+		stuck := f.rounds >= deadRounds && time.Since(f.since) >= k.patience(f)
 		if (f.gone || stuck) && addressOf(name) != k.tenure.store.cfg.Address {
 			names = append(names, name)
 		}

@@ -31,6 +31,16 @@ func TestWhichTenuresAreEnded(t *testing.T) {
 	check(nil)
 	slow.since = time.Now().Add(-deadAfter)
 	check(nil, "slow/1")
+
+	// Load makes it wait longer, but not for ever, and not for a node that is gone.
+	k.took[0] = deadAfter
+	check(nil)
+	k.took[0] = 0
+	slow.excused = true
+	k.fences["dead/1"].excused = true
+	check([]string{"dead"}, "dead/1")
+	slow.since = time.Now().Add(-excusedFor)
+	check(nil, "slow/1")
 }
 
 func TestNoShardIsHandedToANodeThatHasYetToEndItsEarlierTenure(t *testing.T) {

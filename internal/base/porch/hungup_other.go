@@ -1,0 +1,7 @@
+//go:build !linux
+
+package porch
+
+import "net"
+
+func hasHungUp(net.Conn) bool { return false }

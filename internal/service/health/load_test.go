@@ -1,0 +1,71 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+// starve has every node wait for a processor, each for about as long.
+func (w *world) starve(least time.Duration, each func()) {
+	for range 100 {
+		for _, n := range w.nodes {
+			n.wait = least + time.Duration(w.dice.Int64N(int64(2*least)))
+			n.sync = quickSync + n.wait
+		}
+		w.pass(3 * time.Second)
+		each()
+	}
+}
+
+func TestNodesThatAreAllStarvedKeepTheirShardsAndExcuseEachOther(t *testing.T) {
+	eachWorld(t, func(w *world, first, second *node) {
+		w.starve(250*time.Millisecond, func() {
+			w.expectWithdrawn()
+			w.expect(first.Excuses(second.address), "its silence is excused")
+		})
+		w.expect(w.moves == 0, "the lead has stayed")
+		w.mend()
+		w.pass(30 * time.Second)
+		w.expect(!first.Excuses(second.address), "that has ended")
+	})
+}
+
+func TestAnIdleNodeExcusesABusyOne(t *testing.T) {
+	eachWorld(t, func(w *world, idle, busy *node) {
+		busy.wait = 200 * time.Millisecond
+		w.pass(2 * time.Second)
+		w.expect(idle.Excuses(busy.address) && !idle.Excuses(w.nodes[2].address), "only that is excused")
+	})
+}
+
+func TestLoadExcusesNoNodeThatIsSick(t *testing.T) {
+	eachWorld(t, func(w *world, judge, sick *node) {
+		for _, strike := range []func(){func() { sick.sync = 2 * time.Second }, func() { sick.wait = time.Second }} {
+			w.mend()
+			w.pass(time.Minute)
+			for _, n := range w.nodes {
+				n.wait = 150 * time.Millisecond
+			}
+			w.pass(2 * time.Second)
+			w.expect(judge.Excuses(sick.address), "it is only busy")
+			strike()
+			w.pass(1400 * time.Millisecond)
+			w.expect(!judge.Excuses(sick.address), "it has no excuse")
+		}
+	})
+}
+
+func TestANodeThatOnlyRestsDoesNotWithdrawAgain(t *testing.T) {
+	eachWorld(t, func(w *world, sick, _ *node) {
+		sick.troubles = []Kind{StaleView}
+		w.pass(5 * time.Second)
+		sick.mend()
+		for _, n := range w.others(sick) {
+			n.troubles = []Kind{Unsaved}
+		}
+		w.pass(time.Second)
+		w.mend()
+		w.pass(time.Minute)
+		w.expect(sick.withdrawals == 1, "its shards have moved once")
+	})
+}
