@@ -13,7 +13,8 @@ import (
 
 func TestWorkThatHasBegunEndsLongBeforeABacklogDoes(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const backlog, steps = 20_000, 20
+	const backlog = 20_000
+	const steps = 20
 	gate := New(8)
 	var all sync.WaitGroup
 	var begun, ended, most atomic.Int64
