@@ -29,10 +29,14 @@ export class WebStage extends Stage {
   file = (...names) => path.join(this.dir, ...names);
 
   async open(network) {
+    await this.openOnTheWeb(network, () => this.signMasthead());
+    this.editor = await Editor.join(this.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
+  }
+
+  async openOnTheWeb(network, prepare) {
     const certificate = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout key.pem -out certificate.pem";
     execFileSync("openssl", certificate.split(" "), { cwd: this.dir, stdio: "pipe" });
-    await this.openNewsroom([...network, "--web", "--web-certificate=certificate.pem", "--web-key=key.pem"], () => this.signMasthead());
-    this.editor = await Editor.join(this.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
+    await this.openNewsroom([...network, "--web", "--web-certificate=certificate.pem", "--web-key=key.pem"], prepare);
   }
 
   signMasthead() {
