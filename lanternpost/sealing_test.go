@@ -2,7 +2,9 @@ package lanternpost_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -11,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -182,5 +187,29 @@ func TestWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile(t *testi
 	must.Succeed(t, s.WaitSent(ctx))
 	if got := append(office.Editor("bo").Read(s.ID), office.Editor("ana").Read(s.ID)[1]); !slices.Equal(got, []string{"verified: online", "no_key: ", "verified: offline"}) {
 		t.Errorf("bo, and then ana, have %q", got)
+	}
+}
+
+func TestATeamsDocumentsGoToItsOwnKeys(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	office := r.SealMessages(false)
+	own := must.Get(age.GenerateHybridIdentity())(t)
+	m := must.Get(r.Rooms[0].Masthead())(t)
+	m.Recipients = []string{must.Get(age.GenerateX25519Identity())(t).Recipient().String()}
+	m.Sealing.Documents = map[uint16][]string{5: {own.Recipient().String()}}
+	must.Succeed(t, intake.SignCardAndDelegate(r.KeyFile(), must.Get(m.Marshal())(t), [32]byte(office.Enrolment[ed25519.SeedSize:])))
+	r.Restart(0)
+	office.Publish(map[uint16][]string{0: {"cy"}, 5: {"cy"}})
+	s := r.Begin()
+	testnet.Eventually(t, "the source has that masthead", func() bool { return must.Get(s.Masthead(ctx))(t).Seals() })
+	must.Succeed(t, s.ChooseTeam(ctx, 5))
+	must.Get(s.Upload(ctx, "", "ledger.xlsx", strings.NewReader("figures")))(t)
+	must.Succeed(t, s.WaitSent(ctx))
+	_, sealed, err := r.Rooms[0].OpenDocument(ctx, s.ID, 0)
+	must.Succeed(t, err)
+	if got := must.Get(io.ReadAll(must.Get(age.Decrypt(sealed, own))(t)))(t); string(got) != "figures" {
+		t.Errorf("the team's key opens %q", got)
 	}
 }
