@@ -207,7 +207,7 @@ func TestATeamsDocumentsGoToItsOwnKeys(t *testing.T) {
 	must.Succeed(t, s.ChooseTeam(ctx, 5))
 	must.Get(s.Upload(ctx, "", "ledger.xlsx", strings.NewReader("figures")))(t)
 	must.Succeed(t, s.WaitSent(ctx))
-	_, sealed, err := r.Rooms[0].OpenDocument(ctx, s.ID, 0)
+	_, sealed, err := r.Rooms[0].Document(ctx, s.ID, 0)
 	must.Succeed(t, err)
 	if got := must.Get(io.ReadAll(must.Get(age.Decrypt(sealed, own))(t)))(t); string(got) != "figures" {
 		t.Errorf("the team's key opens %q", got)

@@ -11,14 +11,14 @@ import { WebStage, until } from "./web.js";
 // join starts an editor's program, and returns a function that calls its API.
 async function join(stage, name, invitation) {
   const flags = ["--dir", name, "--passphrase-file", "folder.txt", "run", "--address", stage.address, "--network", "net/network.toml"];
-  const program = await stage.start("lanternpost-editor", [...flags, "--desk", new URL(invitation).origin], /pages: (\S+)\n/);
+  const program = await stage.start("lanternpost-editor", [...flags, "--desk", new URL(invitation).origin], /api: (\S+)\n/);
   const account = { passphrase: "a long passphrase for a test", secret: "A".repeat(16) + "B".repeat(16) };
   const joined = await fetch(invitation, { method: "POST", body: new URLSearchParams({ ...account, code: totp(account.secret) }), redirect: "manual" });
   assert.equal(joined.status, 303);
   const headers = {};
   const ask = (route, body) =>
     until(`the program to serve ${route}`, async () => {
-      const response = await fetch(`${program.match[1]}api/${route}`, { method: body ? "POST" : "GET", body: JSON.stringify(body), headers });
+      const response = await fetch(`${program.match[1]}/api/${route}`, { method: body ? "POST" : "GET", body: JSON.stringify(body), headers });
       const text = await response.text();
       assert(response.ok || response.status === 503, `${route}: ${text}`);
       return response.ok && JSON.parse(text || "{}");
