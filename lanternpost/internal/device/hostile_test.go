@@ -184,3 +184,16 @@ func TestANewDeviceNeverAssumesTheTeam(t *testing.T) {
 		t.Error("a message that was held back has changed the person's choice")
 	}
 }
+
+func TestWhatIsPlainGoesByTheLatestMasthead(t *testing.T) {
+	unaware := begin(t)
+	unaware.hear(plainReply("early"))
+	k := turnOnSealing(unaware)
+	always := trustIn(ana)
+	always.Converted = time.Time{}
+	k.view(always)
+	k.hear(plainReply("late"))
+	k.shows("forged, forged")
+	k.view(trustIn(ana))
+	k.shows("early plain, late plain")
+}

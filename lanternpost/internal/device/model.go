@@ -118,6 +118,8 @@ type Head struct {
 // Sealing is where a device stands with a newsroom that seals.
 type Sealing struct {
 	Thread sealing.State
+	// Always says that the newsroom has never run unsealed.
+	Always bool `json:",omitempty"`
 	// Chosen says that the person has chosen the team on this device, or written to it. Only the safe can then change it.
 	Chosen bool `json:",omitempty"`
 	// Introduced is whom this session's introduction was sealed to.

@@ -47,7 +47,7 @@ func (d *Device) NextBatch(end int) *Batch {
 	b := &Batch{from: d.Sealing.Next, to: d.Sealing.Next}
 	for ; b.to < min(end, b.from+maxPassed) && len(b.frames) < maxBatch; b.to++ {
 		e := d.Entry(b.to)
-		if !e.Unopened && (e.Verdict.Good() || e.Format != format.Sealed) {
+		if !e.Unopened && e.Verdict.Good() {
 			continue
 		}
 		frame := format.Entry{ID: e.ID, Kind: e.Kind, Format: e.Format, Refers: e.Refers, Body: bytes.Clone(d.body(b.to))}
@@ -166,6 +166,9 @@ func (d *Device) Verdict(e Entry) sealing.Verdict {
 	nameless := e.Document != nil && e.Document.Name == ""
 	if d.Sealing == nil || !e.Foreign || nameless || d.Absent.Has(e.Position) {
 		return e.Verdict
+	}
+	if d.Sealing.Always && e.Verdict == sealing.Plain { // it came while the view lacked the masthead
+		return sealing.Forged
 	}
 	return d.Sealing.Thread.Revise(e.Verdict)
 }

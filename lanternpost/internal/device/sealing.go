@@ -41,6 +41,7 @@ func (d *Device) Believe(keys Keys, trust *sealing.Trust, anchor sealing.Fingerp
 	if d.Sealing == nil {
 		d.Sealing = &Sealing{Thread: sealing.State{Anchor: anchor}}
 	}
+	d.Sealing.Always = trust.Converted.IsZero()
 	if d.Sealing.Keys != keys.Digest {
 		d.Sealing.Keys = keys.Digest
 		record, _ := json.Marshal(keys)
