@@ -59,6 +59,10 @@ A source's own entry takes its parents when it is written, and not when it is se
 [The figures](../docs/sealing.md#what-it-costs) are near the estimates, which were 324 bytes, 0.05 ms to seal and 0.10 ms to open.
 
 The estimate missed a write. A source saves a reply's bytes, acknowledges them, opens them, and then saves the verdict, so a reply costs its disk two writes where it cost one.
+With 20 sources, relays and a desk in one process, 2,000 replies took 4.3 ms of CPU each unsealed, and 4.7 ms sealed, in one run each. Packets dominate, so the second write was left as it is.
+
+It also missed the return, which reply blocks limit. A message of 100 bytes is three and a half times as long when sealed, and a history of those takes that much longer. Nearly half of the wrapping, the signer and the HPKE
+context, is the same in a run of entries, and a history could send it once. That was not built: a history of 100 entries gains under half a second. The page's download grew from 5.24 to 5.36 MB.
 
 ## Options that lost
 
