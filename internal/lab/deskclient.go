@@ -97,7 +97,7 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 		kind = "application/x-www-form-urlencoded"
 		content = []byte(body.Encode())
 	default:
-		content, _ = json.Marshal(body) // maps of strings always encode
+		content, _ = json.Marshal(body) // strings and bytes always encode
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.layout.address(node, deskPort)+path, bytes.NewReader(content))
 	if err != nil {
@@ -184,17 +184,27 @@ func (c *deskClient) signIn(ctx context.Context, node Process) (token string, er
 	return login.Token, err
 }
 
+// editorOf returns which of its district's staff answers a session.
+func (l *Layout) editorOf(session int) int { return session / l.districts() % staff }
+
 // write hands one session's letters to the desk, each under one id however often it has to ask. It
 // returns the desk's last word, which may be a refusal, and fails only if ctx ends.
 func (c *deskClient) write(ctx context.Context, id lanternpost.ID, letters []letter) (answer[reply], error) {
 	session := letters[0].Session
 	path := "/api/conversations/" + id.String() + "/batch"
-	var messages []map[string]string
+	var messages []map[string]any
 	for _, l := range letters {
-		messages = append(messages, map[string]string{"id": strconv.Itoa(l.Number), "text": string(l.Content)})
+		message := map[string]any{"id": strconv.Itoa(l.Number)}
+		if l.Entry == 0 {
+			message["text"] = string(l.Content)
+		} else {
+			message["entry"] = fmt.Sprintf("%016x", uint64(l.Entry))
+			message["sealed"] = l.Content
+		}
+		messages = append(messages, message)
 	}
 	body := map[string]any{"messages": messages}
-	account := &c.accounts[session/c.layout.districts()%staff]
+	account := &c.accounts[c.layout.editorOf(session)]
 	for refused := ""; ; {
 		token := c.token(ctx, account, refused)
 		a, err := askIntake(ctx, c.pool, func(ctx context.Context, node Process) (reply, error) {

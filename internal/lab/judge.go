@@ -107,7 +107,7 @@ func (j *judge) run(ctx context.Context, o outcome) (err error) {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err := record.Merge(j.lines, j.Disk); err != nil {
+	if err := record.Merge(j.lines, j.Disk, j.layout.office().open); err != nil {
 		return err
 	}
 	r.Judgement, err = report.Judge(j.Disk, j.layout.run(o))

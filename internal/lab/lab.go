@@ -16,6 +16,7 @@
 //	  editors.go, board.go             a district's editors, and its board
 //	  overview.go                      the sum of the boards
 //	  deskclient.go, failover.go       how they reach the desk, whichever node is up
+//	  office.go                        their keys, and how they seal
 //	  crowd.go, source.go              a share of the sources
 //	  newsroom.go, desk.go             an intake node, with its desk
 //	timetable.go                     the traffic, as far as it is settled
@@ -62,6 +63,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []strin
 		return nil, err
 	}
 	defer os.RemoveAll(work)
+	sc.Sessions.Unsealed = sc.Sessions.Unsealed || old > 0 // it is the desk's own search that is timed
 	l, err := NewLayout(work, sc, thisMachine())
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func Merge(l *Layout, records, out string, console io.Writer) (*report.Report, e
 		return nil, fmt.Errorf("%s holds no finished run of this plan; fetch the records of every editors' host too", records)
 	}
 	l.warnOfMissing(found.missing(l), console)
-	if err := record.Merge(records, out); err != nil {
+	if err := record.Merge(records, out, l.office().open); err != nil {
 		return nil, err
 	}
 	var runs []report.Run

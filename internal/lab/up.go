@@ -83,7 +83,7 @@ func Up(ctx context.Context, network scenario.Network, web *Web, dir string, con
 }
 
 func planUp(dir string, network scenario.Network) (*Layout, error) {
-	l, err := NewLayout(dir, &scenario.Scenario{Network: network}, thisMachine())
+	l, err := NewLayout(dir, &scenario.Scenario{Network: network, Sessions: scenario.Sessions{Unsealed: true}}, thisMachine())
 	if err != nil {
 		return nil, err
 	}

@@ -156,11 +156,11 @@ func (c *conversation) open(k *keyring, e lanternpost.Entry) item {
 	switch {
 	case standsIn(e.Kind) || deleted(e) || deskNote(e):
 		return it
-	case kinds[e.Kind] == 0:
+	case e.Kind.Sealed() == 0:
 		it.Verdict = sealing.Forged
 		return it
 	}
-	sealed := travelled(e)
+	sealed := e.Travelled()
 	it.File = sealed.File
 	own, mine := c.sent[e.Position]
 	delete(c.sent, e.Position)

@@ -21,7 +21,7 @@ func (l *laptop) opens(s *rig.Source) (texts []string) {
 	k := l.program.keyring.Load()
 	thread := sealing.NewThread(l.program.me, sealing.Editor, s.ID, func(id sealing.KeyID) *sealing.Keys { return k.teams[id] })
 	for _, e := range must.Get(l.Rooms[0].History(l.t.Context(), s.ID))(l.t) {
-		if o := thread.Open(&k.Trust, travelled(e)); o.Text != nil && e.Kind != lanternpost.Audience {
+		if o := thread.Open(&k.Trust, e.Travelled()); o.Text != nil && e.Kind != lanternpost.Audience {
 			texts = append(texts, string(o.Text))
 		}
 	}

@@ -31,23 +31,6 @@ type item struct {
 	Sealed *sealing.Entry `json:",omitempty"`
 }
 
-var kinds = map[lanternpost.Kind]sealing.Kind{
-	lanternpost.FromSource: sealing.KindMessage, lanternpost.FromEditor: sealing.KindReply, lanternpost.Upload: sealing.KindDocument,
-	lanternpost.Note: sealing.KindNote, lanternpost.Audience: sealing.KindAudience, lanternpost.Share: sealing.KindShare,
-}
-
-// travelled returns an entry as its writer sent it, if the desk is honest.
-func travelled(e lanternpost.Entry) sealing.Entry {
-	sent := sealing.Entry{ID: sealing.EntryID(e.EntryID), Kind: kinds[e.Kind], Format: sealing.BodyFormat(e.Format), Refers: sealing.EntryID(e.Refers), Body: e.Text}
-	if d := e.Document; d != nil && e.Kind == lanternpost.Upload {
-		sent.File = &sealing.File{Size: d.Size, Hash: d.Hash, Sealed: d.Sealed}
-		if e.Format == lanternpost.Plain {
-			sent.Body = []byte(d.Name)
-		}
-	}
-	return sent
-}
-
 func standsIn(kind lanternpost.Kind) bool {
 	return kind == lanternpost.Lost || kind == lanternpost.Unavailable
 }
@@ -74,7 +57,7 @@ func (it *item) is(e lanternpost.Entry) bool {
 	case it.deleted(): // the desk's answer is from just before that
 		return true
 	case it.Sealed != nil:
-		return it.Format == e.Format && bytes.Equal(signedPart(*it.Sealed), signedPart(travelled(e)))
+		return it.Format == e.Format && bytes.Equal(signedPart(*it.Sealed), signedPart(e.Travelled()))
 	}
 	return it.Format == e.Format
 }

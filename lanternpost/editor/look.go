@@ -130,7 +130,7 @@ func (c *conversation) entry(k *keyring, e lanternpost.Entry, it *item) lanternp
 	case e.Seal == sealing.Former:
 		e.Doubted = it.Text
 	}
-	if kinds[e.Kind] == 0 {
+	if e.Kind.Sealed() == 0 {
 		e.Kind = lanternpost.Note
 	}
 	if e.Seal != sealing.Plain && e.Seal != sealing.Stored {

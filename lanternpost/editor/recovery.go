@@ -137,7 +137,7 @@ func (p *Program) sealedHistory(ctx context.Context, id lanternpost.ID) (entries
 		}
 		for _, e := range log.Entries {
 			if e.Format != lanternpost.Plain {
-				entries = append(entries, travelled(e))
+				entries = append(entries, e.Travelled())
 			}
 		}
 		from += len(log.Entries)

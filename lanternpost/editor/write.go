@@ -94,7 +94,7 @@ func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, dra
 func (b *batch) seal(t *sealing.Trust, me *sealing.Keys, thread *sealing.Thread) (err error) {
 	plain := make([]sealing.Entry, len(b.Messages))
 	for i, m := range b.Messages {
-		kind := kinds[kindOf(m)]
+		kind := kindOf(m).Sealed()
 		plain[i] = sealing.Entry{ID: me.EntryID(b.ID, kind, m.ID, m.Text), Kind: kind, Body: m.Text}
 	}
 	b.sealed, err = thread.Seal(t, plain...)

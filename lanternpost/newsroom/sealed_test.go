@@ -241,7 +241,7 @@ func TestAChoiceErasesTheSourcesWayIntoItsHistory(t *testing.T) {
 	ana.Write(c.id, lanternpost.FromEditor, "saved")
 	c.awaitFolded(4)
 	for _, e := range must.Get(r.Rooms[0].History(t.Context(), c.id))(t) {
-		if o := c.freshThread().Open(office.Trust, rig.Frame(e)); o.Verdict.Good() != (e.Kind == lanternpost.Audience) {
+		if o := c.freshThread().Open(office.Trust, e.Travelled()); o.Verdict.Good() != (e.Kind == lanternpost.Audience) {
 			t.Errorf("as it is filed, the codename makes %v of the %v", o.Verdict, e.Kind)
 		}
 	}

@@ -70,7 +70,7 @@ func TestOnlyAHandshakeLeftForAnotherCellMayFailUncounted(t *testing.T) {
 		}
 		w.Write(c.events...)
 		var got []string
-		err = errors.Join(w.Close(), Merge(dir, dir), Read(dir, func(e *Event) {
+		err = errors.Join(w.Close(), Merge(dir, dir, nil), Read(dir, func(e *Event) {
 			if e.T == 9 {
 				got = append(got, e.Ev)
 			}

@@ -34,7 +34,11 @@ const (
 
 // Merge joins every part in or below the folder parts into the history and the
 // samples in dir. It leaves out a last line that was cut short.
-func Merge(parts, dir string) (err error) {
+func Merge(parts, dir string, open Opener) (err error) {
+	texts, err := openAll(parts, open)
+	if err != nil {
+		return err
+	}
 	var files [2]*gzip.Writer
 	for i, name := range []string{historyFile, samplesFile} {
 		f, createErr := os.Create(filepath.Join(dir, name))
@@ -50,7 +54,7 @@ func Merge(parts, dir string) (err error) {
 		named: map[string]Event{}, names: map[string]string{}, found: map[fact]Event{}, knew: map[finding]int64{},
 		firstNamed: map[string]Event{}, opened: map[string]Event{},
 	}
-	if err := eachLine(parts, "", m.survey); err != nil {
+	if err := eachLine(parts, "", texts.plainly(m.survey)); err != nil {
 		return err
 	}
 	// The intake knows a session only by its ID. One that a source abandoned in
@@ -58,7 +62,7 @@ func Merge(parts, dir string) (err error) {
 	for name, e := range m.named {
 		m.names[e.ID] = name
 	}
-	if err := eachLine(parts, "", m.copy); err != nil {
+	if err := eachLine(parts, "", texts.plainly(m.copy)); err != nil {
 		return err
 	}
 	for _, e := range slices.SortedFunc(maps.Values(m.found), func(a, b Event) int { return cmp.Or(cmp.Compare(a.T, b.T), a.Seq-b.Seq) }) {

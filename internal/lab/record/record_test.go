@@ -31,7 +31,7 @@ func TestMergeKeepsEveryWholeLine(t *testing.T) {
 	w.file.WriteString(`{"ev":"recv","t":`)
 	create(t, filepath.Join(parts, "host-1"), "source-1").Write(Event{Ev: Unopened})
 	create(t, filepath.Join(parts, "host-1"), "source-10").Write(Event{Ev: Unopened})
-	if err := Merge(parts, dir); err != nil {
+	if err := Merge(parts, dir, nil); err != nil {
 		t.Fatal(err)
 	}
 
@@ -92,7 +92,7 @@ func TestMergeNamesASessionByItsLastID(t *testing.T) {
 		Event{Ev: Named, T: 2, Session: "s1", ID: "bb"}, Event{Ev: Named, T: 1, Session: "s1", ID: "aa"},
 		Event{Ev: Spent, Session: "aa", Block: "abandoned"}, Event{Ev: Spent, Session: "bb", Block: "open"},
 	)
-	if err := errors.Join(w.Close(), Merge(dir, dir)); err != nil {
+	if err := errors.Join(w.Close(), Merge(dir, dir, nil)); err != nil {
 		t.Fatal(err)
 	}
 	sessions := map[string]string{}
@@ -127,7 +127,7 @@ func TestMergeWritesWhatWasSaidAgainOnce(t *testing.T) {
 		dir := t.TempDir()
 		create(t, dir, "p").Write(append(c.lines, Event{Ev: Named, Session: "s1", ID: "aa"})...)
 		var got []int64
-		err := errors.Join(Merge(dir, dir), Read(dir, func(e *Event) {
+		err := errors.Join(Merge(dir, dir, nil), Read(dir, func(e *Event) {
 			if e.Ev == Recv && e.Session == "s1" && !e.Again {
 				got = append(got, e.T)
 			}

@@ -38,7 +38,7 @@ func TestDistrictsFindWhatOneJudgeWould(t *testing.T) {
 		w.Write(record.Event{Ev: record.Kept, T: at(1), Session: session, Stream: "upload-99", From: scenario.Source})
 	}
 	w.Close()
-	if err := record.Merge(dir, dir); err != nil {
+	if err := record.Merge(dir, dir, nil); err != nil {
 		t.Fatal(err)
 	}
 

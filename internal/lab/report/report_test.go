@@ -370,7 +370,7 @@ func enact(t testing.TB, s *scenario.Scenario, plan *scenario.Plan, messages []s
 	if err := w.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if err := record.Merge(dir, dir); err != nil {
+	if err := record.Merge(dir, dir, nil); err != nil {
 		t.Fatal(err)
 	}
 	return dir

@@ -144,6 +144,9 @@ func (s *Scenario) readSessions(t *table) Sessions {
 	if t.has("pacing") {
 		sessions.ConstantPacing = t.oneOf("pacing", "constant", "default") == "constant"
 	}
+	if t.has("unsealed") {
+		sessions.Unsealed = t.boolean("unsealed")
+	}
 	if t.has("fast_uploads") {
 		sessions.FastUploads = t.boolean("fast_uploads")
 	}

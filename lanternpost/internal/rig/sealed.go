@@ -129,21 +129,6 @@ func (o *Office) Editor(account string) *Editor {
 // Context returns one in which requests are the editor's.
 func (e *Editor) Context() context.Context { return newsroom.As(e.office.rig.t.Context(), e.Account) }
 
-var frameKinds = map[lanternpost.Kind]sealing.Kind{
-	lanternpost.FromSource: sealing.KindMessage, lanternpost.FromEditor: sealing.KindReply, lanternpost.Upload: sealing.KindDocument,
-	lanternpost.Note: sealing.KindNote, lanternpost.Audience: sealing.KindAudience, lanternpost.Share: sealing.KindShare,
-}
-
-// Frame returns an entry of the newsroom's as it is sealed.
-func Frame(e lanternpost.Entry) sealing.Entry {
-	frame := sealing.Entry{ID: sealing.EntryID(e.EntryID), Kind: frameKinds[e.Kind], Format: sealing.BodyFormat(e.Format), Refers: sealing.EntryID(e.Refers), Body: e.Text}
-	if d := e.Document; d != nil {
-		frame.File = &sealing.File{Size: d.Size, Hash: d.Hash, Sealed: d.Sealed}
-		frame.Body = append([]byte(d.Name), e.Text...)
-	}
-	return frame
-}
-
 // Read opens a conversation's entries, and returns each as "verdict: text".
 func (e *Editor) Read(id lanternpost.ID) []string {
 	_, opened := e.open(id)
@@ -158,7 +143,7 @@ func (e *Editor) open(id lanternpost.ID) (th *sealing.Thread, opened []string) {
 		th.Open(e.office.Trust, sealing.Entry{ID: sealing.EntryID(hello.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: hello.Body})
 	}
 	for _, entry := range must.Get(r.Rooms[e.Node].History(e.Context(), id))(r.t) {
-		if o := th.Open(e.office.Trust, Frame(entry)); entry.Kind != lanternpost.Audience && entry.Kind != lanternpost.Share {
+		if o := th.Open(e.office.Trust, entry.Travelled()); entry.Kind != lanternpost.Audience && entry.Kind != lanternpost.Share {
 			opened = append(opened, fmt.Sprintf("%v: %s", o.Verdict, o.Text))
 		}
 	}
@@ -191,7 +176,7 @@ func (e *Editor) Seal(id lanternpost.ID, kind lanternpost.Kind, text []byte) new
 	if kind == lanternpost.Audience || kind == lanternpost.Share {
 		m.Kind = kind
 	}
-	plain := sealing.Entry{ID: e.Keys.EntryID(id, frameKinds[kind], m.ID, text), Kind: frameKinds[kind], Body: text}
+	plain := sealing.Entry{ID: e.Keys.EntryID(id, kind.Sealed(), m.ID, text), Kind: kind.Sealed(), Body: text}
 	m.Entry = lanternpost.EntryID(plain.ID)
 	m.Text = must.Get(th.Seal(e.office.Trust, plain))(e.office.rig.t)[0].Entry.Body
 	return m
