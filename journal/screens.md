@@ -24,3 +24,5 @@ These were judged on paper.
 - An invitation is pasted into a command on a computer with keys, so the screens check its shape.
 
 **What it costs.** A request now looks its sign-in up twice, once above the line and once below, both in the node's own memory. A reply takes no further read or commit.
+Sixteen scripts sent 8,000 plain replies of 300 bytes to one node, in one process with a test network, on three busy cores. That process took 1.63, 1.73, 1.58 and 1.69 ms of CPU a reply before the split, and 1.44, 1.64, 2.38 and 1.72 after it: any difference is below that noise.
+`BenchmarkReply`, which has no store, gave 17 µs for a plain reply and 27 for a sealed one, whose JSON is nearly three times as long. A binary form would save that at the price of a second parser, and was not built.

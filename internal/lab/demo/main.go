@@ -1,6 +1,5 @@
-// Demo runs a whole tip line on this machine: a lossy mix network, a desk and a
-// source, each the real program. It is what `make demo` starts, and it leaves
-// nothing behind.
+// Demo runs a whole tip line on this machine: a lossy mix network, a sealed desk, an editor and a
+// source, each the real program. It is what `make demo` starts, and it leaves nothing behind.
 package main
 
 import (
@@ -62,13 +61,17 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Println("Starting the newsroom's desk, and a source.")
+	fmt.Println("Starting the newsroom's desk, an editor's program and a source.")
 	passphrase := strings.Join(strings.Fields(string(lanternpost.NewCodename()))[:4], " ")
 	secret := (rand.Text() + rand.Text())[:32]
 	if err := d.signMasthead(); err != nil {
 		return err
 	}
-	desk, err := d.startDesk(passphrase, secret)
+	desk, token, err := d.startDesk(passphrase, secret)
+	if err != nil {
+		return err
+	}
+	inbox, err := d.startEditor(address, desk, token)
 	if err != nil {
 		return err
 	}
@@ -94,9 +97,13 @@ Open these side by side. Ctrl-C stops everything and erases it.
                (age is at https://age-encryption.org. A real newsroom keeps that key off its servers.)
 
   The desk     %s
+               (the server. It takes the sign-in below, and can read no message)
+
+  The inbox    %s
+               (from the editor's own program, which has the keys)
                name        %s
                passphrase  %s
-`, link, source, d.path(documentsKey), desk, editor, passphrase)
+`, link, source, d.path(documentsKey), desk, inbox, editor, passphrase)
 	return d.showCodes(secret)
 }
 
@@ -123,13 +130,17 @@ func (d *demo) start(pattern, name string, args ...string) (string, error) {
 	}
 }
 
-// signMasthead makes a key to seal documents to, as age-keygen would, and has the root vouch for it.
+// signMasthead makes a key to seal documents to, as age-keygen would, and has the root vouch for it and for the editors' keys.
 func (d *demo) signMasthead() error {
 	key, err := age.GenerateX25519Identity()
 	if err != nil {
 		return err
 	}
-	masthead := fmt.Sprintf("name = 'The Daily Example'\nunsealed_messages = true\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
+	keys, err := d.makeKeys()
+	if err != nil {
+		return err
+	}
+	masthead := keys + fmt.Sprintf("name = 'The Daily Example'\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
 	err = errors.Join(
 		os.WriteFile(d.path(documentsKey), []byte(key.String()+"\n"), 0o600),
 		os.WriteFile(d.path("masthead.toml"), []byte(masthead), 0o600),
@@ -141,40 +152,41 @@ func (d *demo) signMasthead() error {
 	return err
 }
 
-// startDesk starts the desk, and sets up an account on it as an invited editor would.
-func (d *demo) startDesk(passphrase, secret string) (string, error) {
+// startDesk starts the desk, and sets up an account on it as an invited editor would. It returns that sign-in too.
+func (d *demo) startDesk(passphrase, secret string) (desk, token string, err error) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	free.Close()
 	config := fmt.Sprintf("intake = 'intake-0.toml'\nlisten = '%s'\ndocuments = 'documents'\nkeep_days = 90\n", free.Addr())
 	if err := os.WriteFile(d.path("desk.toml"), []byte(config), 0o600); err != nil {
-		return "", err
+		return "", "", err
 	}
-	desk, err := d.start(`http://[0-9.:]+`, "lanternpost-desk", "run", d.path("desk.toml"))
+	desk, err = d.start(`http://[0-9.:]+`, "lanternpost-desk", "run", d.path("desk.toml"))
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	link, err := exec.Command(child.Beside("lanternpost-desk"), "invite", d.path("desk.toml"), editor, "--admin").Output()
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	// A code works once, so this takes the last one and leaves the present one for the visitor.
 	if time.Now().Unix()%30 >= 27 {
 		time.Sleep(3 * time.Second)
 	}
 	code, _ := totp.GenerateCode(secret, time.Now().Add(-30*time.Second))
-	response, err := http.PostForm(strings.TrimSpace(string(link)), url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {code}})
+	browser := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := browser.PostForm(strings.TrimSpace(string(link)), url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {code}})
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if len(response.Cookies()) == 0 {
 		page, _ := io.ReadAll(response.Body)
-		return "", fmt.Errorf("the desk would not make an account:\n%s", page)
+		return "", "", fmt.Errorf("the desk would not make an account:\n%s", page)
 	}
-	return desk, nil
+	return desk, response.Cookies()[0].Value, nil
 }
 
 // showCodes stands in for the editor's phone.
