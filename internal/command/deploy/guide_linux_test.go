@@ -197,6 +197,7 @@ func followGuide(t *testing.T, checkout string) {
 	first := must.Get(wick.LoadNetwork(folder + "/network.toml"))(t)
 	checkMonitoring(t, func() map[string]string { return scrape(t) })
 	program := joinProgram(t)
+	awaitReady(t, program)
 	sendDocument(t, first, 1)
 	readNames(t, program, "verified")
 	m.follow(t, "See the desks' state", 1, "")

@@ -12,17 +12,20 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 )
 
-// joinProgram sets up the first editor's account in the program that the guide has started, and waits until that can write.
+// joinProgram sets up the first editor's account in the program that the guide has started.
 func joinProgram(t *testing.T) (get func(route string) []byte) {
 	said := regexp.MustCompile(`api: (\S+)\nset up your account at: (\S+)`).FindStringSubmatch(do(t, "cat ~/editor.said"))
 	onLoopback := func(ctx context.Context, network, address string) (net.Conn, error) {
 		_, port, _ := net.SplitHostPort(address)
 		return new(net.Dialer).DialContext(ctx, network, "127.0.0.1:"+port)
 	}
-	get = join(t, &http.Client{Transport: &http.Transport{DialContext: onLoopback}}, "yourname", said[2], said[1])
+	return join(t, &http.Client{Transport: &http.Transport{DialContext: onLoopback}}, "yourname", said[2], said[1])
+}
+
+// awaitReady waits until the program has a key list, and can write.
+func awaitReady(t *testing.T, get func(route string) []byte) {
 	var keys struct{ Ready bool }
 	testnet.Eventually(t, "the editor's program to be ready", func() bool { return json.Unmarshal(get("keys"), &keys) == nil && keys.Ready })
-	return get
 }
 
 // rejoinProgram invites the first editor again, and starts their program on one desk.
@@ -36,6 +39,7 @@ func rejoinProgram(t *testing.T, desk string) (get func(route string) []byte) {
 
 // readNames wants each source's document to have its name in the editor's program, with some verdicts, the latest first.
 func readNames(t *testing.T, get func(route string) []byte, want string) {
+	awaitReady(t, get)
 	var inbox struct{ Conversations []struct{ ID string } }
 	testnet.Eventually(t, "the program to have every conversation", func() bool {
 		return json.Unmarshal(get("conversations"), &inbox) == nil && len(inbox.Conversations) == len(strings.Fields(want))

@@ -71,8 +71,10 @@ func followUpgrade(t *testing.T, checkout string) {
 	wantSaid(do(t, "sh install.sh desk1.example.org"), "needs no restart")
 
 	sealing := readManual(t).blocks["Sealing an existing newsroom"]
-	wantSaid(do(t, "set -x\n"+sealing[0]+sealing[1]), "sources are told that they were not until")
+	wantSaid(do(t, "set -x\n"+sealing[0]), "sources are told that they were not until")
 	program := rejoinProgram(t, "desk1")
+	do(t, sealing[1])
+	awaitReady(t, program)
 	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 2)
 	readNames(t, program, "verified plain plain")
 	wantSaid(do(t, sealing[2]), "Conversations sealed: 2.")
