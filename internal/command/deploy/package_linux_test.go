@@ -39,6 +39,7 @@ func TestTheGuideFromThePackage(t *testing.T) {
 		done
 		`+install)
 	t.Log(shell(t, home, first+"\n"+steps))
+	awaitReady(t, joinProgram(t))
 	network := must.Get(wick.LoadNetwork(folder + "/network.toml"))(t)
 	sendDocument(t, network, 1)
 	if said := do(t, "ssh root@desk1.example.org lanternpost-desk --version"); !regexp.MustCompile(`^lanternpost-desk \S+\n$`).MatchString(said) {
