@@ -62,7 +62,18 @@ The estimate missed a write. A source saves a reply's bytes, acknowledges them, 
 With 20 sources, relays and a desk in one process, 2,000 replies took 4.3 ms of CPU each unsealed, and 4.7 ms sealed, in one run each. Packets dominate, so the second write was left as it is.
 
 It also missed the return, which reply blocks limit. A message of 100 bytes is three and a half times as long when sealed, and a history of those takes that much longer. Nearly half of the wrapping, the signer and the HPKE
-context, is the same in a run of entries, and a history could send it once. That was not built: a history of 100 entries gains under half a second. The page's download grew from 5.24 to 5.36 MB.
+context, is the same in a run of entries, and a history could send it once. That was not built: a history of 100 entries gains under half a second. The page's program grew by 115 kB, compressed, and its test's bound went from 5.4 to 5.6 MB.
+
+**The introduction told a source from a reader.** It takes a source's first write from 55 to 320 bytes, and a reader wrote one byte. The attack on readers, at opening, with 8,000 sessions on each of two seeds, gave these AUCs.
+The likely cause is that the packet has room for one block fewer.
+
+| a source writes | a reader writes | AUC |
+| --- | --- | --- |
+| 58 | 1 | 0.518 and 0.503 |
+| 323 | 1 | 0.561 and 0.558 |
+| 323 | 323 | 0.520 and 0.499 |
+
+So a sealed newsroom's readers now write as much as its sources.
 
 ## Options that lost
 

@@ -54,12 +54,29 @@ func (r *Reader) dial() error {
 		if isOver(tx.Status()) {
 			failed.Do(func() { r.replaceLater(tx.Session()) })
 		}
-		return nil
+		return r.padGreeting(tx)
 	}
 	session, err := wick.Dial(r.values, r.address, cfg)
 	if err == nil {
 		r.session = session
 	}
+	return err
+}
+
+// sealedOpening is the length of a beginning's hello and introduction.
+const sealedOpening = 320
+
+// padGreeting makes a reader's first write as long as a sealed source's, or its packet would have room for one more block.
+func (r *Reader) padGreeting(tx *wick.Tx) error {
+	status := tx.Status()
+	if len(status.Streams) == 0 || isOver(status) {
+		return nil
+	}
+	greeting := status.Streams[0]
+	if greeting.Sent > 0 || greeting.Written >= sealedOpening || readCard(r.address, tx.Card()).trust == nil {
+		return nil
+	}
+	_, err := tx.Write(greeting.ID, make([]byte, sealedOpening-greeting.Written))
 	return err
 }
 

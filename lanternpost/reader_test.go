@@ -121,3 +121,17 @@ func TestAReaderWhoseCellIsRetiredOpensInAnother(t *testing.T) {
 	r.Restart(0)
 	testnet.Eventually(t, "a reader in the cell that is left", func() bool { return r.Rooms[0].Node().Readers() > 0 })
 }
+
+func TestAReaderOfASealedNewsroomWritesAsMuchAsAQuietSource(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
+	want := r.Begin().Session().Status().Streams[0].Written
+	reader := must.Get(lanternpost.OpenReader(t.Context(), r.Address, wick.Config{Network: r.Network, Proxy: wick.NoProxy, Key: [32]byte{1}}))(t)
+	defer reader.Close()
+	awaitReading(t, reader)
+	if got := reader.Status().Streams[0].Written; got != want {
+		t.Errorf("it writes %d bytes, and a source %d", got, want)
+	}
+	testnet.Eventually(t, "all are acknowledged", func() bool { return reader.Status().Streams[0].Saved == want })
+}

@@ -20,7 +20,7 @@ async function toReceipt(stage, site, kind, relay) {
   await tab.see("This page was served by");
   await tab.see(site.host);
   assert.deepEqual((await tab.stored()).names, [], "a visit alone leaves nothing");
-  assert(site.bytes < 5_400_000, `the download is ${site.bytes} bytes`);
+  assert(site.bytes < 5_600_000, `the download is ${site.bytes} bytes`);
   const codename = await tab.begin((screen) => tab.audit(screen));
   await tab.see("The Example Courier");
   await tab.see("A private window keeps nothing");

@@ -34,8 +34,9 @@ const (
 	modelSave = 50 * time.Millisecond
 	// A desk's shards have no owner for takeover after it dies.
 	takeover = 3 * time.Second
-	// A newsroom's source says hello in helloSize bytes, and is welcomed in about as many.
-	helloSize = 40
+	// A sealed newsroom's source says hello and introduces itself in helloSize bytes, and its readers write as many.
+	helloSize   = 320
+	welcomeSize = 40
 )
 
 // A lookalike is a session with both its ends, and what is seen of it.
@@ -217,7 +218,7 @@ func (w *lookalike) welcome() {
 			w.welcomeAt = w.Now.Add(2 * modelSave)
 		case when.Due(w.welcomeAt, w.Now):
 			w.welcomeAt = time.Time{}
-			w.err = errors.Join(w.err, chat.Write(make([]byte, helloSize)))
+			w.err = errors.Join(w.err, chat.Write(make([]byte, welcomeSize)))
 		}
 	}
 }
@@ -261,11 +262,8 @@ func (s lookalikeEnd) Save(now time.Time) {
 
 func (s lookalikeEnd) greet() error {
 	chat, err := s.Streams.Open(false)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case s.w.isReader:
-		return chat.Write([]byte(session.Greeting))
 	}
 	return chat.Write(make([]byte, helloSize))
 }

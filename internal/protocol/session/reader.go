@@ -25,6 +25,8 @@ const (
 	readerSupply = 8
 	// Greeting is what a reader writes on its first stream, and is sent back. A source's opening has such an exchange too.
 	Greeting = "\x00"
+	// MaxGreeting is how long a reader may make that. A long first write displaces a block, which shows, so it must match a source's.
+	MaxGreeting = 512
 	// greetingStream is a source's first interactive one.
 	greetingStream = stream.ID(stream.Source)
 )

@@ -122,7 +122,7 @@ func (r *Reader) Receive(now time.Time, net supply.Network, p *ReaderPacket) boo
 	if r.resumed && p.greeted {
 		r.forgetGreeting()
 	}
-	if r.greeted || !b.frames.Within(greetingStream, uint64(len(Greeting))) {
+	if r.greeted || !b.frames.Within(greetingStream, MaxGreeting) {
 		b.frames = stream.Frames{}
 	}
 	omitted := pad(b.supply, p.omitted)
