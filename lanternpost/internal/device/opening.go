@@ -34,6 +34,17 @@ func (d *Device) Reconsider() {
 	}
 }
 
+func (d *Device) reconsiderFrom(position int) {
+	s := d.Sealing
+	if s == nil {
+		return // then nothing has been looked at yet
+	}
+	s.Judged = 0
+	if s.FirstBad == nil || position < *s.FirstBad {
+		s.FirstBad = &position
+	}
+}
+
 // MayOpen is false while a return may be filling a gap, since an entry's place bears on its verdict.
 func (d *Device) MayOpen() bool { return d.Sealing != nil && !(d.Stage == Returning && d.Holed) }
 

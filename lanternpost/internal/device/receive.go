@@ -90,6 +90,7 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 		return format.ErrMalformed
 	case known:
 		d.noteRepeat(&e)
+		d.revive(&e, f)
 		d.recognise(e, f)
 	default:
 		e = d.adopt(m, f)
@@ -134,14 +135,10 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 	if f.Kind == format.Reply && f.Number == 0 { // as all are, if the history is withheld
 		e.Number = d.Count[f.Kind]
 	}
-	if file := f.File; file != nil {
-		e.Saved = file.Fate.Verdict == format.Verified
-		e.Document = &Document{Name: string(f.Body), Size: file.Size, Hash: file.Hash, Sealed: file.Sealed, Fate: file.Fate, Offered: true}
-		e.Document.Original = d.veil(f.ID, file.Original)
-	}
 	e.Unopened = d.needsVerdict(f)
-	if e.Document != nil && (e.Unopened || e.Format != format.Plain) {
-		e.Document.Name = ""
+	if f.File != nil {
+		e.Saved = f.File.Fate.Verdict == format.Verified
+		e.Document = d.documentOf(f)
 	}
 	d.append(&e, f.Body)
 	switch {
@@ -153,6 +150,31 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 		d.index(nameKey(sealing.NameOf(d.Sealing.Thread.Anchor, e.Kind, e.ID)), e.Position)
 	}
 	return e
+}
+
+func (d *Device) documentOf(f format.Entry) *Document {
+	file := f.File
+	doc := &Document{Size: file.Size, Hash: file.Hash, Original: d.veil(f.ID, file.Original), Sealed: file.Sealed, Fate: file.Fate, Offered: true}
+	if f.Format == format.Plain && !d.needsVerdict(f) {
+		doc.Name = string(f.Body)
+	}
+	return doc
+}
+
+// revive takes a document that this device has known only as deleted, and that a restore has brought back.
+func (d *Device) revive(e *Entry, f format.Entry) {
+	if e.Document == nil || len(f.Body) == 0 || e.Document.Name != "" || d.Size(e.Position) > 0 {
+		return
+	}
+	e.Format = f.Format
+	e.Document = d.documentOf(f)
+	e.Unopened = d.needsVerdict(f)
+	d.put(*e)
+	if e.Unopened {
+		d.Unopened++
+		d.records.Put(keyAt(bodyPrefix, e.Position), f.Body)
+		d.reconsiderFrom(e.Position)
+	}
 }
 
 func (d *Device) takeState(f format.State) {
