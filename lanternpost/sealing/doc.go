@@ -13,34 +13,35 @@ package sealing
 import (
 	"encoding/hex"
 
+	"example.org/wick/lanternpost/entry"
 	"example.org/wick/lanternpost/internal/format"
 )
 
 // An Entry is an entry as it travels. Sealing binds its ID, Kind and Refers, and a document's size, hash and Sealed.
 type (
-	Entry      = format.Entry
-	EntryID    = format.EntryID
-	Kind       = format.Kind
-	File       = format.File
-	BodyFormat = format.BodyFormat
+	Entry      = entry.Entry
+	EntryID    = entry.ID
+	Kind       = entry.Kind
+	File       = entry.File
+	BodyFormat = entry.BodyFormat
 )
 
 // The kinds of entry.
 const (
-	KindMessage      = format.Message
-	KindReply        = format.Reply
-	KindDocument     = format.Document
-	KindNote         = format.Note
-	KindIntroduction = format.Introduction
-	KindAudience     = format.Audience
-	KindShare        = format.Share
+	KindMessage      = entry.Message
+	KindReply        = entry.Reply
+	KindDocument     = entry.Document
+	KindNote         = entry.Note
+	KindIntroduction = entry.Introduction
+	KindAudience     = entry.Audience
+	KindShare        = entry.Share
 )
 
 // The formats of a body.
 const (
-	FormatPlain  = format.Plain
-	FormatSealed = format.Sealed
-	FormatStored = format.Stored
+	FormatPlain  = entry.Plain
+	FormatSealed = entry.Sealed
+	FormatStored = entry.Stored
 )
 
 type (

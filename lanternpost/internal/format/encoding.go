@@ -16,7 +16,13 @@ func Encode(f Frame) []byte { return Append(make([]byte, 0, 64), f) }
 // Append adds a frame's bytes to b.
 func Append(b []byte, f Frame) []byte {
 	start := len(b)
-	b = f.appendBody(append(b, f.kind(), 0, 0))
+	b = append(b, f.FrameKind(), 0, 0)
+	switch f := f.(type) {
+	case Entry:
+		b = appendEntry(b, f)
+	default:
+		b = f.(interface{ appendBody([]byte) []byte }).appendBody(b)
+	}
 	order.PutUint16(b[start+1:], uint16(len(b)-start-headerSize))
 	return b
 }
@@ -148,14 +154,14 @@ func (r *reader) hello() Hello {
 	return Hello{h.Version, purpose == 1, purpose == 2, Proof(r.take(len(Proof{}))), r.uint16(), [16]byte(r.take(16))}
 }
 
-func (e Entry) appendBody(b []byte) []byte {
+func appendEntry(b []byte, e Entry) []byte {
 	b = append(order.AppendUint64(b, uint64(e.ID)), byte(e.Kind), byte(e.Format))
 	b = order.AppendUint32(order.AppendUint64(b, uint64(e.Refers)), e.Number)
 	b = appendTime(b, e.Time)
 	if f := e.File; f != nil {
 		b = append(order.AppendUint64(b, uint64(f.Size)), f.Hash[:]...)
 		b = append(append(b, bit(f.Sealed)), f.Original[:]...)
-		b = f.Fate.append(b)
+		b = appendFate(b, f.Fate)
 	}
 	return append(b, e.Body...)
 }
@@ -180,7 +186,7 @@ func (r *reader) entry() Entry {
 
 func (r *reader) file() *File {
 	size := r.uint64()
-	f := &File{int64(size), [32]byte(r.take(32)), r.bit(), [32]byte(r.take(32)), r.fate()}
+	f := &File{Size: int64(size), Hash: [32]byte(r.take(32)), Sealed: r.bit(), Original: [32]byte(r.take(32)), Fate: r.fate()}
 	r.require(size <= MaxDocument || f.Sealed && size <= MaxSealed)
 	return f
 }
@@ -191,14 +197,14 @@ const (
 	fateCancelled = 8
 )
 
-func (f Fate) append(b []byte) []byte {
+func appendFate(b []byte, f Fate) []byte {
 	return append(b, byte(f.Verdict)|fateDeleted*bit(f.Deleted)|fateCancelled*bit(f.Cancelled))
 }
 
 func (r *reader) fate() Fate {
 	b := r.byte()
 	r.require(b < 2*fateCancelled)
-	return Fate{Verdict(b % fateDeleted), b&fateDeleted != 0, b&fateCancelled != 0}
+	return Fate{Verdict: Verdict(b % fateDeleted), Deleted: b&fateDeleted != 0, Cancelled: b&fateCancelled != 0}
 }
 
 func (s Span) append(b []byte) []byte {
@@ -226,7 +232,7 @@ func (r *reader) ask() (a Ask) {
 	return a
 }
 
-func (s State) appendBody(b []byte) []byte     { return s.Fate.append(s.Span.append(b)) }
+func (s State) appendBody(b []byte) []byte     { return appendFate(s.Span.append(b), s.Fate) }
 func (e Elsewhere) appendBody(b []byte) []byte { return append(b, e.Cell, e.Shard) }
 func (Probe) appendBody(b []byte) []byte       { return b }
 func (c Cancel) appendBody(b []byte) []byte    { return order.AppendUint64(b, uint64(c.ID)) }

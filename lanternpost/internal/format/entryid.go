@@ -5,16 +5,15 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
+
+	"example.org/wick/lanternpost/entry"
 )
 
 // An EntryID names an entry of one conversation for good, at both ends. Zero names none.
 //
 // A device draws an ID for its first message and another for its first document, and counts up from each. So
 // either end can list a long conversation's IDs in a few [Span]s.
-type EntryID uint64
-
-// legacyBit is set in the IDs of entries from before version 3, and in no others.
-const legacyBit = 1 << 63
+type EntryID = entry.ID
 
 // NewEntryID draws an ID from which a device can count up.
 func NewEntryID() EntryID {
@@ -24,19 +23,15 @@ func NewEntryID() EntryID {
 }
 
 // HashedID makes an ID of a hash's first bytes.
-func HashedID(sum []byte) EntryID { return EntryID(order.Uint64(sum)&^legacyBit | 1) }
+func HashedID(sum []byte) EntryID { return EntryID(order.Uint64(sum)&^entry.LegacyBit | 1) }
 
 // LegacyID returns the ID of an entry from before version 3, which had a number instead. The content of a
 // message or a reply is its text. A document's is its SHA-256, or 32 zeros if it was deleted before the conversion.
 func LegacyID(kind Kind, number int, content []byte) EntryID {
 	head := order.AppendUint32(append([]byte("lanternpost 3 legacy "), byte(kind)), uint32(number))
 	sum := sha256.Sum256(append(head, content...))
-	return EntryID(order.Uint64(sum[:]) | legacyBit)
+	return EntryID(order.Uint64(sum[:]) | entry.LegacyBit)
 }
-
-// Legacy reports that the ID is from [LegacyID]. The newsroom answers no [Ask] about those, since whoever had
-// the codename could then test guesses at a withheld history.
-func (id EntryID) Legacy() bool { return id&legacyBit != 0 }
 
 // A Span is IDs that follow each other.
 type Span struct {

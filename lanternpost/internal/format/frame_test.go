@@ -18,7 +18,7 @@ var (
 		Entry{ID: LegacyID(Reply, 2, []byte("earlier")), Kind: Reply, Number: 2, Time: noon, Body: []byte("earlier")},
 		Entry{ID: 2, Kind: Document, Number: 7, File: &File{Size: MaxDocument, Hash: [32]byte{9}}, Body: []byte("minutes.pdf")},
 		Entry{ID: 3, Kind: Document, File: &File{Size: MaxSealed, Sealed: true, Original: [32]byte{5}}, Body: []byte("a")},
-		Entry{ID: 4, Kind: Document, Time: noon, File: &File{Fate: Fate{Damaged, true, true}}},
+		Entry{ID: 4, Kind: Document, Time: noon, File: &File{Fate: Fate{Verdict: Damaged, Deleted: true, Cancelled: true}}},
 		Entry{ID: 5, Kind: 99, Format: 7},
 		Ask(nil), Ask{{1, 2}, {9, 65535}},
 		State{Span{3, 1}, Fate{Verdict: Verified, Deleted: true}},
