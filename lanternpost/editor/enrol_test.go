@@ -103,6 +103,32 @@ func TestTeamsAndRestrictions(t *testing.T) {
 	lena.refused(s, "no editor has signed")
 }
 
+func TestWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
+	w, mara := sealed(t)
+	omar := mara.hire("omar", true)
+	s := w.tip(0, "tip")
+	want := []string{"tip"}
+	for i, give := range []func(){
+		func() { mara.restrict(s) },
+		func() { mara.call(204, "POST", "/api/keys/share", object{"name": "omar", "code": omar.keys().Code}) },
+	} {
+		mara.restrict(s, "mara")
+		text := fmt.Sprint("late ", i)
+		late := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, Messages: []filing.Message{{ID: text, Text: []byte(text)}}}}
+		must.Succeed(t, mara.program.with(s.ID, func(c *conversation) error {
+			return late.seal(&mara.program.keyring.Load().Trust, mara.program.me, c.thread)
+		}))
+		mara.restrict(s)
+		must.Succeed(t, mara.program.submitAll(mara.context(), late.Submission))
+		omar.reads(s, append(want, "no_key")...)
+		w.until("true", func() string { return fmt.Sprint(strings.Contains(mara.warnings(s), "closed to a colleague")) })
+		give()
+		want = append(want, text)
+		omar.reads(s, want...)
+		w.until("", func() string { return mara.warnings(s) })
+	}
+}
+
 func TestALostLaptop(t *testing.T) {
 	w, mara := sealed(t)
 	lost := mara.hire("omar", true)

@@ -162,6 +162,8 @@ func (b *backlog) vouchesFor(id lanternpost.ID) bool {
 // A feed is where the program stands in the desks' changes.
 type feed struct {
 	cursor, keys string
+	// live says that what the next answer names has only just changed.
+	live bool
 	// named has those that the census under way has named. It is nil outside one.
 	named map[lanternpost.ID]bool
 }
@@ -176,7 +178,8 @@ func (p *Program) followChanges(ctx context.Context) error {
 			}
 			return err
 		})
-		p.backlog.setFollowing(err == nil && f.named == nil)
+		f.live = err == nil && f.named == nil
+		p.backlog.setFollowing(f.live)
 		if err != nil {
 			when.Sleep(ctx, retryAfter/10)
 		}
@@ -198,12 +201,13 @@ func (p *Program) note(f *feed, changes filing.Changes) {
 		if c.Stamp == 0 {
 			place.Active = math.MaxInt64 // what is gone should not stay behind a long backlog
 		}
-		if f.named == nil {
-			p.backlog.addSince(place, time.Now())
-			continue
+		if f.named != nil {
+			f.named[c.ID] = true
 		}
-		f.named[c.ID] = true
-		if row := p.index.Row(c.ID); row == nil || row.Stamp != c.Stamp || c.Stamp == 0 {
+		switch row := p.index.Row(c.ID); {
+		case f.named == nil && f.live:
+			p.backlog.addSince(place, time.Now())
+		case f.named == nil || row == nil || row.Stamp != c.Stamp || c.Stamp == 0:
 			p.backlog.add(place)
 		}
 	}

@@ -107,6 +107,22 @@ func TestADeskThatTampersIsFoundOut(t *testing.T) {
 	s := w.tip(0, "one", "two", "three")
 	others := must.Get(w.Rooms[0].History(t.Context(), w.tip(0, "another source").ID))(t)
 	mara.lists("", "another source", "three")
+	for _, hide := range []func(*screens.Conversation){
+		func(c *screens.Conversation) { c.Items = nil },
+		func(c *screens.Conversation) { c.Items = slices.Delete(c.Items, 1, 2) },
+		func(c *screens.Conversation) {
+			c.Items = c.Items[:2]
+			c.Entries = 2
+		},
+		func(c *screens.Conversation) {
+			c.Items = c.Items[1:]
+			c.From = 1
+		},
+	} {
+		mara.desks.look.Store(&hide)
+		mara.call(503, "GET", path(s), nil)
+	}
+	mara.desks.look.Store(nil)
 	lie := func(edit func(*filing.Log), want ...string) {
 		t.Helper()
 		mara.desks.lie(func(l *filing.Log) {
@@ -122,8 +138,8 @@ func TestADeskThatTampersIsFoundOut(t *testing.T) {
 	lie(func(l *filing.Log) { l.Entries = append(l.Entries, l.Entries[0]) }, "one", "two", "three", "repeated one")
 	lie(func(l *filing.Log) { l.Entries[2].Format = 0 }, "one", "two", "forged")
 	lie(func(l *filing.Log) { l.Entries = l.Entries[:2] }, "one", "two")
-	if c := must.Get(mara.program.Look(mara.context(), screens.Looking{Target: screens.Target{ID: s.ID}}))(t); !strings.Contains(fmt.Sprint(c.Reading.Warnings), "no longer has 1 ") {
-		t.Errorf("the warnings are %q", c.Reading.Warnings)
+	if warnings := mara.warnings(s); !strings.Contains(warnings, "no longer has 1 ") {
+		t.Errorf("the warnings are %q", warnings)
 	}
 	lie(func(l *filing.Log) { l.Entries = slices.Clone(others) }, "forged")
 

@@ -144,15 +144,14 @@ type liar struct {
 	Desks
 	edit     atomic.Pointer[func(*filing.Log)]
 	document atomic.Pointer[string]
-	holding  atomic.Bool // lists
-	calls    atomic.Int64
+	holding  atomic.Bool                                 // lists
+	look     atomic.Pointer[func(*screens.Conversation)] // edits only the pages
 }
 
 func (l *liar) lie(edit func(*filing.Log)) { l.edit.Store(&edit) }
 
 func (l *liar) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {
 	edit := l.edit.Load()
-	l.calls.Add(int64(len(wanted)))
 	if edit == nil {
 		return l.Desks.Logs(ctx, wanted)
 	}
@@ -175,6 +174,9 @@ func (l *liar) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, er
 
 func (l *liar) Look(ctx context.Context, at screens.Looking) (*screens.Conversation, error) {
 	c, err := l.Desks.Look(ctx, at)
+	if edit := l.look.Load(); edit != nil && err == nil {
+		(*edit)(c)
+	}
 	if err != nil || l.edit.Load() == nil {
 		return c, err
 	}
@@ -348,6 +350,10 @@ func (l *laptop) reads(s *rig.Source, want ...string) {
 		}
 		return strings.Join(got, " | ")
 	})
+}
+
+func (l *laptop) warnings(s *rig.Source) string {
+	return strings.Join(must.Get(l.program.Look(l.context(), screens.Looking{Target: screens.Target{ID: s.ID}}))(l.t).Reading.Warnings, " ")
 }
 
 // lists waits until a query's previews are so.
