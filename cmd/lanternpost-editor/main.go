@@ -23,6 +23,7 @@ type commands struct {
 	Init         initCmd         `cmd:"" help:"Make your folder, and your key."`
 	Run          runCmd          `cmd:"" default:"withargs" help:"Serve the inbox to your browser, and the API to your scripts. This is the default."`
 	EnrolmentKey enrolmentKeyCmd `cmd:"" help:"Make this folder the one that enrols editors, and print the public key for the masthead."`
+	Remove       removeCmd       `cmd:"" help:"Remove an editor's key with no help from the desks, and write the key list for an authority's operator."`
 	RecoveryKey  recoveryKeyCmd  `cmd:"" help:"Make the recovery key, and print the public key for the masthead. Run it at the safe."`
 	Recover      recoverCmd      `cmd:"" help:"Answer an editor's request with the recovery key. Run it at the safe."`
 }

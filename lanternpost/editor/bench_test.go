@@ -114,7 +114,7 @@ func (l *laptop) invent(n int, words []string) filing.Log {
 			text = append(append(text, words[zipf.Uint64()]...), ' ')
 		}
 		kind := lanternpost.Kind(i % 2)
-		s := must.Get(ends[i%2].Seal(trust, sealing.Entry{ID: sealing.EntryID(i + 1), Kind: kinds[kind], Body: text}))(l.t)[0]
+		s := must.Get(ends[i%2].Seal(trust, sealing.Entry{ID: sealing.EntryID(i + 1), Kind: kind.Sealed(), Body: text}))(l.t)[0]
 		for _, end := range ends {
 			end.Take(trust, s.Letter)
 		}

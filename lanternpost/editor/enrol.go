@@ -116,20 +116,40 @@ func (p *Program) Enrol(ctx context.Context, name, code string, earlier bool) er
 
 // Remove makes an editor's key former, and gives their teams new keys. Their account is the desks' affair.
 func (p *Program) Remove(ctx context.Context, name string) error {
-	name = screens.PlainName(name)
-	return p.revise(ctx, p.latest, func(r *revision, _ filing.KeyStore) error {
-		editor, listed := called(name, r.present())
-		_, known := called(name, r.personnel.Editors)
-		switch {
-		case !known:
-			return screens.BadInput(fmt.Sprintf("No editor called %q is on the key list.", name))
-		case editor.Identity == p.me.Identity():
-			return screens.BadInput("You cannot remove your own key. Have the root name another administrator's enrolment key first.")
-		case listed:
-			r.remove(editor)
+	return p.revise(ctx, p.latest, func(r *revision, _ filing.KeyStore) error { return p.strikeOff(r, name) })
+}
+
+// RemoveWithoutDesks is Remove for when they will not let this editor sign in. It returns the signed list, for an authority's operator to publish.
+func (p *Program) RemoveWithoutDesks(ctx context.Context, name string) ([]byte, error) {
+	if _, err := p.Masthead(ctx); err != nil {
+		return nil, err
+	}
+	_, err := p.issue(ctx, func() (*revision, error) {
+		r, err := p.latest(filing.KeyStore{})
+		if err != nil {
+			return nil, err
 		}
-		return nil
+		return r, p.strikeOff(r, name)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return p.signedList(ctx)
+}
+
+func (p *Program) strikeOff(r *revision, name string) error {
+	name = screens.PlainName(name)
+	editor, listed := called(name, r.present())
+	_, known := called(name, r.personnel.Editors)
+	switch {
+	case !known:
+		return screens.BadInput(fmt.Sprintf("No editor called %q is on the key list.", name))
+	case editor.Identity == p.me.Identity():
+		return screens.BadInput("You cannot remove your own key. Have the root name another administrator's enrolment key first.")
+	case listed:
+		r.remove(editor)
+	}
+	return nil
 }
 
 // SetTeam makes a team that sources can choose, or sets its members. With none it ends the team.

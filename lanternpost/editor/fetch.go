@@ -2,6 +2,7 @@ package editor
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 
@@ -69,12 +70,21 @@ func (p *Program) file(ctx context.Context, number uint64, asked filing.From, lo
 		return nil
 	})
 	if err == nil && len(lost.Messages) > 0 {
-		err = p.submitAll(ctx, lost)
+		err = p.putBack(ctx, lost)
 	}
 	if err != nil {
 		return unanswered, err
 	}
 	return result, nil
+}
+
+// putBack fails only if it is worth trying again. An entry that a desk refuses for good must not hold up the inbox.
+func (p *Program) putBack(ctx context.Context, lost screens.Submission) error {
+	err := p.submitAll(ctx, lost)
+	if problem, _ := errors.AsType[screens.Problem](err); problem.Status >= 500 || err == screens.ErrChanged || err == screens.ErrSignedOut {
+		return err
+	}
+	return nil
 }
 
 // catchUp fetches a conversation until the program has all that a desk can give.

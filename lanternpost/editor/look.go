@@ -196,7 +196,7 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 	if c.closedToSome(k) {
 		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. To give them the keys, set who may read it again.")
 	}
-	if n := len(c.Vanished); n > 0 {
+	if n := len(c.Vanished); n > 0 && c.firstHole() < 0 {
 		warnings = append(warnings, fmt.Sprintf("Lost at the newsroom: the desk no longer has %d of the entries that this program had verified.", n))
 	}
 	for _, other := range p.index.Anchored(c.thread.Anchor) {

@@ -11,14 +11,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"filippo.io/age"
 
+	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -100,6 +104,81 @@ func TestEditorsWhoWriteAtOnceRaiseNoAlarm(t *testing.T) {
 			t.Errorf("%s reads %s", l.editor, page)
 		}
 	}
+}
+
+func TestAReplyJustAfterAColleaguesRestrictionIsSealedToIt(t *testing.T) {
+	w, mara := sealed(t)
+	omar := mara.hire("omar", true)
+	lena := mara.hire("lena", true)
+	s := w.tip(0, "tip")
+	omar.lists("", "tip")
+	omar.desks.quiet.Store(true)
+	mara.restrict(s, "mara", "omar")
+	omar.reply(s, "not for lena")
+	if got := lena.opens(s); !slices.Equal(got, []string{"tip"}) {
+		t.Errorf("she opens %q", got)
+	}
+}
+
+func TestRepliesArriveOnceWhileTheDeskAndTheProgramRestart(t *testing.T) {
+	w, mara := sealed(t)
+	var restarting sync.RWMutex
+	var scripts sync.WaitGroup
+	var sent atomic.Int64
+	var sources []*rig.Source
+	want := []string{"tip"}
+	for n := range 60 {
+		want = append(want, fmt.Sprint("reply ", n))
+	}
+	for range 6 {
+		sources = append(sources, w.tip(0, "tip"))
+	}
+	for _, s := range sources {
+		scripts.Go(func() {
+			for _, text := range want[1:] {
+				eventually(t.Context(), time.Minute, func() bool {
+					restarting.RLock()
+					script := *mara
+					restarting.RUnlock()
+					status, answer, _ := script.try("POST", path(s)+"/messages", object{"id": text, "text": text})
+					if status != 0 && status != 200 && status != 503 {
+						t.Errorf("%s gave %d: %s", text, status, answer)
+					}
+					return status != 0 && status != 503
+				})
+				sent.Add(1)
+			}
+		})
+	}
+	for round := range int64(4) {
+		eventually(t.Context(), time.Minute, func() bool { return sent.Load() > 60*(round+1) })
+		if round%2 == 0 {
+			w.Restart(0)
+			w.startDesk()
+			continue
+		}
+		restarting.Lock()
+		mara.stop()
+		mara.start()
+		restarting.Unlock()
+	}
+	scripts.Wait()
+	for _, s := range sources {
+		mara.reads(s, want...)
+		for _, text := range want[1:] {
+			w.hears(s, text)
+		}
+		if warnings := mara.warnings(s); warnings != "" || len(must.Get(s.History(t.Context()))(t)) != len(want) {
+			t.Errorf("the source has another number of entries, or the editor is warned: %s", warnings)
+		}
+	}
+}
+
+// Later releases must open these, and what they hold.
+func TestGoldenRecords(t *testing.T) {
+	golden.Record[secrets](t, "secrets", folder.Format)
+	golden.Record[state](t, "state", folder.Format)
+	golden.Record[item](t, "item", folder.Format)
 }
 
 func TestADeskThatTampersIsFoundOut(t *testing.T) {

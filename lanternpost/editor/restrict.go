@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -50,10 +51,14 @@ func sorted(accounts []string) []string {
 	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(accounts)))...)
 }
 
+func (c *conversation) deskShowsFewer(k *keyring) bool {
+	beyond := func(account string) bool { return !c.row.Admits(account) }
+	return c.row.Restricted() && (!c.thread.Restricted() || slices.ContainsFunc(c.audience(k), beyond))
+}
+
 // checkWriter fails if this editor may not write, or what they wrote could reach more than the editors whom the desk shows.
 func (p *Program) checkWriter(k *keyring, c *conversation) error {
 	p.recallSerial(c)
-	beyond := func(account string) bool { return !c.row.Admits(account) }
 	switch {
 	case !k.InDate():
 		return errExpired
@@ -63,7 +68,7 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
 	case c.thread.AudienceMissing():
 		return worded(http.StatusConflict, sealing.ErrAudienceMissing)
-	case c.row.Restricted() && (!c.thread.Restricted() || slices.ContainsFunc(c.audience(k), beyond)):
+	case c.deskShowsFewer(k):
 		return errUnsigned
 	case !c.thread.Fixed && slices.ContainsFunc(c.row.Teams, func(team uint16) bool { return team != 0 }):
 		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write.")
@@ -100,6 +105,11 @@ func (p *Program) noteSerial(c *conversation) {
 func (p *Program) restrict(ctx context.Context, change screens.Change) error {
 	return p.setAudience(ctx, change.Target, change.ShareStored, func(k *keyring, c *conversation) ([]sealing.Person, error) {
 		named, err := p.chosen(k, c, *change.Editors, change.Script)
+		for _, act := range change.Acts {
+			if _, admitted := called(strings.TrimSpace(act.Argument), named); act.Do == "assign" && act.Argument != "" && len(named) > 0 && !admitted {
+				return nil, worded(http.StatusBadRequest, filing.ErrShutOut)
+			}
+		}
 		if err != nil || change.Version == (filing.Version{}) || change.Version == c.row.Version() {
 			return named, err
 		}
@@ -159,13 +169,10 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 		}
 		return b, err
 	})
-	switch err {
-	case nil:
-		return local(p.save())
-	case errAsAsked:
-		return nil
+	if err != nil {
+		return err
 	}
-	return err
+	return local(p.save())
 }
 
 func audienceMessage(named []sealing.Person) filing.Message {
@@ -243,12 +250,13 @@ func (c *conversation) lacking() []copied {
 	})
 }
 
-// lostInRestore returns those to put back. Only the audience entry that stands changes the desk's restriction.
+// lostInRestore returns those to put back. The audience entry that stands may narrow the desk's restriction. It never
+// widens that, since this program may have been away for a later one.
 func (c *conversation) lostInRestore(k *keyring) screens.Submission {
 	s := screens.Submission{Target: screens.Target{ID: c.row.ID, Version: c.row.Version()}}
 	for _, kept := range c.lacking() {
 		m := filing.Message{ID: idOf(kept.ID), Entry: kept.ID, Kind: kept.Kind, Text: kept.Body}
-		if kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial {
+		if kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial && !c.deskShowsFewer(k) {
 			m.Editors = new(sorted(c.audience(k)))
 		}
 		s.Messages = append(s.Messages, m)

@@ -144,6 +144,7 @@ type liar struct {
 	Desks
 	edit     atomic.Pointer[func(*filing.Log)]
 	document atomic.Pointer[string]
+	quiet    atomic.Bool                                 // about changes
 	holding  atomic.Bool                                 // lists
 	look     atomic.Pointer[func(*screens.Conversation)] // edits only the pages
 }
@@ -170,6 +171,14 @@ func (l *liar) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, er
 		log.Entries = log.Entries[min(wanted[i].Position, len(log.Entries)):]
 	}
 	return logs, err
+}
+
+func (l *liar) Changes(ctx context.Context, cursor string) (filing.Changes, error) {
+	changes, err := l.Desks.Changes(ctx, cursor)
+	if l.quiet.Load() {
+		changes.Changed = nil
+	}
+	return changes, err
 }
 
 func (l *liar) Look(ctx context.Context, at screens.Looking) (*screens.Conversation, error) {

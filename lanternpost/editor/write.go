@@ -3,6 +3,7 @@ package editor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -45,9 +46,12 @@ func kindOf(m filing.Message) lanternpost.Kind {
 	return cmp.Or(m.Kind, lanternpost.FromEditor)
 }
 
+// A drafter says what to write in a conversation as it stands.
+type drafter func(*keyring, *conversation) (batch, error)
+
 // write seals the batch that draft returns, unless that is Plain, and submits it. If the index is trusted, the conversation
 // is fetched only if that fails without.
-func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, draft func(*keyring, *conversation) (batch, error)) ([]int, error) {
+func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, draft drafter) (positions []int, err error) {
 	if _, err := p.reader(ctx); err != nil {
 		return nil, err
 	}
@@ -57,37 +61,53 @@ func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, dra
 		return nil, err
 	}
 	defer held.writing.give()
-	var b batch
+	for range 4 {
+		var b batch
+		b, err = p.prepare(ctx, t, trusted, draft)
+		if err != nil {
+			return nil, err
+		}
+		positions, err = p.submitInBatches(ctx, b.Submission)
+		p.with(t.ID, func(c *conversation) error { // it is held, and so need not be read
+			c.filed(p.keyring.Load(), b, positions)
+			return nil
+		})
+		if err != screens.ErrChanged {
+			break
+		}
+		trusted = false // a colleague has just changed who may read
+	}
+	return positions, err
+}
+
+func (p *Program) prepare(ctx context.Context, t screens.Target, trusted bool, draft drafter) (b batch, err error) {
 	seal := func(c *conversation) (err error) {
 		k := p.keyring.Load()
 		if !c.listed {
 			return screens.ErrNoPage
 		}
 		b, err = draft(k, c)
-		if err := cmp.Or(c.check(t), err); err != nil || b.Plain {
+		if err := cmp.Or(c.check(t), err); err != nil || b.Plain || len(b.Messages) == 0 {
 			return err
+		}
+		for i := range b.Messages {
+			if b.Messages[0].Kind != lanternpost.Audience { // that is held to the conversation's version
+				b.Messages[i].Known = new(len(c.items))
+			}
 		}
 		return b.seal(&k.Trust, p.me, c.thread)
 	}
-	var err error
 	if trusted {
 		err = p.with(t.ID, seal)
 	}
-	if !trusted || err != nil {
-		err = p.catchUp(ctx, t.ID)
-		if err == nil {
-			err = p.with(t.ID, seal)
-		}
+	if trusted && err == nil {
+		return b, nil
 	}
-	if err != nil {
-		return nil, err
+	err = p.catchUp(ctx, t.ID)
+	if err == nil {
+		err = p.with(t.ID, seal)
 	}
-	positions, err := p.submitInBatches(ctx, b.Submission)
-	p.with(t.ID, func(c *conversation) error { // it is held, and so need not be read
-		c.filed(p.keyring.Load(), b, positions)
-		return nil
-	})
-	return positions, err
+	return b, err
 }
 
 // seal puts a sealed body in the place of each message's text.
@@ -169,9 +189,22 @@ func (p *Program) Change(ctx context.Context, c screens.Change) error {
 	if c.Editors == nil {
 		return p.desks.Change(ctx, c)
 	}
-	if err := p.restrict(ctx, c); err != nil || len(c.Acts) == 0 {
+	err := p.restrict(ctx, c)
+	if err == errAsAsked { // its version is old, so the desk takes it only if the rest is so already too
+		c.Editors = nil
+		return p.desks.Change(ctx, c)
+	}
+	if err != nil || len(c.Acts) == 0 {
 		return err
 	}
+	problem, refused := errors.AsType[screens.Problem](local(p.changeRest(ctx, c)))
+	if refused {
+		return screens.Refusal(problem.Status, "Who may read it was changed, but perhaps not the rest. "+problem.Text)
+	}
+	return nil
+}
+
+func (p *Program) changeRest(ctx context.Context, c screens.Change) error {
 	if err := p.catchUp(ctx, c.ID); err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ type Message struct {
 	Kind lanternpost.Kind `json:",omitempty"`
 	// Editors is as in a [Change], and is applied in the same step. Only an Audience may have it.
 	Editors *[]string `json:",omitempty"`
+	// Known, if set, is how many entries its writer had. If an Audience has come since, it is sealed to the wrong editors, and gives [ErrChanged].
+	Known *int `json:",omitempty"`
 }
 
 // OnlyOpened, as a [Change]'s Read, says that the editor has looked, and could be shown nothing that is new.

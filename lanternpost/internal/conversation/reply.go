@@ -23,7 +23,7 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	switch {
 	case r.Format == format.Plain && !s.takesPlain(m):
 		return 0, filing.ErrSealed
-	case m.Editors != nil && s.hasOutgrown(s.asker.Shown):
+	case m.Editors != nil && s.hasOutgrown(s.asker.Shown), m.Known != nil && *m.Known < s.AudienceEnd:
 		return 0, filing.ErrChanged
 	case r.Kind == lanternpost.FromEditor && s.Weight[r.Kind]+format.Weight(m.Text) > format.MaxChat:
 		return 0, lanternpost.ErrFull
@@ -90,6 +90,7 @@ func (sub *Submission) fields(c *codec) {
 		c.blob(&m.Text)
 		c.id((*format.EntryID)(&m.Entry))
 		numbers(c, &m.Kind)
+		optional(c, &m.Known, func(known *int) { numbers(c, known) })
 		optional(c, &m.Editors, func(editors *[]string) { list(c, editors, c.text) })
 	})
 }

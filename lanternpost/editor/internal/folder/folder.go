@@ -49,7 +49,8 @@ var hashKiB uint32 = 256 << 10
 // StretchLittle is for tests that make many folders, which then open only in such a test.
 func StretchLittle() { hashKiB = 64 }
 
-var keysFormat = version.Format{Name: "editor's folder", Oldest: 1, Newest: 1}
+// Format is the first byte of the file of keys. It covers the index too.
+var Format = version.Format{Name: "editor's folder", Oldest: 1, Newest: 1}
 
 // Test for these with [errors.Is].
 var (
@@ -77,7 +78,7 @@ func Create(dir, passphrase string, keys any) error {
 	}
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	f := Folder{header: append(keysFormat.Append(nil), salt...), cipher: stretch(passphrase, salt)}
+	f := Folder{header: append(Format.Append(nil), salt...), cipher: stretch(passphrase, salt)}
 	stored, err := f.encrypt(keys)
 	if err != nil {
 		return err
@@ -109,7 +110,7 @@ func (f *Folder) read(passphrase string, keys any) error {
 	if err != nil {
 		return err
 	}
-	rest, err := keysFormat.Cut(stored)
+	rest, err := Format.Cut(stored)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
@@ -46,6 +47,23 @@ func TestOnlyThePassphraseOpensAFolderAndOnlyOnce(t *testing.T) {
 	must.Get(Unlock(dir, "caf\u00e9 on the far corner", &got))(t).Close()
 	if stored := must.Get(os.ReadFile(filepath.Join(dir, keysFile)))(t); got != "the first secret, and another" || bytes.Contains(stored, []byte("secret")) {
 		t.Errorf("it read %q from %q", got, stored)
+	}
+}
+
+func TestGoldenFolder(t *testing.T) {
+	create := func() []byte {
+		dir := t.TempDir()
+		must.Succeed(t, Create(dir, "a passphrase of old", "its keys"))
+		return must.Get(os.ReadFile(filepath.Join(dir, keysFile)))(t)
+	}
+	for _, sample := range golden.Samples(t, "keys", Format, create) {
+		dir := t.TempDir()
+		must.Succeed(t, os.WriteFile(filepath.Join(dir, keysFile), sample, 0o600))
+		var got string
+		must.Get(Unlock(dir, "a passphrase of old", &got))(t).Close()
+		if got != "its keys" {
+			t.Errorf("it has %q", got)
+		}
 	}
 }
 
