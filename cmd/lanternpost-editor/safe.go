@@ -55,7 +55,7 @@ type recoverCmd struct {
 	EnrolmentKey string   `required:"" placeholder:"KEY" help:"The enrolment key, as the masthead's file has it."`
 	Code         string   `required:"" help:"The code on the editor's own screen."`
 	// See editor.Safe.HandOver.
-	HandOver bool `help:"Also give them the conversations that were sealed to others, and make them the only reader of those."`
+	HandOver bool `help:"Also give them what was sealed to others. Where they are not among the readers, make them the only one."`
 }
 
 func (c recoverCmd) Run() error {
@@ -84,7 +84,7 @@ func (c recoverCmd) Run() error {
 	fmt.Printf("The answer gives %s their teams' keys (%d), and these conversations (%d):\n", report.Editor, report.TeamKeys, len(report.Given))
 	printLines(report.Given)
 	if len(report.Withheld) > 0 {
-		fmt.Printf("It leaves out those that were sealed to others (%d). To give %s these too, add --hand-over:\n", len(report.Withheld), report.Editor)
+		fmt.Printf("It leaves out what was sealed to others (%d). To give %s that too, add --hand-over:\n", len(report.Withheld), report.Editor)
 		printLines(report.Withheld)
 	}
 	fmt.Printf("If that is right, take %s to their page of keys. If not, delete it.\n", c.Answer)

@@ -274,9 +274,9 @@ func (c *conversation) introduce(k *keyring) {
 	}
 }
 
-// text returns what can be found and previewed of an item.
+// text returns what can be found of an item: all that a page shows, if only on request.
 func (c *conversation) text(it *item) []byte {
-	if !c.thread.Revise(it.Verdict).Good() || unshown(it.Kind) {
+	if c.thread.Revise(it.Verdict) == sealing.Forged || unshown(it.Kind) {
 		return nil
 	}
 	return it.Text
@@ -295,7 +295,11 @@ func (c *conversation) listing() folder.Row {
 	for i := range c.items {
 		it := &c.items[i]
 		row.Doubtful = row.Doubtful || it.Sealed != nil
-		if it.Kind < lanternpost.Note {
+		switch {
+		case it.Kind >= lanternpost.Note:
+		case it.Verdict == sealing.Former:
+			row.Preview = nil
+		default:
 			row.Preview = c.text(it)
 		}
 	}

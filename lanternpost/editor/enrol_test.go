@@ -64,7 +64,9 @@ func TestHiringSharingAndRemoving(t *testing.T) {
 		t.Errorf("a removed key opens %q", got)
 	}
 	mara.reads(old, "before omar", "from omar")
-	mara.hire("lena", true).reads(old, "before omar", "former from omar")
+	lena := mara.hire("lena", true)
+	lena.reads(old, "before omar", "former from omar")
+	lena.lists("q=from", "")
 	mara.call(409, "POST", "/api/keys/enrol", object{"name": "omar", "code": code})
 }
 
@@ -111,6 +113,12 @@ func TestWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
 	for i, give := range []func(){
 		func() { mara.restrict(s) },
 		func() { mara.call(204, "POST", "/api/keys/share", object{"name": "omar", "code": omar.keys().Code}) },
+		func() {
+			if report := omar.recover(false); len(report.Withheld) != 1 {
+				t.Errorf("unasked, the safe reports %+v", report)
+			}
+			omar.recover(true) // and mara stays
+		},
 	} {
 		mara.restrict(s, "mara")
 		text := fmt.Sprint("late ", i)

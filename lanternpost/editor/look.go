@@ -193,6 +193,9 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 	if c.thread.Audience.HandedOver {
 		warnings = append(warnings, "Who may read this conversation was set by a key that has since been removed. Check that it is right.")
 	}
+	if c.thread.Restricted() && slices.ContainsFunc(c.items, func(it item) bool { return it.Verdict == sealing.NoKey && !unshown(it.Kind) }) {
+		warnings = append(warnings, "Some entries here are closed to you. Have a colleague share them before you take anyone off this conversation, or only the safe may open them.")
+	}
 	if c.closedToSome(k) {
 		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. To give them the keys, set who may read it again.")
 	}

@@ -54,7 +54,7 @@ func TestADaysWork(t *testing.T) {
 	mara.start()
 	mara.reads(s, all...)
 	mara.lists("q=pena+invoice+ledger+master", "two")
-	if history := fmt.Sprintf("%s", encoded(must.Get(mara.program.Audit(mara.context(), screens.AuditQuery{Action: "search"}))(t).Events)); strings.Contains(history, "pena") || !strings.Contains(history, "search") {
+	if history := string(encoded(must.Get(mara.program.Audit(mara.context(), screens.AuditQuery{Action: "search"}))(t).Events)); strings.Contains(history, "pena") || !strings.Contains(history, "search") {
 		t.Errorf("the audit log has %s", history)
 	}
 	for _, e := range must.Get(w.Rooms[0].History(t.Context(), s.ID))(t) {

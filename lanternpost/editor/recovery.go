@@ -111,7 +111,7 @@ func (c *conversation) needsSafe(k *keyring, me sealing.Identity) bool {
 		return true
 	}
 	return slices.ContainsFunc(c.items, func(it item) bool {
-		return it.Verdict == sealing.NoKey && !sealedToTeamOf(&k.Trust, me, it.Recipients)
+		return it.Verdict == sealing.NoKey && it.Kind != lanternpost.Share && !sealedToTeamOf(&k.Trust, me, it.Recipients)
 	})
 }
 

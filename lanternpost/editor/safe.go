@@ -25,7 +25,7 @@ type Safe struct {
 	Enrolment [32]byte
 	// Code is from the screen of the editor who asks.
 	Code string
-	// HandOver also gives that editor the conversations that were sealed to others, and makes them their only reader.
+	// HandOver also gives that editor the entries that were sealed to others. Where they are not in the audience, it makes them the only reader.
 	//
 	// It recovers a conversation whose audience has all gone; there is no gain to measure. It is off because it overrides a
 	// source's choice, or a restriction. Set it once a run without has shown what it would give. See journal/editors-program.md.
@@ -154,22 +154,28 @@ func (r *recovery) recover(c requested) {
 	due, others := r.open(thread, c.Entries)
 	named, replaced := renamed(&r.Trust, &thread.State, r.editor)
 	admitted := thread.Admits(&r.Trust, r.editor.Identity)
-	line := fmt.Sprintf("%s (%s): %d entries", search.Nickname(lanternpost.ID(thread.Anchor)), c.ID, len(due)+len(others))
+	line := fmt.Sprintf("%s (%s)", search.Nickname(lanternpost.ID(thread.Anchor)), c.ID)
+	theirs := (admitted || replaced) && !thread.AudienceMissing()
+	if !r.handOver && (len(others) > 0 || !theirs) {
+		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries", line, len(others)))
+	}
+	if r.handOver && len(others) > 0 {
+		line += fmt.Sprintf("; %d entries that were SEALED TO OTHERS", len(others))
+		due = append(due, others...)
+	}
 	var messages []filing.Message
 	switch {
-	case len(others) == 0 && !thread.AudienceMissing() && admitted:
-	case len(others) == 0 && !thread.AudienceMissing() && replaced:
+	case theirs && admitted:
+	case theirs && (len(others) == 0 || r.handOver):
 		line += "; the new key takes the place of the old one"
 		messages = append(messages, audienceMessage(named))
 	case r.handOver:
-		line += "; HANDED OVER from others"
-		due = append(due, others...)
+		line += "; HANDED OVER to them alone"
 		messages = append(messages, audienceMessage([]sealing.Person{r.editor}))
 		if !r.member(thread.Team) {
 			thread.Team = 0
 		}
 	default:
-		r.report.Withheld = append(r.report.Withheld, line)
 		return
 	}
 	b := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: append(messages, shareMessages(due)...)}}

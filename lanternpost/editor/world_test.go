@@ -368,7 +368,7 @@ func (l *laptop) warnings(s *rig.Source) string {
 // lists waits until a query's previews are so.
 func (l *laptop) lists(query string, previews ...string) {
 	l.t.Helper()
-	l.until(fmt.Sprint(previews, false), func() string {
+	l.until(fmt.Sprintf("%q false", previews), func() string {
 		var page struct {
 			Conversations []struct{ Preview string }
 			Incomplete    bool
@@ -379,7 +379,7 @@ func (l *laptop) lists(query string, previews ...string) {
 			got = append(got, c.Preview)
 		}
 		slices.Sort(got)
-		return fmt.Sprint(got, page.Incomplete)
+		return fmt.Sprintf("%q %t", got, page.Incomplete)
 	})
 }
 
