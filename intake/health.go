@@ -167,7 +167,8 @@ func (n *Node) stranded() func() bool {
 		if n.port.View() == nil {
 			return false
 		}
-		return w.stranded(time.Now(), n.store.Pulse()) || n.store.Verdict().SwallowsPackets()
+		// One that is only behind stays, since to leave the view and come back would wake every source.
+		return w.stranded(time.Now(), n.store.Pulse()) && !n.store.Behind() || n.store.Verdict().SwallowsPackets()
 	}
 }
 

@@ -59,7 +59,11 @@ func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 		usualWait = max(usualWait, stall)
 	}
 	d.lately = max(usualWait, d.lately-d.lately/waitMemory)
-	disk := max(signs.Sync-2*usualWait, 0)
+	queued := 2 * usualWait
+	if stall >= leastBehind {
+		queued = slowTimes * d.lately
+	}
+	disk := max(signs.Sync-queued, 0)
 	stalled := stall >= leastStall
 	d.own = disk
 	if stalled {
@@ -75,6 +79,9 @@ func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 	}
 	slices.Sort(all)
 	slower = len(all) >= majority && d.own >= leastSlow && d.own >= slowTimes*all[majority-1]
+	if slower && stalled && all[majority-1] >= leastStall {
+		slower = false // the others could not carry its share
+	}
 	if slower || disk >= tooSlow {
 		d.seen = d.own
 		d.stalled = stalled

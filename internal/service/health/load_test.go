@@ -38,6 +38,17 @@ func TestAnIdleNodeExcusesABusyOne(t *testing.T) {
 	})
 }
 
+func TestABusyNodeThatIsCutOffIsNotMerelyBehind(t *testing.T) {
+	eachWorld(t, func(w *world, idle, busy *node) {
+		busy.wait = 200 * time.Millisecond
+		w.pass(time.Second)
+		w.expect(busy.Behind() && !idle.Behind(), "only that is behind")
+		busy.blocked = w.others(busy)
+		w.pass(CallTimeout + time.Second)
+		w.expect(!busy.Behind(), "it knows that it is cut off")
+	})
+}
+
 func TestLoadExcusesNoNodeThatIsSick(t *testing.T) {
 	eachWorld(t, func(w *world, judge, sick *node) {
 		for _, strike := range []func(){func() { sick.sync = 2 * time.Second }, func() { sick.wait = time.Second }} {

@@ -158,6 +158,12 @@ func (m *Machine) worseOff() bool {
 	return m.held() != 0 && m.peers.anyRunning(func(theirs Set) bool { return theirs.burden() < m.own().burden() })
 }
 
+// Behind reports whether load would explain why this node saves nothing for a while: it waits for processors, and is not cut off.
+func (m *Machine) Behind() bool {
+	reached := m.peers.where(func(p *peer) bool { return p.answered > 0 && !p.untold })
+	return m.delay.lately >= leastBehind && len(reached)+1 >= m.peers.majority()
+}
+
 // Excuses reports whether load would explain why another node saves nothing for a while: that node is behind, or this one
 // is. To take its shards would then only move the load, and add that of the move.
 func (m *Machine) Excuses(address string) bool {

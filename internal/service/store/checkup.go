@@ -48,6 +48,12 @@ func (s *Store) Verdict() (v health.Verdict) {
 	return v
 }
 
+// Behind is [health.Machine.Behind]. It never waits.
+func (s *Store) Behind() (behind bool) {
+	s.checkup.with(func(m *health.Machine) { behind = m.Behind() })
+	return behind
+}
+
 // troubles returns those that the machine cannot find for itself.
 func (s *Store) troubles() (troubles []health.Trouble) {
 	c := &s.checkup

@@ -15,7 +15,7 @@ const (
 	maxInFlight = 10
 	// resendGap separates groups that are sent again, so that they keep their order on the way.
 	resendGap = 5 * time.Millisecond
-	// giveUpAfter is how long a group is retried. Safety does not depend on it.
+	// giveUpAfter is how long a group is retried, unless load explains the wait. Safety does not depend on it.
 	// It is long because, when the whole cluster stalls, nobody takes the shards
 	// over, and to drop and reload them all would only add to the load.
 	giveUpAfter = 30 * time.Second
@@ -137,7 +137,7 @@ func (w *window) settle(a answer) error {
 		w.groups = slices.Delete(w.groups, 0, 1)
 		w.answers = w.answers[1:]
 		w.saved <- g.commits
-	case time.Since(g.formed) > giveUpAfter:
+	case time.Since(g.formed) > giveUpAfter && !w.tenure.store.Behind():
 		return errNoMajority
 	default:
 		w.answers = nil
