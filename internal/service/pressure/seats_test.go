@@ -73,6 +73,20 @@ func TestASeatIsKeptForWhoeverWasDisplaced(t *testing.T) {
 	}
 }
 
+// A source whose return is turned away begins again at once, and it is that return for which the seat is kept.
+func TestANewcomerGetsAKeptSeatThatNoReturnTakes(t *testing.T) {
+	w := fullHouse()
+	w.m.Deal(w.now, Tally{Seated: 10, Leaving: 1, Waiting: 1, Pressing: 1, Returning: 1}, nil)
+	newcomer := []Request{{Asked: w.now.Add(-seatWait), Turns: leastTurns, Ignored: w.now}}
+	verdict := Ignore
+	for now := w.now; verdict == Ignore; now = now.Add(time.Second) {
+		verdict = w.m.Deal(now, Tally{Seated: 9}, newcomer).Answers[0].Verdict
+	}
+	if verdict != Admit {
+		t.Errorf("it gets verdict %d", verdict)
+	}
+}
+
 // A return waits for less than the time between two turns of a node that has no requests.
 func TestASeatIsKeptByANodeThatNeverSawTheReturn(t *testing.T) {
 	w := fullHouse()
@@ -159,7 +173,7 @@ func TestNoNewcomerIsPutOffForEver(t *testing.T) {
 		cell     Tally
 		patience time.Duration
 	}{
-		"a seat is kept":   {Firm, Tally{Seated: 1, Kept: 1}, hopeFor},
+		"a seat is kept":   {Firm, Tally{Seated: 1, Kept: 1}, keptFor + hopeFor},
 		"one is leaving":   {Firm, Tally{Seated: 2, Leaving: 1}, hopeFor},
 		"sessions idle":    {Unwanted, Tally{Seated: 2}, hopeFor},
 		"sessions opening": {Opening, Tally{Seated: 2}, doubtFor},
