@@ -71,5 +71,9 @@ With all nodes there, 24 MiB is kept, where it was 96. A follower with a slow di
 A node that was stopped a fifth of a second after its start left with no witness, and could not start again. It had heard nobody yet, and so did not know that it was one of a bare majority. It now waits for the first signs of life.
 The test for that failed in eight runs of ten before, and in none of ten after.
 
-`wick cluster replace` failed once in seven runs, after a site's loss: a test write of the removal took over six seconds. **We did not find why.** The machine was overloaded, and etcd may also stand still while it closes its streams to a silent member.
+`wick cluster replace` failed once in seven runs, after a site's loss: a test write of the removal took over six seconds.
 An operator's order is now given up to three times, and removing a node that is already out succeeds.
+
+**The likely cause was found later.** To drop a member, etcd waits for the goroutines that write to it, under a lock that all its sending needs. Heartbeats to a silent node fill the kernel's buffer after a while,
+and that write then blocks for its five seconds. A removal in those seconds stops the cell, and an election follows. A test that jams those writes showed just that stack on both survivors.
+The failed run left no stacks, so it is not proved to be the same. A node now hangs up on a member's streams before etcd drops it, and on all before etcd stops.

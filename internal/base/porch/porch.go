@@ -98,6 +98,13 @@ func LetIn(r *http.Request) {
 	}
 }
 
+// HangUp closes a request's connection at once.
+func HangUp(r *http.Request) {
+	if c, ok := r.Context().Value(callerKey{}).(*caller); ok {
+		c.hangUp()
+	}
+}
+
 func (p *porch) leave(conn net.Conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
