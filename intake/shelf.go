@@ -36,7 +36,7 @@ func (n *Node) openShelf() (err error) {
 	n.shelf, err = shelf.Open(shelf.Config{
 		Dir: filepath.Join(n.cfg.Dir, "shelf"), Places: supply.Places(n.protocol.Capacity), Size: session.ShelvedSize,
 		Keep: n.port.BlockLifetime(), Now: n.Now, Others: n.store.Others, Witness: n.askRelays, Methods: &n.methods, Log: n.log,
-		Serves: n.serves,
+		Serves: n.serves, Freight: n.store.Freight,
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"example.org/wick/internal/base/porch"
@@ -53,7 +54,13 @@ type Client struct {
 
 	tls      *tls.Config
 	requests *http.Transport // ours, which each bring a deadline
+	pipes    *http.Transport // for pipelines
 	calls    *http.Transport // HTTP/2, so that no burst of calls, or of giving up, costs a handshake
+
+	open      context.Context // ends with Close
+	close     context.CancelFunc
+	mu        sync.Mutex
+	pipelines map[lane]*pipeline // the latest in each
 }
 
 // NewClient takes the 32 bytes from which a cell's nodes make their key for TLS.
@@ -77,18 +84,23 @@ func NewClient(seed []byte, dial Dial) (*Client, error) {
 			return nil
 		},
 	}}
+	p.open, p.close = context.WithCancel(context.Background())
+	p.pipelines = map[lane]*pipeline{}
 	multiplexed := p.tls.Clone()
 	multiplexed.NextProtos = []string{"h2"}
 	p.requests = transport(dial, p.tls, false)
 	p.Messages = transport(dial, p.tls, false)
 	p.Spools = transport(dial, p.tls, false)
 	p.Streams = transport(dial, p.tls, true)
+	p.pipes = transport(dial, p.tls, true)
 	p.calls = transport(dial, multiplexed, false)
 	p.tls = multiplexed // a client that names no protocol gets HTTP/1
 	p.calls.ForceAttemptHTTP2 = true
 	p.calls.MaxConnsPerHost = 1
 	p.calls.HTTP2 = &http.HTTP2Config{SendPingTimeout: checkIdleAfter, PingTimeout: StallTimeout}
 	p.requests.WriteBufferSize = requestBuffer
+	p.pipes.WriteBufferSize = requestBuffer
+	p.pipes.DisableKeepAlives = true
 	p.Streams.DisableKeepAlives = true
 	p.Spools.DisableKeepAlives = true
 	p.Spools.ExpectContinueTimeout = syncTimeout
@@ -142,6 +154,7 @@ func (p *Client) Secure(l net.Listener) net.Listener { return tls.NewListener(ti
 
 // Close releases the connections.
 func (p *Client) Close() {
+	p.close()
 	p.requests.CloseIdleConnections()
 	p.calls.CloseIdleConnections()
 	p.Messages.CloseIdleConnections()
@@ -225,8 +238,12 @@ func (r route) post(ctx context.Context, method string, body io.Reader) (io.Read
 	text, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorText))
 	code, _ := strconv.Atoi(resp.Header.Get(codeHeader))
 	if err == nil && code != 0 {
-		// Whoever reads it may otherwise replace the caller's sound disk.
-		return nil, &Error{Code(code), strings.ReplaceAll(string(text), "this node's copy", "the copy at "+r.address)}
+		return nil, errorFrom(r.address, Code(code), text)
 	}
 	return nil, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
+}
+
+// errorFrom returns another node's error. It names that node, or whoever reads it may replace the caller's sound disk.
+func errorFrom(address string, code Code, text []byte) *Error {
+	return &Error{code, strings.ReplaceAll(string(text), "this node's copy", "the copy at "+address)}
 }

@@ -3,14 +3,16 @@
 //
 // A call is one HTTP request inside TLS 1.3. Its path names a [Method] and that method's version, its
 // body is the method's request, and its answer is the method's answer or a numbered [Error]. There is
-// no other envelope, but for a ticket in its headers. Only holders of a cell's key can call its nodes.
+// no other envelope, but for a ticket in its headers, unless the call is in a pipeline.
+// Only holders of a cell's key can call its nodes.
 //
-//	method.go  typed methods, and how their values are encoded
-//	error.go   the numbered errors
-//	mux.go     the side that answers
-//	client.go  the side that asks, and the connections
-//	remote.go  asking whichever node of a cell is alive
-//	ticket.go  keeping a late copy of a call from being served
+//	method.go   typed methods, and how their values are encoded
+//	error.go    the numbered errors
+//	mux.go      the side that answers
+//	client.go   the side that asks, and the connections
+//	pipeline.go many calls in one request, as frames.go has them
+//	remote.go   asking whichever node of a cell is alive
+//	ticket.go   keeping a late copy of a call from being served
 package peer
 
 import (

@@ -68,6 +68,10 @@ func (mux *Mux) Send(ctx context.Context, method string, request []byte) ([]byte
 func (mux *Mux) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	stack.Grow()
 	method := req.URL.Path[len(Path):]
+	if method == pipelineMethod {
+		mux.servePipeline(w, req)
+		return
+	}
 	found, _ := mux.methods.Load(method)
 	if serve, ok := found.(streamHandler); ok {
 		serveStream(w, req, serve)

@@ -17,15 +17,21 @@ import (
 
 var errGone = &Error{NoSession, "gone"}
 
-// ways returns the ways to a mux: from its own node, and from another.
-func ways(t *testing.T, mux *Mux) map[string]Send {
+// serving returns where a mux answers, and a client that it lets in.
+func serving(t testing.TB, mux *Mux) (_ *Client, address string) {
 	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	server := NewServer(mux, slog.New(slog.DiscardHandler))
 	go server.Serve(client.Secure(l))
 	t.Cleanup(func() { server.Close() })
 	t.Cleanup(client.Close)
-	return map[string]Send{"here": mux.Send, "shared": client.Shared(l.Addr().String()), "apart": client.Apart(l.Addr().String())}
+	return client, l.Addr().String()
+}
+
+// ways returns the ways to a mux: from its own node, and from another.
+func ways(t testing.TB, mux *Mux) map[string]Send {
+	client, address := serving(t, mux)
+	return map[string]Send{"here": mux.Send, "shared": client.Shared(address), "apart": client.Apart(address), "pipelined": client.Pipelined(address, atOnce)}
 }
 
 func TestErrorsKeepTheirNumbersAndTexts(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// Under load a batch of packets leaves for each node so long before each beat, in time to be saved in that beat's group.
-	sendAhead = 15 * time.Millisecond
+	// Under load packets and calls leave for each node so long before each beat, in time to be saved in that beat's group.
+	sendAhead = 10 * time.Millisecond
 	// sendTimeout abandons a batch. Its sources will have sent again by then.
 	sendTimeout = time.Second
 	// maxOutbox is a tenth of a second of the heaviest traffic. More is dropped.
@@ -131,7 +131,7 @@ func (s *Store) drain(o *outbox, address string) {
 		case <-s.ctx.Done():
 			return
 		}
-		next := s.replica.NextBeat(time.Now().Add(sendAhead)).Add(-sendAhead)
+		next := s.nextDeparture(time.Now())
 		o.mu.Lock()
 		batch := o.batch
 		o.batch = spare[:0]
@@ -141,7 +141,7 @@ func (s *Store) drain(o *outbox, address string) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, sendTimeout)
-		if _, err := packetsMethod.Ask(ctx, s.way(address, s.replica.Peers().Apart), batch); err != nil {
+		if _, err := packetsMethod.Ask(ctx, s.freight(address), batch); err != nil {
 			s.cfg.Log.Debug("dropped packets", "to", address, "why", err)
 			spare = nil
 		}
@@ -211,7 +211,26 @@ func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method str
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.tenancy[shard], cancel)()
-	return s.way(r.remote[shard], s.replica.Peers().Shared)(ctx, method, request)
+	return s.way(r.remote[shard], s.pipelined)(ctx, method, request)
+}
+
+func (s *Store) nextDeparture(left time.Time) time.Time {
+	return s.replica.NextBeat(left.Add(sendAhead)).Add(-sendAhead)
+}
+
+func (s *Store) pipelined(address string) peer.Send {
+	if s.Level() < peer.PipelineLevel {
+		return s.replica.Peers().Shared(address)
+	}
+	return s.replica.Peers().Pipelined(address, s.nextDeparture)
+}
+
+// freight returns the way to a node for what has no answer, and may be lost.
+func (s *Store) freight(address string) peer.Send {
+	if s.Level() < peer.PipelineLevel || s.replica.Detour(address) != "" {
+		return s.way(address, s.replica.Peers().Apart)
+	}
+	return s.replica.Peers().Freight(address)
 }
 
 // way returns the way to another node, which leads through a third while the link is broken.

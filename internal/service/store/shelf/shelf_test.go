@@ -36,7 +36,7 @@ func newCell(t *testing.T, size int) (nodes []*node) {
 		n := new(node)
 		n.cfg = Config{
 			Dir: t.TempDir(), Places: 4, Size: 1, Keep: time.Hour, Serves: func(id ID) bool { return id == servedID },
-			Methods: new(peer.Mux), Others: n.ways,
+			Methods: new(peer.Mux), Others: n.ways, Freight: n.ways,
 			Witness: func() error { return errors.New("no relay answers") },
 			Now:     func() time.Time { return time.Unix(1e9+clock.Add(1), 0) },
 			Log:     slog.New(slog.NewTextHandler(&n.log, nil)),
@@ -95,7 +95,7 @@ func (n *node) put(id byte, letters string) {
 
 func (n *node) flush() {
 	var wg sync.WaitGroup
-	n.copy(context.Background(), &wg, time.Minute)
+	n.copy(context.Background(), &wg, n.ways, time.Minute)
 	wg.Wait()
 }
 
