@@ -10,7 +10,7 @@ import (
 	"example.org/wick/internal/service/store"
 )
 
-// The store's key space. The first five, and the vaults, are written only by a session's owner.
+// The store's key space. The first five, and the vaults, are written only by a session's owner. The store keeps j/ for itself.
 const (
 	stateSpace  = "s/"    // s/<shard>/<session>/<the state machine's key>
 	tombSpace   = "t/"    // t/<session>: how it ended, for as long as it has records

@@ -48,6 +48,8 @@ const (
 
 // How long deleted data stays on a disk.
 const (
+	// PostEvery is how often each shard's daybook is posted. Its pages are deleted some seconds later.
+	PostEvery = 20 * time.Second
 	// CompactWithin bounds how long it stays in the database's history.
 	CompactWithin = 3 * time.Minute
 	// ScrubEvery is how often the log's file is ended, so that etcd can let go of it.

@@ -3,12 +3,14 @@ package store
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/hop/watermark"
+	"example.org/wick/internal/service/store/daybook"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -35,6 +37,9 @@ type tenure struct {
 	wake    chan struct{}
 	ready   func() bool // see Handler
 
+	shards  [Shards]atomic.Pointer[Shard] // those whose books it may post
+	closing bool                          // it is to post them all
+
 	mu    sync.Mutex
 	queue []commit
 	ended bool
@@ -43,10 +48,12 @@ type tenure struct {
 // A commit is one caller's changes. Those that wait at one time are saved together, as a group.
 type commit struct {
 	shard *Shard // nil for the tenure's own
-	ops   []replica.Op
-	size  int
-	done  func(error)
-	asked time.Time
+	// A shard's has the changes too. Either a change has its value, or its op is sealed.
+	changes []Change
+	ops     []replica.Op
+	size    int
+	done    func(error)
+	asked   time.Time
 }
 
 func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
@@ -74,9 +81,14 @@ func (sh *Shard) Commit(changes []Change, done func(error)) error {
 	if err := s.replica.Room(changes); err != nil {
 		return err
 	}
-	c := commit{ops: make([]replica.Op, len(changes)), size: replica.Size(changes), done: done}
+	c := commit{changes: slices.Clone(changes), ops: make([]replica.Op, len(changes)), size: replica.Size(changes), done: done}
 	for i, change := range changes {
-		c.ops[i] = s.replica.Seal(change)
+		if daybook.Suits(change) && s.Level() >= daybook.Level {
+			c.changes[i].Value = slices.Clone(change.Value)
+		} else {
+			c.ops[i] = s.replica.Seal(change)
+			c.changes[i] = Change{Key: change.Key, Delete: change.Delete, Prefix: change.Prefix}
+		}
 	}
 	return sh.tenure.enqueue(sh, c)
 }
@@ -138,6 +150,9 @@ func (t *tenure) run(ctx context.Context, lost func()) error {
 	for _, c := range left {
 		c.done(ErrLost)
 	}
+	if errors.Is(err, context.Canceled) {
+		t.closeBooks(w.groups)
+	}
 	return err
 }
 
@@ -146,6 +161,8 @@ type group struct {
 	commits  []commit
 	version  int64 // that the fence must have
 	ops      []replica.Op
+	notes    daybook.Group
+	posted   []*Shard
 	progress *Progress
 	formed   time.Time
 	full     bool // it has left commits in the queue
@@ -175,15 +192,35 @@ func (t *tenure) nextGroup() *group {
 	g := &group{version: t.version, formed: time.Now()}
 	g.commits, g.full = t.take()
 	g.ops = []replica.Op{putOp(t.fence(), t.store.condition(t.ready == nil || t.ready()))}
+	size := 0
 	for _, c := range g.commits {
-		g.ops = append(g.ops, c.ops...)
+		t.add(g, c)
+		size += c.size
 	}
+	t.post(g, size)
+	g.ops = append(g.ops, t.store.seal(g.notes.Pages(t.word(), g.version))...)
 	g.progress = t.next(g.commits)
 	if g.progress != nil {
 		g.ops = append(g.ops, g.progress.op())
 	}
 	t.version++
 	return g
+}
+
+// add puts a commit's changes among a group's notes, or else among its ops.
+func (t *tenure) add(g *group, c commit) {
+	for i, op := range c.ops {
+		if c.shard != nil {
+			noted := g.notes.Add(c.shard.book, c.changes[i])
+			if noted {
+				continue
+			}
+		}
+		if op.Key == nil {
+			op = t.store.replica.Seal(c.changes[i])
+		}
+		g.ops = append(g.ops, op)
+	}
 }
 
 // movesShards reports whether the group may change the table of owners.
@@ -202,6 +239,10 @@ func (t *tenure) noteSaved(g *group, revision int64) {
 		}
 	}
 	t.took.Store(int64(time.Since(g.formed)))
+	for _, sh := range g.posted {
+		sh.ownedAt(revision)
+	}
+	g.notes.Saved()
 	t.saved.Add(1)
 	t.store.pulse.Store(new(g.formed))
 }

@@ -10,6 +10,7 @@ import (
 
 	protocol "example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/service/limits"
+	"example.org/wick/internal/service/store/daybook"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -67,6 +68,8 @@ type Shard struct {
 	lose   context.CancelFunc
 	// revision is the latest at which the shard is known to have been ours. Reads go no further.
 	revision atomic.Int64
+	book     *daybook.Book
+	postAt   time.Time // see posting.go
 }
 
 func (sh *Shard) ownedAt(revision int64) {
@@ -88,15 +91,22 @@ func (sh *Shard) GiveWay() {
 
 // Range is like Store.Range, but asks no other node. For the shard's own keys
 // it sees all that earlier owners saved, and every Commit that has finished,
-// and nothing that a later owner saves.
+// and nothing that a later owner saves. Only it sees lazy changes, which have no revision.
 func (sh *Shard) Range(prefix, after string, limit int) ([]Entry, error) {
 	defer sh.loseIfStopped()
+	return sh.book.Range(sh.rangeKeys, prefix, after, limit)
+}
+
+func (sh *Shard) rangeKeys(prefix, after string, limit int) ([]Entry, error) {
 	return sh.tenure.store.replica.RangeAt(sh.revision.Load(), prefix, after, limit)
 }
 
 // Get is like Range, for one key.
 func (sh *Shard) Get(key string) (Entry, error) {
 	defer sh.loseIfStopped()
+	if value := sh.book.Get(key); value != nil {
+		return Entry{Key: key, Value: value}, nil
+	}
 	return sh.tenure.store.replica.GetAt(sh.revision.Load(), key)
 }
 
@@ -181,6 +191,7 @@ func (k *keeper) serve(parent context.Context) error {
 		defer cancel()
 		k.watch(ctx)
 	})
+	wg.Go(func() { s.keepSweeping(ctx) })
 	err := k.tenure.run(ctx, cancel)
 	wg.Wait()
 	s.publish(new(routes))
@@ -233,7 +244,12 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	k.observe(tab, tick)
 	k.noteGone(k.tenure.store.replica.Gone)
 	k.tenure.store.checkup.with(k.noteExcused)
-	k.follow(ctx, tab)
+	books, err := k.openBooks(tab)
+	if err != nil {
+		k.tenure.store.cfg.Log.Warn("cannot read what the shards' last owners saved", "why", err)
+		return false, err
+	}
+	k.follow(ctx, tab, books)
 	if silent := k.silent(); len(silent) > 0 {
 		return true, k.takeOver(ctx, tab, silent)
 	}
@@ -310,7 +326,7 @@ func (k *keeper) observe(tab *table, tick bool) {
 }
 
 // follow opens the shards that have become ours, and publishes the routes.
-func (k *keeper) follow(ctx context.Context, tab *table) {
+func (k *keeper) follow(ctx context.Context, tab *table, books [Shards]*daybook.Book) {
 	s := k.tenure.store
 	r := &routes{handler: k.handler, owners: tab.owners}
 	gained := 0
@@ -318,10 +334,11 @@ func (k *keeper) follow(ctx context.Context, tab *table) {
 		if owner == k.tenure.name && k.owned[i] != nil {
 			k.owned[i].ownedAt(tab.revision) // or an idle shard's revision would be compacted away
 		} else if owner == k.tenure.name {
-			sh := &Shard{Index: i, tenure: k.tenure}
+			sh := &Shard{Index: i, tenure: k.tenure, book: books[i], postAt: nextPosting(i, time.Now())}
 			sh.ownedAt(tab.revision)
 			sh.ctx, sh.lose = context.WithCancel(ctx)
 			k.owned[i] = sh
+			k.tenure.shards[i].Store(sh)
 			k.handler.Own(sh)
 			gained++
 		}

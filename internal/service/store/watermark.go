@@ -68,8 +68,10 @@ func (t *tenure) next(group []commit) *Progress {
 	if !slices.ContainsFunc(group, func(c commit) bool { return c.shard != nil && len(c.ops) > 0 }) {
 		return nil
 	}
-	return &Progress{t.name[strings.LastIndexByte(t.name, '/')+1:], uint64(t.version)}
+	return &Progress{t.word(), uint64(t.version)}
 }
+
+func (t *tenure) word() string { return t.name[strings.LastIndexByte(t.name, '/')+1:] }
 
 func (p *Progress) op() replica.Op {
 	return putOp([]byte(countSpace+p.Tenure), binary.BigEndian.AppendUint64(nil, p.Commits))

@@ -1,0 +1,136 @@
+// Package daybook saves values that change often, without a key of the spool for each change. A key costs every node
+// more than its bytes do, and most of a session's states and chunks are replaced within seconds.
+//
+// A group of commits saves its lazy changes together, as the notes of a page, in the same write as its other changes.
+// So they are just as durable. Now and then a shard's owner posts the latest values to their keys, and in that write
+// moves the shard's mark past their notes. A page goes once the marks have passed all its notes.
+//
+// It promises that a shard's keys, with the notes from its mark on laid over them, are what the keys alone would have
+// been if no change were lazy. model/daybook.pml checks that.
+//
+//	daybook.go  one shard's notes, and reading through them
+//	group.go    writing and posting them
+//	pages.go    how they are stored, inherited and swept away
+package daybook
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/btree"
+
+	"example.org/wick/internal/service/store/replica"
+)
+
+// Level is the first of the spool that has a daybook.
+const Level = 5
+
+// A note sets a key for now. With a nil value it takes the key's earlier notes back, and the key itself counts again.
+type note struct {
+	shard int
+	// epoch rises with each owner, and with each posting. So one epoch's notes are all in one tenure's pages.
+	epoch uint64
+	key   string
+	value []byte
+}
+
+// A Book is what one owner of a shard has yet to post.
+type Book struct {
+	shard int
+
+	// These are as of the last group that was formed, and belong to whoever forms them.
+	epoch    uint64
+	open     bool // the mark has yet to pass some note
+	unposted map[string]unposted
+	size     int
+
+	mu    sync.RWMutex
+	saved *btree.BTreeG[*note] // as of the last group that was saved
+}
+
+type unposted struct {
+	value   []byte
+	keyless bool // the spool has no such key
+}
+
+func newBook(shard int) *Book {
+	const degree = 8
+	return &Book{shard: shard, unposted: map[string]unposted{}, saved: btree.NewG(degree, func(a, b *note) bool { return a.key < b.key })}
+}
+
+// Unposted reports whether there is any point in posting the book.
+func (b *Book) Unposted() bool { return b.open }
+
+// hold takes a note that has been written.
+func (b *Book) hold(n *note, keyless bool) {
+	b.open = true
+	if was, has := b.unposted[n.key]; has {
+		b.size -= sizeOf(n.key, was.value)
+		keyless = was.keyless
+	}
+	if n.value == nil {
+		delete(b.unposted, n.key)
+		return
+	}
+	b.size += sizeOf(n.key, n.value)
+	b.unposted[n.key] = unposted{n.value, keyless}
+}
+
+func sizeOf(key string, value []byte) int {
+	return replica.Size([]replica.Change{{Key: key, Value: value}})
+}
+
+// show takes a note that has been saved.
+func (b *Book) show(n *note) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n.value == nil {
+		b.saved.Delete(n)
+	} else {
+		b.saved.ReplaceOrInsert(n)
+	}
+}
+
+// Get returns a key's saved note, or nil if the key itself counts. That must be read afterwards, and not before.
+func (b *Book) Get(key string) []byte {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if n, has := b.saved.Get(&note{key: key}); has {
+		return bytes.Clone(n.value)
+	}
+	return nil
+}
+
+// A Pager reads the entries that start with prefix and sort later than after: at most limit, unless that is zero.
+type Pager func(prefix, after string, limit int) ([]replica.Entry, error)
+
+// Range is a [Pager] that lays the saved notes over the keys. A note has no revision.
+func (b *Book) Range(keys Pager, prefix, after string, limit int) ([]replica.Entry, error) {
+	noted := b.noted(prefix, after, limit) // first, since they may be posted meanwhile
+	entries, err := keys(prefix, after, limit)
+	if len(noted) == 0 || err != nil {
+		return entries, err
+	}
+	entries = append(noted, entries...)
+	slices.SortStableFunc(entries, func(a, b replica.Entry) int { return strings.Compare(a.Key, b.Key) })
+	entries = slices.CompactFunc(entries, func(a, b replica.Entry) bool { return a.Key == b.Key })
+	if limit > 0 {
+		entries = entries[:min(limit, len(entries))]
+	}
+	return entries, nil
+}
+
+func (b *Book) noted(prefix, after string, limit int) (entries []replica.Entry) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	b.saved.AscendGreaterOrEqual(&note{key: max(prefix, after+"\x00")}, func(n *note) bool {
+		if !strings.HasPrefix(n.key, prefix) {
+			return false
+		}
+		entries = append(entries, replica.Entry{Key: n.key, Value: bytes.Clone(n.value)})
+		return len(entries) != limit
+	})
+	return entries
+}

@@ -1,0 +1,138 @@
+package daybook
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/service/store/replica"
+)
+
+const (
+	markSpace = "j/m/" // by shard: the first epoch that is not posted
+	pageSpace = "j/p/" // by tenure, group and part: notes
+	// readAtOnce is so few pages that no write waits long for their reader.
+	readAtOnce = 32
+	// maxSwept keeps a sweep within one write.
+	maxSwept = 10_000
+)
+
+func markKey(shard int) string { return fmt.Sprintf("%s%02d", markSpace, shard) }
+
+func pageKey(tenure string, group int64, part int) string {
+	return fmt.Sprintf("%s%s/%012x%04x", pageSpace, tenure, group, part)
+}
+
+func (n *note) append(page []byte) []byte {
+	page = wire.AppendUints(page, uint64(n.shard), n.epoch, uint64(len(n.key)))
+	return wire.AppendBlob(wire.AppendFlags(append(page, n.key...), n.value != nil), n.value)
+}
+
+// parsePage returns the notes of a page that are wanted.
+func parsePage(page replica.Entry, wanted func(shard int, epoch uint64) bool) (notes []*note, err error) {
+	for r := wire.NewReader(page.Value); r.More(); {
+		var sets bool
+		shard := r.Int(limits.Shards - 1)
+		epoch := r.Uint()
+		key := r.Blob()
+		r.Flags(&sets)
+		value := r.Blob()
+		if r.Err() != nil {
+			return nil, fmt.Errorf("the record %q: %w", page.Key, r.Err())
+		}
+		if !wanted(shard, epoch) {
+			continue
+		}
+		n := &note{shard: shard, epoch: epoch, key: string(key)}
+		if sets {
+			n.value = append([]byte{}, value...)
+		}
+		notes = append(notes, n)
+	}
+	return notes, nil
+}
+
+type marks [limits.Shards]uint64
+
+func readMarks(read Pager) (m marks, err error) {
+	entries, err := read(markSpace, "", 0)
+	for shard := range m {
+		if len(entries) > 0 && entries[0].Key == markKey(shard) {
+			m[shard], _ = binary.Uvarint(entries[0].Value)
+			entries = entries[1:]
+		}
+	}
+	return m, err
+}
+
+func (m *marks) unposted(shard int, epoch uint64) bool { return epoch >= m[shard] }
+
+// Open returns the books of some shards, by shard, for their new owner. All reads must be of one instant, at which it owns them.
+func Open(read Pager, shards []int) (books [limits.Shards]*Book, err error) {
+	m, err := readMarks(read)
+	if err != nil {
+		return books, err
+	}
+	for _, shard := range shards {
+		books[shard] = newBook(shard)
+		books[shard].epoch = m[shard]
+	}
+	notes, err := readNotes(read, func(shard int, epoch uint64) bool { return books[shard] != nil && m.unposted(shard, epoch) })
+	slices.SortStableFunc(notes, func(a, b *note) int { return cmp.Compare(a.epoch, b.epoch) })
+	for _, n := range notes {
+		b := books[n.shard]
+		b.hold(n, false)
+		b.epoch = n.epoch + 1
+	}
+	for _, shard := range shards {
+		for key, u := range books[shard].unposted {
+			books[shard].show(&note{key: key, value: u.value})
+		}
+	}
+	return books, err
+}
+
+func readNotes(read Pager, wanted func(shard int, epoch uint64) bool) (all []*note, err error) {
+	for after := ""; ; {
+		pages, err := read(pageSpace, after, readAtOnce)
+		if len(pages) == 0 {
+			return all, err
+		}
+		for _, page := range pages {
+			notes, err := parsePage(page, wanted)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, notes...)
+			after = page.Key
+		}
+	}
+}
+
+// Sweep returns the deletions of each tenure's oldest pages, as far as they are posted. A mark never goes back, so
+// any node may make them, at any later time.
+func Sweep(read Pager) (deletions []replica.Change, err error) {
+	m, err := readMarks(read)
+	if err != nil {
+		return nil, err
+	}
+	for after := ""; len(deletions) < maxSwept; {
+		pages, err := read(pageSpace, after, readAtOnce)
+		if len(pages) == 0 {
+			return deletions, err
+		}
+		for _, page := range pages {
+			after = page.Key
+			if notes, err := parsePage(page, m.unposted); len(notes) > 0 || err != nil {
+				after = page.Key[:strings.LastIndexByte(page.Key, '/')] + "/~" // beyond its tenure
+				break
+			}
+			deletions = append(deletions, replica.Change{Key: page.Key, Delete: true})
+		}
+	}
+	return deletions, nil
+}
