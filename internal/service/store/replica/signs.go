@@ -47,6 +47,18 @@ func (g *signs) isGone(address string) bool {
 	return slices.Contains(g.gone, address)
 }
 
+// present counts this node, and those that it hears.
+func (g *signs) present() (nodes int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for address := range g.roll.others {
+		if g.roll.hears(address) {
+			nodes++
+		}
+	}
+	return 1 + nodes
+}
+
 // Detour returns a node through which to call address, if this one does not hear it and that one does.
 func (s *Replica) Detour(address string) (via string) {
 	s.signs.mu.Lock()
