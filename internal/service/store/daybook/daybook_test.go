@@ -1,0 +1,257 @@
+package daybook
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/store/replica"
+)
+
+type spool map[string][]byte
+
+func (s spool) apply(changes ...replica.Change) {
+	for _, c := range changes {
+		switch {
+		case c.Prefix:
+			maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, c.Key) })
+		case c.Delete:
+			delete(s, c.Key)
+		default:
+			s[c.Key] = c.Value
+		}
+	}
+}
+
+func (s spool) read(prefix, after string, limit int) (entries []replica.Entry, _ error) {
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		if strings.HasPrefix(key, prefix) && key > after && (limit == 0 || len(entries) < limit) {
+			entries = append(entries, replica.Entry{Key: key, Value: s[key]})
+		}
+	}
+	return entries, nil
+}
+
+const testShards = 3
+
+// A world is a spool with a daybook, beside one in which every change was made to its key.
+type world struct {
+	*testing.T
+	dice         *rand.Rand
+	spool, plain spool
+	tenures      [2]*tenure
+	owners       [testShards]*tenure // nil while a shard is on its way to another
+	books        [testShards]*Book
+	sweeps       [][]replica.Change // that have yet to reach the spool, or may again
+}
+
+type tenure struct {
+	name   string
+	groups int64
+	flying []write
+}
+
+type write struct {
+	*Group
+	made, meant []replica.Change
+	handsOver   []int
+}
+
+func (w *world) newTenure() *tenure { return &tenure{name: fmt.Sprint(w.dice.Uint64())} }
+
+func (w *world) give(shard int) {
+	w.owners[shard] = w.tenures[w.dice.IntN(len(w.tenures))]
+	w.books[shard] = must.Get(Open(w.spool.read, []int{shard}))(w.T)[shard]
+}
+
+// change draws one for a shard, whose keys will by then be as in ahead.
+func (w *world) change(shard int, ahead spool) replica.Change {
+	folder := fmt.Sprintf("s/%d/%d/", shard, w.dice.IntN(3))
+	key := fmt.Sprint(folder, w.dice.IntN(3))
+	value := fmt.Append(nil, w.dice.Uint32())
+	switch w.dice.IntN(20) {
+	case 0:
+		return replica.Change{Key: folder, Delete: true, Prefix: true}
+	case 1, 2, 3, 4, 5:
+		return replica.Change{Key: key, Delete: true, Lazy: true}
+	case 6:
+		value = []byte{}
+	case 7, 8, 9:
+		value = append(value, make([]byte, maxValue-w.dice.IntN(40))...)
+	}
+	return replica.Change{Key: key, Value: value, Lazy: w.dice.IntN(8) > 0, New: ahead[key] == nil && w.dice.IntN(4) > 0}
+}
+
+func (w *world) form(t *tenure) {
+	ahead := maps.Clone(w.plain)
+	for _, earlier := range t.flying {
+		ahead.apply(earlier.meant...)
+	}
+	g := write{Group: new(Group)}
+	for range w.dice.IntN(1 << w.dice.IntN(8)) {
+		if shard := w.dice.IntN(testShards); w.owners[shard] == t {
+			c := w.change(shard, ahead)
+			ahead.apply(c)
+			g.meant = append(g.meant, c)
+			if taken := g.Add(w.books[shard], c); !taken {
+				g.made = append(g.made, c)
+			}
+		}
+	}
+	for shard, owner := range w.owners {
+		if owner == t && w.books[shard].Unposted() && w.dice.IntN(10) == 0 {
+			g.made = append(g.made, g.Post(w.books[shard])...)
+		}
+		if owner == t && w.dice.IntN(15) == 0 {
+			w.owners[shard] = nil
+			g.handsOver = append(g.handsOver, shard)
+		}
+	}
+	t.groups++
+	g.made = append(g.made, g.Pages(t.name, t.groups)...)
+	t.flying = append(t.flying, g)
+}
+
+func (w *world) save(t *tenure) {
+	g := t.flying[0]
+	t.flying = t.flying[1:]
+	w.spool.apply(g.made...)
+	w.plain.apply(g.meant...)
+	g.Saved()
+	for _, shard := range g.handsOver {
+		w.give(shard)
+	}
+}
+
+// kill loses a tenure's groups that are in flight.
+func (w *world) kill(i int) {
+	dead := w.tenures[i]
+	w.tenures[i] = w.newTenure()
+	for shard, owner := range w.owners {
+		if owner == dead || slices.ContainsFunc(dead.flying, func(g write) bool { return slices.Contains(g.handsOver, shard) }) {
+			w.give(shard)
+		}
+	}
+}
+
+func (w *world) step() {
+	i := w.dice.IntN(len(w.tenures))
+	switch roll := w.dice.IntN(30); {
+	case roll == 0:
+		w.kill(i)
+	case roll < 3:
+		w.sweeps = append(w.sweeps, must.Get(Sweep(w.spool.read))(w.T))
+	case roll < 7 && w.sweeps != nil:
+		w.spool.apply(w.sweeps[w.dice.IntN(len(w.sweeps))]...)
+	case roll < 20 && len(w.tenures[i].flying) > 0:
+		w.save(w.tenures[i])
+	default:
+		w.form(w.tenures[i])
+	}
+}
+
+func (w *world) compare(shard int) {
+	prefix := fmt.Sprintf("s/%d/", shard)
+	key := fmt.Sprint(prefix, w.dice.IntN(3), "/", w.dice.IntN(3))
+	for after, limit := range map[string]int{"": 0, key: w.dice.IntN(4)} {
+		got := must.Get(w.books[shard].Range(w.spool.read, prefix, after, limit))(w.T)
+		want, _ := w.plain.read(prefix, after, limit)
+		if !reflect.DeepEqual(got, want) {
+			w.Fatalf("under %s, up to %d entries after %q differ", prefix, limit, after)
+		}
+	}
+	if noted := w.books[shard].Get(key); noted != nil && !reflect.DeepEqual(noted, w.plain[key]) {
+		w.Fatalf("%s is %.12q, and not %.12q", key, noted, w.plain[key])
+	}
+}
+
+func TestOwnersReadWhatWasSavedThroughDeathsHandOversAndLateSweeps(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := &world{T: t, dice: rand.New(rand.NewPCG(seed, 0)), spool: spool{}, plain: spool{}}
+			w.tenures = [...]*tenure{w.newTenure(), w.newTenure()}
+			for shard := range testShards {
+				w.give(shard)
+			}
+			for range 300 {
+				w.step()
+				w.compare(w.dice.IntN(testShards))
+			}
+
+			// In the end no copy of anything is left.
+			for shard := range testShards {
+				w.give(shard)
+				if w.books[shard].Unposted() {
+					w.spool.apply(new(Group).Post(w.books[shard])...)
+				}
+			}
+			w.spool.apply(must.Get(Sweep(w.spool.read))(t)...)
+			w.spool.apply(replica.Change{Key: markSpace, Delete: true, Prefix: true})
+			if !reflect.DeepEqual(w.spool, w.plain) {
+				t.Errorf("the spool is left with %q", slices.Sorted(maps.Keys(w.spool)))
+			}
+		})
+	}
+}
+
+func TestAValueThatComesAndGoesCostsNoKey(t *testing.T) {
+	b := newBook(0)
+	for _, c := range []replica.Change{{Key: "k", Value: []byte("1"), Lazy: true, New: true}, {Key: "k", Delete: true}} {
+		if taken := new(Group).Add(b, c); !taken {
+			t.Errorf("%+v goes to its key", c)
+		}
+	}
+}
+
+func TestAFullBookTakesNoMoreAndItsPagesCanBeMended(t *testing.T) {
+	b := newBook(0)
+	var g Group
+	for i := range 2 * maxUnposted / maxValue {
+		g.Add(b, replica.Change{Key: fmt.Sprintf("%064d", i), Value: make([]byte, maxValue-i), Lazy: true})
+	}
+	if size := replica.Size(g.Post(b)); size < maxUnposted || size > maxUnposted+2*maxValue {
+		t.Errorf("posting takes %d bytes", size)
+	}
+	for _, page := range g.Pages("T", 1) {
+		if size := replica.Size([]replica.Change{page}); size > replica.MaxMended {
+			t.Errorf("a page has %d bytes", size)
+		}
+	}
+}
+
+func samplePage() []byte {
+	return (&note{59, 300, "gone", nil}).append((&note{7, 2, "key", []byte("value")}).append(nil))
+}
+
+func everyNote(int, uint64) bool { return true }
+
+func TestADaybookOfEveryLevelIsRead(t *testing.T) {
+	create := func() spool { return spool{markKey(7): {2}, pageKey("T", 1, 0): samplePage()} }
+	for _, sample := range golden.Values(t, "daybook", replica.SpoolFormat, create) {
+		books := must.Get(Open(sample.read, []int{7, 59}))(t)
+		if string(books[7].Get("key")) != "value" || books[59].Get("gone") != nil || books[59].epoch != 301 {
+			t.Errorf("read %+v and %+v", books[7], books[59])
+		}
+	}
+}
+
+func FuzzPage(f *testing.F) {
+	f.Add(samplePage())
+	f.Fuzz(func(t *testing.T, page []byte) {
+		notes, _ := parsePage(replica.Entry{Value: page}, everyNote)
+		var again []byte
+		for _, n := range notes {
+			again = n.append(again)
+		}
+		if read := must.Get(parsePage(replica.Entry{Value: bytes.Clone(again)}, everyNote))(t); !reflect.DeepEqual(read, notes) {
+			t.Error("its notes have changed")
+		}
+	})
+}
