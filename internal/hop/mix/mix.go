@@ -120,6 +120,12 @@ func (m *Mixer) RunTick(now time.Time) (more bool) {
 	return more
 }
 
+// Flush lets the packets that are due leave between two ticks.
+func (m *Mixer) Flush(now time.Time) {
+	m.turn(now)
+	m.depart()
+}
+
 // turn unwraps the packets that have come and lets those that are due leave,
 // together, so that their curve arithmetic shares one batch. Lanes that would
 // be idle blind held packets ahead of their time.

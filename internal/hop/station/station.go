@@ -38,6 +38,8 @@ type Role struct {
 	MaxSources int
 	// Watermarks is set at an intake node.
 	Watermarks Watermarks
+	// Rest, if set, may wait for the next tick in the Station's place, and reports whether it has. It is not called while links have bytes unread.
+	Rest func(context.Context) (rested bool)
 	// Agent has the role's own part of the directory's settings: OnView, OnEdition, Unfit, Report and Charter.
 	Agent agent.Config
 }
@@ -175,15 +177,20 @@ func (s *Station) Run(ctx context.Context) (err error) {
 	}
 	serve()
 
-	for ; ctx.Err() == nil; ticker.Wait() {
+	for ctx.Err() == nil {
 		end := time.Now().Add(s.Tick())
 		s.poller.StartTick()
-		for more := true; more; more = more && time.Now().Before(end) {
+		more := true
+		for inTime := true; more && inTime; inTime = time.Now().Before(end) {
 			if err := s.follow(ctx); err != nil {
 				return err
 			}
 			more = s.RunTick(time.Now())
 			s.noteFill(s.Fill())
+		}
+		rested := !more && s.role.Rest != nil && s.role.Rest(ctx)
+		if !rested {
+			ticker.Wait()
 		}
 	}
 	return nil

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// serverTick adds half of itself to a packet's way, on average.
+	// serverTick adds half of itself to a packet's way, on average. A busy node has pace.go instead.
 	serverTick = 14 * time.Millisecond
 
 	// maxOutbox is the replies that may wait for the next tick: 40 MiB, and far
@@ -53,8 +53,13 @@ type Server struct {
 	Watermark func() (watermark.Mark, bool)
 	records   records
 
+	// NextRead, which may be set likewise, returns when a busy node is next to read its links.
+	NextRead func(now time.Time) time.Time
+	pace     pace
+
 	outbox chan outgoing
-	packet node.Packet // only the mixer's goroutine has it
+	posted chan struct{} // says that the outbox may have something
+	packet node.Packet   // only the mixer's goroutine has it
 }
 
 type outgoing struct {
@@ -66,6 +71,7 @@ type outgoing struct {
 // message once, padded with zeros to sphinx.PayloadSize, and may neither keep it nor block.
 func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Server, err error) {
 	s = &Server{identity: n.Endpoint.Identity.Key(), counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
+	s.posted = make(chan struct{}, 1)
 	s.Watermark = func() (none watermark.Mark, ok bool) { return none, false }
 	s.records.byRelay = map[sphinx.NodeID]watermark.Record{}
 	rand.Read(s.loop[:])
@@ -77,6 +83,7 @@ func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Serve
 		Tiers:      []int{directory.IntakeTier},
 		Agent:      cfg,
 		Watermarks: s,
+		Rest:       s.rest,
 	})
 	return s, err
 }
@@ -145,14 +152,22 @@ func (s *Server) sendToSelf(token []byte) (hasPath bool) {
 func (s *Server) post(o outgoing) error {
 	select {
 	case s.outbox <- o:
-		return nil
 	default:
 		s.counters.Drop(node.DropOverload)
 		return errOverload
 	}
+	select {
+	case s.posted <- struct{}{}:
+	default:
+	}
+	return nil
 }
 
 func (s *Server) tick(now time.Time) {
+	select {
+	case <-s.posted:
+	default:
+	}
 	for range len(s.outbox) {
 		o := <-s.outbox
 		s.packet = node.Packet{To: o.to, Arrived: now, Due: now, Data: *o.data}

@@ -214,6 +214,11 @@ func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method str
 	return s.way(r.remote[shard], s.pipelined)(ctx, method, request)
 }
 
+// NextPackets returns when packets are best given to Send: just in time to leave for the next beat.
+func (s *Store) NextPackets(now time.Time) time.Time {
+	return s.nextDeparture(now.Add(sendAhead)).Add(-sendAhead)
+}
+
 func (s *Store) nextDeparture(left time.Time) time.Time {
 	return s.replica.NextBeat(left.Add(sendAhead)).Add(-sendAhead)
 }
