@@ -11,3 +11,7 @@ import (
 func hugePages(context.Context, int, time.Duration) {}
 
 func slackenTimers() {}
+
+func hugeCode() {}
+
+func hugeConstants() {}

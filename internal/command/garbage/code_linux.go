@@ -1,0 +1,34 @@
+package garbage
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// hugeCode has the kernel back the program's instructions with huge pages, if it can. A node runs few of them in a row.
+func hugeCode() { collapseAround(reflect.ValueOf(hugeCode).Pointer()) }
+
+// hugeConstants is the same for its constants and the runtime's tables. They then all count as its memory, some 10 MiB more.
+func hugeConstants() { collapseAround(uintptr(unsafe.Pointer(unsafe.StringData("a constant")))) }
+
+func collapseAround(address uintptr) {
+	if from, to := mappingOf(address); from < to {
+		unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
+	}
+}
+
+func mappingOf(address uintptr) (from, to uintptr) {
+	mappings, _ := os.ReadFile("/proc/self/maps") // without it the pages stay small
+	for line := range strings.Lines(string(mappings)) {
+		fmt.Sscanf(line, "%x-%x", &from, &to)
+		if from <= address && address < to {
+			return from, to
+		}
+	}
+	return 0, 0
+}
