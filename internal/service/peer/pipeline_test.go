@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 )
@@ -78,6 +79,16 @@ func TestAPipelineFailsWithItsNodeAndOpensAgain(t *testing.T) {
 			t.Errorf("a node that is gone answered: %v", err)
 		}
 	}
+}
+
+func TestACallMayTakeLongerThanAStall(t *testing.T) {
+	t.Parallel()
+	mux := new(Mux)
+	echo.Serve(mux, func(_ context.Context, b []byte) ([]byte, error) {
+		time.Sleep(StallTimeout + time.Second)
+		return b, nil
+	})
+	must.Get(echo.Ask(t.Context(), ways(t, mux)["pipelined"], nil))(t)
 }
 
 func TestFreightKeepsItsOrderAndIsDroppedBehindANodeThatIsStuck(t *testing.T) {
