@@ -13,7 +13,8 @@ func TestADaybookReadsAsItsKeysWouldHave(t *testing.T) {
 
 func TestEachRuleOfTheDaybookIsNeeded(t *testing.T) {
 	t.Parallel()
-	const misread, lingers = "read==truth", "open"
+	const misread = "read==truth"
+	const lingers = "open"
 	for name, want := range map[string]string{
 		"BUG_POSTED_NOTES_COUNT":               misread,
 		"BUG_PAGES_IN_THE_ORDER_OF_THEIR_KEYS": misread,

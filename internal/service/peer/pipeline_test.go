@@ -93,7 +93,8 @@ func TestACallMayTakeLongerThanAStall(t *testing.T) {
 
 func TestFreightKeepsItsOrderAndIsDroppedBehindANodeThatIsStuck(t *testing.T) {
 	t.Parallel()
-	const stuck, moving Method[[]byte, None] = "stuck/1", "moving/1"
+	const stuck Method[[]byte, None] = "stuck/1"
+	const moving Method[[]byte, None] = "moving/1"
 	mux := new(Mux)
 	came := make(chan byte, 100)
 	ServeBorrowed(mux, stuck, func([]byte) { <-t.Context().Done() })

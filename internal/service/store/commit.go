@@ -48,7 +48,7 @@ type tenure struct {
 // A commit is one caller's changes. Those that wait at one time are saved together, as a group.
 type commit struct {
 	shard *Shard // nil for the tenure's own
-	// A shard's has the changes too. Either a change has its value, or its op is sealed.
+	// A shard's has the changes too. A lazy one has its value, and any other has its op.
 	changes []Change
 	ops     []replica.Op
 	size    int
@@ -209,17 +209,17 @@ func (t *tenure) nextGroup() *group {
 
 // add puts a commit's changes among a group's notes, or else among its ops.
 func (t *tenure) add(g *group, c commit) {
-	for i, op := range c.ops {
-		if c.shard != nil {
-			noted := g.notes.Add(c.shard.book, c.changes[i])
-			if noted {
-				continue
-			}
+	if c.changes == nil {
+		g.ops = append(g.ops, c.ops...)
+	}
+	for i, change := range c.changes {
+		switch noted := g.notes.Add(c.shard.book, change); {
+		case noted:
+		case change.Lazy:
+			g.ops = append(g.ops, t.store.replica.Seal(change))
+		default:
+			g.ops = append(g.ops, c.ops[i])
 		}
-		if op.Key == nil {
-			op = t.store.replica.Seal(c.changes[i])
-		}
-		g.ops = append(g.ops, op)
 	}
 }
 
