@@ -99,7 +99,7 @@ func (c *counters) call(sh *Shard, refusal string) ([]byte, error) {
 	c.mu.Lock()
 	c.counts[sh]++
 	count := []byte(strconv.Itoa(c.counts[sh]))
-	saved := startSaving(sh, Change{Key: fmt.Sprint("count/", sh.Index), Value: count, Lazy: c.counts[sh]%8 != 0})
+	saved := startSaving(sh, Change{Key: fmt.Sprint("count/", sh.Index), Value: count, Lazy: c.counts[sh]%8 != 1})
 	c.mu.Unlock()
 	return count, <-saved
 }

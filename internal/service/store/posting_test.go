@@ -69,7 +69,7 @@ func TestAnHeirPostsWhatItInheritsAndItsFormerOwnerNothing(t *testing.T) {
 	}
 }
 
-func TestABackupHasWhatIsNotYetPosted(t *testing.T) {
+func TestABackupAndASalvageHaveWhatIsNotYetPosted(t *testing.T) {
 	t.Parallel()
 	cfg := create(t, 1)[0]
 	n := start(t, cfg)[0]
@@ -78,14 +78,19 @@ func TestABackupHasWhatIsNotYetPosted(t *testing.T) {
 	must.Succeed(t, save(sh, change))
 	admin := must.Get(replica.NewAdmin(cfg))(t)
 	defer admin.Close()
-	var backup bytes.Buffer
+	var backup, salvaged bytes.Buffer
 	must.Succeed(t, admin.Backup(patient(t), &backup))
+	n.Close() // first, so that it posts nothing as it stops
 	n.halt()
+	must.Succeed(t, replica.Salvage(patient(t), cfg, &salvaged, nil))
 
-	cfg.Dir = t.TempDir()
-	must.Succeed(t, replica.Restore(patient(t), cfg, &backup))
-	n = start(t, cfg)[0]
-	if e := must.Get(n.anyShard(t).Get(change.Key))(t); string(e.Value) != "saved" {
-		t.Errorf("it has %q", e.Value)
+	for name, from := range map[string]*bytes.Buffer{"backup": &backup, "salvage": &salvaged} {
+		cfg.Dir = t.TempDir()
+		must.Succeed(t, replica.Restore(patient(t), cfg, from))
+		n = start(t, cfg)[0]
+		if e := must.Get(n.anyShard(t).Get(change.Key))(t); string(e.Value) != "saved" {
+			t.Errorf("the %s has %q", name, e.Value)
+		}
+		n.halt()
 	}
 }
