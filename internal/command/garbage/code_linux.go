@@ -5,21 +5,14 @@ import (
 	"os"
 	"reflect"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // hugeCode has the kernel back the program's instructions with huge pages, if it can. A node runs few of them in a row.
-func hugeCode() { collapseAround(reflect.ValueOf(hugeCode).Pointer()) }
-
-// hugeConstants is the same for its constants and the runtime's tables. They then all count as its memory, some 10 MiB more.
-func hugeConstants() { collapseAround(uintptr(unsafe.Pointer(unsafe.StringData("a constant")))) }
-
-func collapseAround(address uintptr) {
-	if from, to := mappingOf(address); from < to {
-		unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
-	}
+func hugeCode() {
+	from, to := mappingOf(reflect.ValueOf(hugeCode).Pointer())
+	unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
 }
 
 func mappingOf(address uintptr) (from, to uintptr) {

@@ -13,5 +13,3 @@ func hugePages(context.Context, int, time.Duration) {}
 func slackenTimers() {}
 
 func hugeCode() {}
-
-func hugeConstants() {}
