@@ -11,3 +11,5 @@ import (
 func hugePages(context.Context, int, time.Duration) {}
 
 func slackenTimers() {}
+
+func hugeCode() {}
