@@ -253,6 +253,25 @@ func TestAConversationFromBeforeSealing(t *testing.T) {
 	w.hears(s, "sealed all the same")
 }
 
+func TestWhatTheDeskSealedIsSharedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	w := unsealed(t)
+	s := w.tip(0, "an old tip")
+	s.Close()
+	mara := w.laptop("mara").join()
+	w.converted = newsroom.DayOf(time.Now())
+	w.name(mara)
+	omar := mara.awaitReady().hire("omar", true)
+	mara.restrict(s, "mara")
+	omar.lists("")
+	w.until("2", func() string { return fmt.Sprint(w.Rooms[0].Node().Card().DelegatedSerial) })
+	must.Get(w.Rooms[0].SealStored(t.Context()))(t)
+	mara.restrict(s)
+	omar.reads(s, "no_key")
+	mara.call(204, "PATCH", path(s), object{"editors": []string{}, "share_stored": true})
+	omar.reads(s, "stored an old tip")
+}
+
 func TestThePortIsOnlyForItsEditor(t *testing.T) {
 	w, mara := sealed(t)
 	api := must.Get(url.Parse(mara.api))(t)

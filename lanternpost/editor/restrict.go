@@ -157,12 +157,17 @@ func (p *Program) chosen(k *keyring, c *conversation, choices []string, byName b
 // setAudience files an audience entry for the editors that choose returns, or with none for the whole team. If the
 // conversation was restricted before, shares follow with the keys of all that has verified.
 func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool, choose func(*keyring, *conversation) ([]sealing.Person, error)) error {
+	if stored {
+		if err := p.with(t.ID, (*conversation).dropIfPlain); err != nil {
+			return err
+		}
+	}
 	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
 		p.recallSerial(c)
 		named, err := choose(k, c)
 		b.Target = screens.Target{ID: t.ID, Version: c.row.Version()}
 		b.Messages = []filing.Message{audienceMessage(named)}
-		if c.thread.Restricted() || c.row.Restricted() {
+		if c.thread.Restricted() || c.row.Restricted() || stored {
 			b.Messages = append(b.Messages, shareMessages(c.keys(stored))...)
 		} else {
 			b.Messages = append(b.Messages, shareMessages(c.closedTo(k, nil))...)
@@ -173,6 +178,14 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 		return err
 	}
 	return local(p.save())
+}
+
+// dropIfPlain has a history fetched again if it came plain. The desk may have sealed it since, under keys that the items lack.
+func (c *conversation) dropIfPlain() error {
+	if slices.ContainsFunc(c.items, func(it item) bool { return it.Format == lanternpost.Plain }) {
+		c.startAgain()
+	}
+	return nil
 }
 
 func audienceMessage(named []sealing.Person) filing.Message {

@@ -1,10 +1,10 @@
 package filing
 
 import (
-"fmt"
-"strings"
+	"fmt"
+	"strings"
 
-"example.org/wick"
+	"example.org/wick"
 )
 
 // Silence lists cells that did not answer, in order. As an error it means that they were needed.
@@ -24,4 +24,3 @@ func (s Silence) Names() string {
 	}
 	return "cells " + strings.Join(numbers[:last], ", ") + " and " + numbers[last]
 }
-

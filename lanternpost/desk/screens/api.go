@@ -263,10 +263,11 @@ type changeJSON struct {
 	Assignee, Label, Unlabel *string
 	Editors                  *[]string
 	Length                   *int // of the conversation, as the script was given it
+	ShareStored              bool `json:"share_stored"`
 }
 
 func (s *Screens) apiChange(v *visit, body changeJSON) error {
-	c := Change{Target: v.Target, Editors: body.Editors, Length: body.Length, Script: true}
+	c := Change{Target: v.Target, Editors: body.Editors, ShareStored: body.ShareStored, Length: body.Length, Script: true}
 	for name, on := range map[string]*bool{"read": body.Read, "spam": body.Spam} {
 		if on != nil && !*on {
 			name = "un" + name
