@@ -6,6 +6,7 @@ package attack
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,9 @@ func (s *spy) nameDelegate(all []*quarry) (delegate ed25519.PrivateKey, publish 
 	public, delegate, _ := ed25519.GenerateKey(nil)
 	root := must.Get(keyfile.LoadRoot(s.service.Configs[0].Key))(s.t)
 	must.Succeed(s.t, root.SignCardAndDelegate(nil, [32]byte(public), time.Now()))
-	s.identity = must.Get(netplan.Identity(s.service.Net.Add(s.t, directory.IntakeTier).Config.Identity))(s.t)
+	second := s.service.Net.Add(s.t, directory.IntakeTier)
+	s.identity = must.Get(netplan.Identity(second.Config.Identity))(s.t)
+	s.gateways[0].Await(s.t, func(v *directory.View) bool { return slices.Contains(v.Roster(), second.Node) })
 	network := s.service.Net.Network
 	var authorities [3]atomic.Pointer[link.Conn]
 	for i := range authorities {
