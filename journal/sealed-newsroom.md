@@ -55,12 +55,16 @@ The new name follows from the old key, so that a sweep at the same time leaves t
 | 128 at once, two steps each | 534 |
 
 The two changes were not timed apart. Before them, 99% of the waiting was for steps. Encrypting takes 0.8 ms for each conversation.
+The first version left every unsaved reply plain. `make record` found those of a voided conversation, which no source can ever save, in a seized spool. They are now sealed.
 A retry of a reply from before gets a 409 afterwards, since its mark may no longer say anything of its text.
 
 ## A list that the desks hold back
 
 The design had any node's operator hand it to the authorities. But an authority keeps one link for each identity, so the command would have thrown the running node off.
 An authority reads a folder instead, and the others learn from its opinion.
+
+A list could also mark a source, if only some gateways published it. In `list-flicker`, 14 of 25 brief lists reached a gateway, and the service named 16 of 96 gateways, as luck does. In `list-vote` it named none.
+Neither was run with an authority away, which is [still open](bugs/bug-530-a-liar-while-another-is-away.md).
 
 ## The default
 

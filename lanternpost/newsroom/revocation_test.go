@@ -77,6 +77,7 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 		return none{}, nil
 	})
 	must.Get(removeMethod.Ask(r.ctx, r.node, boxOf(c), conversation.HeadKey))(t)
+	must.Get(callRecover.ask(r.ctx, r.Newsroom, boxOf(c), none{}))(t) // as a salvaged cell does before it calls anything absent
 	if got := initials(must.Get(r.History(r.ctx, c.ID()))(t)); got != "ban" {
 		t.Errorf("editors see %q", got)
 	}

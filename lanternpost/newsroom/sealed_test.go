@@ -300,7 +300,7 @@ func TestWhatWasStoredIsSealed(t *testing.T) {
 	c := call(t, r, nil)
 	c.say(long)
 	c.upload(phrase + ".pdf")
-	reply(t, r.Rooms[0], c.id, long)
+	must.Get(r.Rooms[0].Send(t.Context(), c.id, newsroom.Message{Text: []byte(long)}))(t)
 	c.awaitFolded(3)
 	c.session.Close()
 	reply(t, r.Rooms[0], c.id, "waiting") // so the rest stays in the spool
@@ -310,6 +310,8 @@ func TestWhatWasStoredIsSealed(t *testing.T) {
 	must.Succeed(t, r.Rooms[0].Change(t.Context(), c.id, newsroom.Change{Editors: &[]string{"ana"}}))
 	other := call(t, r, nil)
 	other.say(phrase)
+	other.choose(format.Void)
+	must.Get(r.Rooms[0].Send(t.Context(), other.id, newsroom.Message{Text: []byte(phrase)}))(t) // which can never be saved
 	before := c.head()
 
 	office := r.SealMessages(true)
@@ -328,7 +330,7 @@ func TestWhatWasStoredIsSealed(t *testing.T) {
 		t.Errorf("it has done %+v", done)
 	}
 	same(t, slices.Compact(office.Editor("ana").Read(c.id)), "stored: "+long, "stored: "+phrase+".pdf", "stored: "+long, "plain: waiting", "stored: "+long)
-	same(t, office.Editor("ben").Read(other.id), "stored: "+phrase)
+	same(t, slices.Delete(office.Editor("ben").Read(other.id), 1, 2), "stored: "+phrase, "stored: "+phrase) // around the note of the voiding
 
 	c.comeBack()
 	c.expect(office.Trust, "gap, stored: true", "plain: waiting", "welcome")

@@ -139,9 +139,17 @@ func (s *Step) sealRecord(key string, sealer Sealer) (stored []byte, waiting boo
 	}
 	p, err := DecodePage(stored)
 	if err == nil {
-		waiting, err = p.seal(sealer, s.Out.Saved)
+		waiting, err = p.seal(sealer, s.firstWaiting())
 	}
 	return p.Encode(), waiting, err
+}
+
+// firstWaiting returns the number of the first reply that may still be sent.
+func (h *Head) firstWaiting() int {
+	if h.Apart {
+		return h.Count[lanternpost.FromEditor]
+	}
+	return h.Out.Saved
 }
 
 func sealName(record []byte, sealer Sealer) (stored []byte, waiting bool, err error) {
