@@ -76,8 +76,12 @@ func Detach(tx *wick.Tx) {
 func (r *resident) link(tx *wick.Tx, box wick.SessionID) {
 	(*driver.Tx)(tx).Attach(0, func() {
 		r.box = &box
-		r.entries = append(r.entries, store.Change{Key: holderKey(box), Value: r.id[:]}, store.Change{Key: boxKey(r.id), Value: box[:]})
+		r.entries = append(r.entries, linkTo(holderKey(box), r.id), linkTo(boxKey(r.id), box))
 	})
+}
+
+func linkTo(key string, id wick.SessionID) store.Change {
+	return store.Change{Key: key, Value: id[:], Lazy: true, Packs: true}
 }
 
 func unlink(holder, box wick.SessionID) []store.Change {

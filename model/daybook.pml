@@ -13,7 +13,7 @@
 #define OWNERS  4
 
 /* The spool. A value is the number of its change, or zero for none. Change n makes page n, if any. */
-byte key, mark;
+byte key, sheet, mark;
 bit  kept[CHANGES + 1];
 byte pageEpoch[CHANGES + 1], pageValue[CHANGES + 1], pageTenure[CHANGES + 1];
 
@@ -23,7 +23,7 @@ bit  open, keyless;
 
 byte sweepsTo; /* the mark, as a sweep has read it */
 byte changes, owners, truth;
-byte p, read, last;
+byte p, read, noted, last;
 hidden byte i;
 
 #ifdef BUG_POSTED_NOTES_COUNT
@@ -44,7 +44,7 @@ hidden byte i;
 #define sweepable(n, to) (kept[n] && pageEpoch[n] < to)
 #endif
 
-/* Sets last to the page whose note counts, or zero, and read to the value. */
+/* Sets last to the page whose note counts, or zero, noted to what hides the key, and read to the value. */
 inline lookUp() {
 	last = 0;
 	for (i : 1 .. CHANGES) {
@@ -53,7 +53,8 @@ inline lookUp() {
 		:: else
 		fi
 	}
-	read = (last != 0 && pageValue[last] != 0 -> pageValue[last] : key)
+	noted = (last != 0 -> pageValue[last] : sheet);
+	read = (noted != 0 -> noted : key)
 }
 
 inline note(value) {
@@ -91,10 +92,22 @@ inline changeKey(deleting) {
 	fi
 }
 
-inline post() {
-	key = (unposted != 0 -> unposted : key);
-	unposted = 0;
-	keyless = 0;
+inline post(packing) {
+	if
+	:: packing && unposted != 0 ->
+		sheet = unposted;
+#ifndef BUG_A_PACKED_VALUE_KEEPS_ITS_KEY
+		key = 0;
+#endif
+		keyless = 1
+	:: else ->
+#ifndef BUG_A_SHEET_IS_LEFT
+		sheet = 0;
+#endif
+		key = (unposted != 0 -> unposted : key);
+		unposted = 0;
+		keyless = 0
+	fi;
 	open = 0;
 	epoch++;
 	mark = epoch
@@ -104,8 +117,11 @@ inline takeOver(name) {
 	owners++;
 	tenure = name;
 	lookUp();
-	unposted = pageValue[last];
-	keyless = 0;
+	unposted = noted;
+	keyless = sheet != 0;
+	for (i : 1 .. CHANGES) {
+		keyless = keyless && !(counts(i) && pageValue[i] == 0)
+	}
 #ifdef BUG_AN_EMPTY_BOOK_IS_NOT_POSTED
 	open = unposted != 0;
 #else
@@ -125,7 +141,8 @@ active proctype world() {
 		:: d_step { changes < CHANGES -> changeLazily() }
 		:: d_step { changes < CHANGES -> changeKey(0) }
 		:: d_step { changes < CHANGES -> changeKey(1) }
-		:: d_step { open -> post() }
+		:: d_step { open -> post(0) }
+		:: d_step { open -> post(1) }
 		:: d_step { owners < OWNERS -> takeOver(0) }
 		:: d_step { owners < OWNERS -> takeOver(1) }
 		:: sweepsTo = mark
@@ -135,7 +152,7 @@ active proctype world() {
 			lookUp();
 			assert(read == truth);
 			assert(open || last == 0 || pageEpoch[last] < mark); /* or that page would never go */
-			p = 0; read = 0; last = 0
+			p = 0; read = 0; noted = 0; last = 0
 		}
 	}
 	:: changes == CHANGES -> break

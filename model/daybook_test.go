@@ -22,6 +22,8 @@ func TestEachRuleOfTheDaybookIsNeeded(t *testing.T) {
 		"BUG_ANY_NOTE_IS_KEYLESS":              misread,
 		"BUG_NO_NOTE_IS_TAKEN_BACK":            misread,
 		"BUG_AN_HEIR_KEEPS_THE_EPOCH":          misread,
+		"BUG_A_PACKED_VALUE_KEEPS_ITS_KEY":     misread,
+		"BUG_A_SHEET_IS_LEFT":                  misread,
 		"BUG_AN_EMPTY_BOOK_IS_NOT_POSTED":      lingers,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,7 +51,7 @@ func (t *tenure) post(g *group, size int) {
 			t.shards[i].CompareAndSwap(sh, nil)
 		case size >= replica.MaxGroup, g.formed.Before(sh.postAt) && !t.closing:
 		case sh.book.Unposted():
-			changes := g.notes.Post(sh.book)
+			changes := g.notes.Post(sh.book, t.store.Keys())
 			size += replica.Size(changes)
 			g.ops = append(g.ops, t.store.seal(changes)...)
 			g.posted = append(g.posted, sh)

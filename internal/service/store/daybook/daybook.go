@@ -5,8 +5,11 @@
 // So they are just as durable. Now and then a shard's owner posts the latest values to their keys, and in that write
 // moves the shard's mark past their notes. A page goes once the marks have passed all its notes.
 //
-// It promises that a shard's keys, with the notes from its mark on laid over them, are what the keys alone would have
-// been if no change were lazy. model/daybook.pml checks that.
+// A node's start takes as long as its spool has keys. So in a large one, small values that last are posted to a few sheets
+// of their shard's, and get no key at all. Their owner keeps them in memory.
+//
+// It promises that a shard's keys, with its sheets and then the notes from its mark on laid over them, are what
+// the keys alone would have been if no change were lazy. model/daybook.pml checks that.
 //
 //	daybook.go  one shard's notes, and reading through them
 //	group.go    writing and posting them
@@ -34,30 +37,32 @@ type note struct {
 	epoch uint64
 	key   string
 	value []byte
+	packs bool // it may be posted to a sheet
 }
 
-// A Book is what one owner of a shard has yet to post.
+// A Book is the values of a shard that their keys do not have, as one owner knows them.
 type Book struct {
 	shard int
 
 	// These are as of the last group that was formed, and belong to whoever forms them.
-	epoch    uint64
-	open     bool // the mark has yet to pass some note
-	unposted map[string]unposted
-	size     int
+	epoch  uint64
+	open   bool // the mark has yet to pass some note
+	held   map[string]held
+	size   int
+	sheets int
 
 	mu    sync.RWMutex
 	saved *btree.BTreeG[*note] // as of the last group that was saved
 }
 
-type unposted struct {
-	value   []byte
+type held struct {
+	*note
 	keyless bool // the spool has no such key
 }
 
 func newBook(shard int) *Book {
 	const degree = 8
-	return &Book{shard: shard, unposted: map[string]unposted{}, saved: btree.NewG(degree, func(a, b *note) bool { return a.key < b.key })}
+	return &Book{shard: shard, held: map[string]held{}, saved: btree.NewG(degree, func(a, b *note) bool { return a.key < b.key })}
 }
 
 // Unposted reports whether there is any point in posting the book.
@@ -65,17 +70,16 @@ func (b *Book) Unposted() bool { return b.open }
 
 // hold takes a note that has been written.
 func (b *Book) hold(n *note, keyless bool) {
-	b.open = true
-	if was, has := b.unposted[n.key]; has {
+	if was, has := b.held[n.key]; has {
 		b.size -= sizeOf(n.key, was.value)
 		keyless = was.keyless
 	}
 	if n.value == nil {
-		delete(b.unposted, n.key)
+		delete(b.held, n.key)
 		return
 	}
 	b.size += sizeOf(n.key, n.value)
-	b.unposted[n.key] = unposted{n.value, keyless}
+	b.held[n.key] = held{n, keyless}
 }
 
 func sizeOf(key string, value []byte) int {

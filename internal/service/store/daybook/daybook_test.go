@@ -86,7 +86,7 @@ func (w *world) change(shard int, ahead spool) replica.Change {
 	case 7, 8, 9:
 		value = append(value, make([]byte, maxValue-w.dice.IntN(40))...)
 	}
-	return replica.Change{Key: key, Value: value, Lazy: w.dice.IntN(8) > 0, New: ahead[key] == nil && w.dice.IntN(4) > 0}
+	return replica.Change{Key: key, Value: value, Lazy: w.dice.IntN(8) > 0, Packs: w.dice.IntN(4) > 0, New: ahead[key] == nil && w.dice.IntN(4) > 0}
 }
 
 func (w *world) form(t *tenure) {
@@ -107,7 +107,7 @@ func (w *world) form(t *tenure) {
 	}
 	for shard, owner := range w.owners {
 		if owner == t && w.books[shard].Unposted() && w.dice.IntN(10) == 0 {
-			g.made = append(g.made, g.Post(w.books[shard])...)
+			g.made = append(g.made, g.Post(w.books[shard], w.dice.Int64N(packAbove*3/2))...)
 		}
 		if owner == t && w.dice.IntN(15) == 0 {
 			w.owners[shard] = nil
@@ -185,16 +185,20 @@ func TestOwnersReadWhatWasSavedThroughDeathsHandOversAndLateSweeps(t *testing.T)
 				w.compare(w.dice.IntN(testShards))
 			}
 
-			// In the end no copy of anything is left.
+			// In the end no copy is left of anything that is deleted.
 			for shard := range testShards {
 				w.give(shard)
+				var g Group
+				all := replica.Change{Key: fmt.Sprintf("s/%d/", shard), Delete: true, Prefix: true}
+				g.Add(w.books[shard], all)
+				w.spool.apply(all)
 				if w.books[shard].Unposted() {
-					w.spool.apply(new(Group).Post(w.books[shard])...)
+					w.spool.apply(g.Post(w.books[shard], packAbove)...)
 				}
 			}
 			w.spool.apply(must.Get(Sweep(w.spool.read))(t)...)
 			w.spool.apply(replica.Change{Key: markSpace, Delete: true, Prefix: true})
-			if !reflect.DeepEqual(w.spool, w.plain) {
+			if len(w.spool) > 0 {
 				t.Errorf("the spool is left with %q", slices.Sorted(maps.Keys(w.spool)))
 			}
 		})
@@ -210,13 +214,35 @@ func TestAValueThatComesAndGoesCostsNoKey(t *testing.T) {
 	}
 }
 
+func TestALostSheetCostsOnlyItsOwnValuesAndLeavesNoneBehind(t *testing.T) {
+	const values = 1000
+	s := spool{}
+	b := newBook(0)
+	for i := range values {
+		new(Group).Add(b, replica.Change{Key: fmt.Sprint("s/", i), Value: make([]byte, 150), Lazy: true, Packs: true})
+	}
+	s.apply(new(Group).Post(b, packAbove)...)
+	lost := must.Get(parsePage(replica.Entry{Value: s[sheetKey(0, 3)]}, everyNote))(t)
+	delete(s, sheetKey(0, 3))
+
+	b = must.Get(Open(s.read, []int{0}))(t)[0]
+	if left := must.Get(b.Range(s.read, "s/", "", 0))(t); len(left)+len(lost) != values || len(lost) == 0 || len(s) > values/50 {
+		t.Errorf("%d are left in %d keys, and %d lost", len(left), len(s), len(lost))
+	}
+	new(Group).Add(b, replica.Change{Key: "s/", Delete: true, Prefix: true})
+	s.apply(new(Group).Post(b, 0)...)
+	if len(s) != 1 {
+		t.Errorf("more than its mark is left: %q", slices.Sorted(maps.Keys(s)))
+	}
+}
+
 func TestAFullBookTakesNoMoreAndItsPagesCanBeMended(t *testing.T) {
 	b := newBook(0)
 	var g Group
-	for i := range 2 * maxUnposted / maxValue {
+	for i := range 2 * maxHeld / maxValue {
 		g.Add(b, replica.Change{Key: fmt.Sprintf("%064d", i), Value: make([]byte, maxValue-i), Lazy: true})
 	}
-	if size := replica.Size(g.Post(b)); size < maxUnposted || size > maxUnposted+2*maxValue {
+	if size := replica.Size(g.Post(b, 0)); size < maxHeld || size > maxHeld+2*maxValue {
 		t.Errorf("posting takes %d bytes", size)
 	}
 	for _, page := range g.Pages("T", 1) {
@@ -227,16 +253,15 @@ func TestAFullBookTakesNoMoreAndItsPagesCanBeMended(t *testing.T) {
 }
 
 func samplePage() []byte {
-	return (&note{59, 300, "gone", nil}).append((&note{7, 2, "key", []byte("value")}).append(nil))
+	return (&note{59, 300, "gone", nil, false}).append((&note{7, 2, "key", []byte("value"), true}).append(nil))
 }
 
-func everyNote(int, uint64) bool { return true }
-
 func TestADaybookOfEveryLevelIsRead(t *testing.T) {
-	create := func() spool { return spool{markKey(7): {2}, pageKey("T", 1, 0): samplePage()} }
+	sheet := (&note{7, 1, "packed", []byte("earlier"), true}).append(nil)
+	create := func() spool { return spool{sheetKey(7, 0): sheet, markKey(7): {2}, pageKey("T", 1, 0): samplePage()} }
 	for _, sample := range golden.Values(t, "daybook", replica.SpoolFormat, create) {
 		books := must.Get(Open(sample.read, []int{7, 59}))(t)
-		if string(books[7].Get("key")) != "value" || books[59].Get("gone") != nil || books[59].epoch != 301 {
+		if string(books[7].Get("key")) != "value" || string(books[7].Get("packed")) != "earlier" || books[59].Get("gone") != nil || books[59].epoch != 301 {
 			t.Errorf("read %+v and %+v", books[7], books[59])
 		}
 	}

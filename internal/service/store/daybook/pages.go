@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/wick/internal/base/wire"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	markSpace = "j/m/" // by shard: the first epoch that is not posted
-	pageSpace = "j/p/" // by tenure, group and part: notes
+	markSpace  = "j/m/" // by shard: the first epoch that is not posted
+	pageSpace  = "j/p/" // by tenure, group and part: notes
+	sheetSpace = "j/s/" // by shard and part: the notes that were packed when it was last posted
 	// readAtOnce is so few pages that no write waits long for their reader.
 	readAtOnce = 32
 	// maxSwept keeps a sweep within one write.
@@ -23,23 +25,27 @@ const (
 
 func markKey(shard int) string { return fmt.Sprintf("%s%02d", markSpace, shard) }
 
+func sheetsOf(shard int) string { return fmt.Sprintf("%s%02d/", sheetSpace, shard) }
+
+func sheetKey(shard, part int) string { return sheetsOf(shard) + strconv.Itoa(part) }
+
 func pageKey(tenure string, group int64, part int) string {
 	return fmt.Sprintf("%s%s/%012x%04x", pageSpace, tenure, group, part)
 }
 
 func (n *note) append(page []byte) []byte {
 	page = wire.AppendUints(page, uint64(n.shard), n.epoch, uint64(len(n.key)))
-	return wire.AppendBlob(wire.AppendFlags(append(page, n.key...), n.value != nil), n.value)
+	return wire.AppendBlob(wire.AppendFlags(append(page, n.key...), n.value != nil, n.packs), n.value)
 }
 
-// parsePage returns the notes of a page that are wanted.
+// parsePage returns the notes of a page, or a sheet, that are wanted.
 func parsePage(page replica.Entry, wanted func(shard int, epoch uint64) bool) (notes []*note, err error) {
 	for r := wire.NewReader(page.Value); r.More(); {
-		var sets bool
+		var sets, packs bool
 		shard := r.Int(limits.Shards - 1)
 		epoch := r.Uint()
 		key := r.Blob()
-		r.Flags(&sets)
+		r.Flags(&sets, &packs)
 		value := r.Blob()
 		if r.Err() != nil {
 			return nil, fmt.Errorf("the record %q: %w", page.Key, r.Err())
@@ -47,7 +53,7 @@ func parsePage(page replica.Entry, wanted func(shard int, epoch uint64) bool) (n
 		if !wanted(shard, epoch) {
 			continue
 		}
-		n := &note{shard: shard, epoch: epoch, key: string(key)}
+		n := &note{shard: shard, epoch: epoch, key: string(key), packs: packs}
 		if sets {
 			n.value = append([]byte{}, value...)
 		}
@@ -80,21 +86,45 @@ func Open(read Pager, shards []int) (books [limits.Shards]*Book, err error) {
 	for _, shard := range shards {
 		books[shard] = newBook(shard)
 		books[shard].epoch = m[shard]
+		if err := books[shard].readSheets(read); err != nil {
+			return books, err
+		}
 	}
 	notes, err := readNotes(read, func(shard int, epoch uint64) bool { return books[shard] != nil && m.unposted(shard, epoch) })
 	slices.SortStableFunc(notes, func(a, b *note) int { return cmp.Compare(a.epoch, b.epoch) })
 	for _, n := range notes {
 		b := books[n.shard]
 		b.hold(n, false)
+		b.open = true
 		b.epoch = n.epoch + 1
 	}
 	for _, shard := range shards {
-		for key, u := range books[shard].unposted {
-			books[shard].show(&note{key: key, value: u.value})
+		for _, h := range books[shard].held {
+			books[shard].show(h.note)
 		}
 	}
 	return books, err
 }
+
+func (b *Book) readSheets(read Pager) error {
+	sheets, err := read(sheetsOf(b.shard), "", 0)
+	for _, sheet := range sheets {
+		notes, err := parsePage(sheet, everyNote)
+		if err != nil {
+			return err
+		}
+		for _, n := range notes {
+			if later := b.held[n.key]; later.note == nil || later.epoch < n.epoch { // a salvage may bring back an earlier sheet
+				b.hold(n, true)
+			}
+		}
+		part, _ := strconv.Atoi(strings.TrimPrefix(sheet.Key, sheetsOf(b.shard))) // and may have lost one before it
+		b.sheets = max(b.sheets, part+1)
+	}
+	return err
+}
+
+func everyNote(int, uint64) bool { return true }
 
 func readNotes(read Pager, wanted func(shard int, epoch uint64) bool) (all []*note, err error) {
 	for after := ""; ; {
