@@ -32,8 +32,8 @@ func (p *Path) check() error {
 type draft struct {
 	path *Path
 	seedSecrets
-	points [hops][pointSize]byte
-	hops   [hops]hopSecrets
+	point [pointSize]byte
+	hops  [hops]hopSecrets
 }
 
 func (d *draft) init(path *Path, seed *Seed) {
@@ -41,20 +41,29 @@ func (d *draft) init(path *Path, seed *Seed) {
 	d.seedSecrets = seed.secrets()
 }
 
-// exchange works out the drafts' secrets, with a key of its own for each hop.
+// exchange works out the drafts' secrets. Each hop's exchange depends on the one
+// before, so it is across drafts that the curve arithmetic is batched.
 func exchange(drafts []*draft) {
-	exchanges := make([]x25519.Exchange, hops*len(drafts))
-	for k := range exchanges {
-		d := drafts[k/hops]
-		exchanges[k].Start((*[32]byte)(d.ephemeral[k%hops*32:]))
-		exchanges[k].Peer = d.path[k%hops].Key.base
+	exchanges := make([]x25519.Exchange, len(drafts))
+	for j := range drafts {
+		exchanges[j].Start(&drafts[j].ephemeral)
 	}
-	x25519.ExchangeAll(exchanges)
-	for k := range exchanges {
-		d := drafts[k/hops]
-		e := &exchanges[k]
-		d.points[k%hops] = e.Public
-		d.hops[k%hops].derive(&e.Public, &e.Shared)
+	for i := range hops {
+		for j := range drafts {
+			exchanges[j].Peer = drafts[j].path[i].Key.base
+		}
+		x25519.ExchangeAll(exchanges)
+		for j := range drafts {
+			d := drafts[j]
+			e := &exchanges[j]
+			if i == 0 {
+				d.point = e.Public
+			}
+			d.hops[i].derive(&e.Public, &e.Shared)
+			if i < relays {
+				e.Blind(&d.hops[i].blind)
+			}
+		}
 	}
 }
 
@@ -62,7 +71,7 @@ func exchange(drafts []*draft) {
 // first. The last hop's field is kind and parts, and random padding. It
 // returns the stub of the header as the last hop will see it.
 func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) Stub {
-	*out.point() = d.points[0]
+	*out.point() = d.point
 	route := out.route()
 	mac := out.mac()
 	last := d.padding
@@ -90,8 +99,7 @@ func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) Stub {
 		field = d.path[i+1].Ref.append(field)
 		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
 		field = append(field, d.layers[i][:]...)
-		field = append(field, mac[:]...)
-		copy(route[len(field):], d.points[i+1][:])
+		copy(route[len(field):], mac[:])
 		subtle.XORBytes(route, route, d.hops[i].stream[:])
 		*mac = d.hops[i].mac(route)
 	}

@@ -38,6 +38,7 @@ func expand(key [32]byte, outs ...[]byte) {
 // hopSecrets is what a sender and one hop both derive from their exchange.
 type hopSecrets struct {
 	macKey [32]byte
+	blind  [32]byte
 	tag    Tag
 	stream [routeSize + relayFieldSize]byte
 }
@@ -46,7 +47,7 @@ type hopSecrets struct {
 // points, give the same shared secret; this way they fail the MAC.
 func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
 	*s = hopSecrets{}
-	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.tag[:], s.stream[:])
+	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.stream[:])
 }
 
 var (
@@ -92,7 +93,7 @@ func (k *layerKey) decrypt(payload []byte) {
 type seedSecrets struct {
 	layers    [relays]layerKey
 	inner     layerKey // the message's own layer
-	ephemeral [hops * 32]byte
+	ephemeral [32]byte
 	padding   [lastFieldSize]byte
 }
 

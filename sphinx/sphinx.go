@@ -42,9 +42,9 @@ const (
 	layerKeySize = 16
 	checkSize    = 16 // zero bytes before a message, which any change scrambles
 
-	// A relay's field is kind, next hop, hold, layer key, and the next MAC and point.
+	// A relay's field is kind, next hop, hold, layer key and the next MAC.
 	// The last hop's is at most kind, mailbox and label.
-	relayFieldSize = 1 + refSize + 2 + layerKeySize + macSize + pointSize
+	relayFieldSize = 1 + refSize + 2 + layerKeySize + macSize
 	lastFieldSize  = 1 + len(Mailbox{}) + len(Label{})
 	routeSize      = relays*relayFieldSize + lastFieldSize
 	headerSize     = pointSize + routeSize + macSize

@@ -132,8 +132,9 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 		}
 		(*layerKey)(take(layerKeySize)).decrypt(p.payload())
 		copy(h.mac()[:], take(macSize))
-		copy(h.point()[:], take(pointSize))
 		copy(h.route(), rest)
+		r.Blinding = Blinding{x25519.Product{Scalar: s.blind, Point: *h.point()}, true}
+		clear(h.point()[:])
 	case KindMessage:
 		var err error
 		r.Payload, err = (*layerKey)(take(layerKeySize)).open(p.payload())
