@@ -63,6 +63,18 @@ func (c *column) add(v value, anchors uint64) {
 // avx2Columns is a product before reduction.
 type avx2Columns [2 * limbs]column
 
+const (
+	highAnchor = 0x1p103
+	lowAnchor  = 0x3p51
+)
+
+// anchors are in registers, since a Zen 3 reads only two vectors from memory in a cycle.
+type anchors struct{ high, both value }
+
+func loadAnchors() anchors {
+	return anchors{inRegister(float(highAnchor)), inRegister(float(highAnchor + lowAnchor))}
+}
+
 // multiply splits a×b, which is below 2^103, into high×2^51 + low, and adds low
 // to column k and high to the next.
 //
@@ -70,15 +82,12 @@ type avx2Columns [2 * limbs]column
 // product to high×2^51 and leaves high in the mantissa. A fused multiply-add
 // then finds what was rounded off, exactly. That is low, within ±2^50; adding
 // lowAnchor puts it between 2^52 and 2^53, where floats are 1 apart.
-func (c *avx2Columns) multiply(k int, a, b value) {
-	const (
-		highAnchor = 0x1p103
-		lowAnchor  = 0x3p51
-	)
-	high := inRegister(float(highAnchor))
+func (c *avx2Columns) multiply(with anchors, k int, a, b value) {
+	high := build.YMM()
 	low := build.YMM()
+	build.VMOVDQU(with.high, high)
 	build.VFMADD231PD(a, b, high)
-	build.VSUBPD(float(highAnchor+lowAnchor), high, low)
+	build.VSUBPD(with.both, high, low)
 	build.VFMSUB231PD(a, b, low)
 	c[k+1].add(high, math.Float64bits(highAnchor))
 	c[k].add(low, math.Float64bits(lowAnchor))
@@ -108,36 +117,36 @@ func (c *avx2Columns) finish() (r loose) {
 // product works from the top down, so that only six columns are open at a time.
 func (avx2) product(x tight, y []value) loose {
 	a := toFloats(x)
+	with := loadAnchors()
 	var c avx2Columns
 	for j := len(y) - 1; j >= 0; j-- {
 		b := toFloat(y[j])
 		for i := limbs - 1; i >= 0; i-- {
-			c.multiply(i+j, a[i], b)
+			c.multiply(with, i+j, a[i], b)
 		}
 		c.fold(limbs + j)
 	}
 	return c.finish()
 }
 
-// square computes each cross product once, and doubles their sums.
+// square computes each cross product once, and doubles their sums. It too works from the top down.
 func (avx2) square(x tight) loose {
 	a := toFloats(x)
-	var c avx2Columns
-	for i := range limbs {
-		for j := range i {
-			c.multiply(i+j, a[i], a[j])
+	with := loadAnchors()
+	var c, cross avx2Columns
+	for k := len(c) - 2; k >= 0; k-- {
+		for i := min(k, limbs-1); 2*i > k; i-- {
+			cross.multiply(with, k, a[i], a[k-i])
 		}
-	}
-	for k := range c {
-		if c[k].sum != nil {
-			c[k].add(c[k].sum, c[k].anchors)
+		if done := cross[k+1]; done.sum != nil {
+			c[k+1].add(plus(done.sum, done.sum), 2*done.anchors)
 		}
-	}
-	for i := limbs - 1; i >= 0; i-- {
-		c.multiply(2*i, a[i], a[i])
-	}
-	for k := limbs; k < len(c); k++ {
-		c.fold(k)
+		if k%2 == 0 {
+			c.multiply(with, k, a[k/2], a[k/2])
+		}
+		if k+1 >= limbs {
+			c.fold(k + 1)
+		}
 	}
 	return c.finish()
 }
