@@ -373,7 +373,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	case s.serving:
 		// With nothing to lose, one probe is enough.
 		needed := len(j.detector.working[s.Tier]) == 0
-		if needed && s.record.passes > 0 || s.record.behaved(s.term()) {
+		if needed && s.record.passes > 0 || j.hasServed(s) {
 			s.serving = false
 			s.standing = now
 		}

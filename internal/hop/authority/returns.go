@@ -38,6 +38,25 @@ func (j *judge) hurryReturns() {
 	}
 }
 
+// hasServed reports whether a node's probation is over. Relays that fell silent together finish theirs over some
+// seconds, so one stays on a little for others of its layer that have begun to pass probes, if the layer can spare them.
+func (j *judge) hasServed(s *subject) bool {
+	if !s.record.behaved(s.term()) {
+		return false
+	}
+	layer := 0
+	lacksCompanion := false
+	for _, other := range j.subjects {
+		if other.Tier == s.Tier {
+			layer++
+			recovering := other.serving && other.strikes == s.strikes && other.record.passes > 0
+			lacksCompanion = lacksCompanion || recovering && !other.record.behaved(other.term())
+		}
+	}
+	spared := s.Tier < directory.GatewayTier && 2*len(j.detector.working[s.Tier]) > layer
+	return !spared || !lacksCompanion || s.record.behaved(s.term()+limits.FirstProbation)
+}
+
 // holdReturns puts back the last assessment of each node that returns while a companion is still away.
 func (j *judge) holdReturns(now time.Time, entries []directory.Entry) {
 	var returning []int

@@ -41,6 +41,24 @@ func TestASiteThatWasCutOffReturnsInOneView(t *testing.T) {
 	})
 }
 
+func TestRelaysThatWereSilentTogetherReturnTogether(t *testing.T) {
+	eachSeed(t, 30, 4, func(t *testing.T, w *world) {
+		silent := w.tiers[1][:6]
+		silence(silent, true)
+		w.untilOut(silenceLimit, silent...)
+		w.run(10 * time.Second)
+		silence(silent, false)
+		steps := map[int]bool{}
+		w.until("they return", limits.FirstProbation+10*time.Second, func() bool {
+			steps[w.working(silent)] = true
+			return w.working(silent) == len(silent)
+		})
+		if views := len(steps) - 1; views > 2 {
+			t.Errorf("the return took %d views", views)
+		}
+	})
+}
+
 func TestANodeThatStaysAwayHoldsItsCompanionsUpOnlyBriefly(t *testing.T) {
 	eachSeed(t, 6, 3, func(t *testing.T, w *world) {
 		site := w.cutSite()
