@@ -44,8 +44,11 @@ const (
 	MinCapacity = 4
 	// MaxCapacity bounds what an intake may advertise.
 	MaxCapacity = 4096
-	// PlainCapacity carries any burst of replies safely. What a stock has beyond that goes to speed.
+	// PlainCapacity carries any burst of replies safely. A larger stock is refilled less often.
 	PlainCapacity = 64
+	// Beyond AmpleCapacity a reply gets more copies, and from DeepCapacity the most. That is quicker, and tells a watcher of all links a little more.
+	AmpleCapacity = 96
+	DeepCapacity  = 128
 	// MaxTarget is the most that a source keeps in stock, whatever the intake advertises.
 	MaxTarget = 192
 	// MaxSpan bounds the numbers from the oldest live block to the newest, and so the memory for

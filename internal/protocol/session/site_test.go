@@ -71,16 +71,21 @@ func TestAnOwnerThatInheritsAfterALostSiteSendsAsManyCopiesAsAnother(t *testing.
 
 // The source does not hurry, so what is left must not go a pair at a time.
 func TestAStockThatTheViewHasThinnedKeepsNoReserve(t *testing.T) {
-	w := newWorld(t, 1, gentle()).open()
-	id := w.chat(false)
-	w.run(time.Minute)
-	w.Filter = func(bool) bool { return false }
-	w.Crash(0, w.Rand.Perm(w.Relays)[:w.Relays*3/4], 0, time.Hour)
-	w.run(time.Second)
-	w.tally = tally{}
-	w.say(stream.Intake, id, 100)
-	w.run(time.Second)
-	w.require(w.tally.spent[ForData] >= 6 || w.intake.Stock() == w.config.Capacity/floorShare, "a message took %d blocks, and left %d", w.tally.spent[ForData], w.intake.Stock())
+	for seed := range uint64(60) {
+		w := newWorld(t, seed, gentle()).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		w.Filter = func(bool) bool { return false }
+		w.Crash(0, w.Rand.Perm(w.Relays)[:w.Relays*3/4], 0, time.Hour)
+		w.run(time.Second)
+		w.tally = tally{}
+		working := w.source.Stock()
+		w.say(stream.Intake, id, 100)
+		w.run(time.Second)
+		// The trickle leaves the floor alone, but a message gets a pair even from that.
+		want := max(min(6, working-w.config.Capacity/floorShare), minCopies)
+		w.require(w.tally.spent[ForData] >= want, "a message took %d blocks of %d", w.tally.spent[ForData], working)
+	}
 }
 
 // A source makes one link first, so for some seconds half of its blocks lead nowhere.
