@@ -60,4 +60,26 @@ In the simulation, one seed each. Receipts are for 4,000 sessions.
 Five copies at once in a burst, a slower trickle, extra copies from a leaner stock, and no early receipt for a full supply each gained nothing.
 `deep-stock` at a tenth, for 90 s, gave 1.56 s on 8.75 blocks (seed 301).
 
-**The default stays 64.** An opening makes 203 blocks at 128, for 116, and openings are what overloads a machine. `layers` and `watcher` have not been run on ten copies.
+## The default
+
+`layers` was run in full with each capacity's own copies, on seeds 11 to 14. These are the bits of entropy that it leaves, and fewer are worse.
+
+| | 64, with six copies | 128, with ten |
+| --- | --- | --- |
+| 40,000 sessions, one packet | 9.81, 9.90, 9.84, 9.92 | 9.51, 9.49, 9.48, 9.52 |
+| a whole message | 8.41, 8.43, 8.57, 8.55 | **8.06, 8.05, 8.03, 7.85** |
+| 400 sessions, a whole message | 1.64, 1.58, 1.54, 1.47 | 1.30, 1.39, 1.50, 1.51 |
+
+That is the half bit that arithmetic had predicted, and far beyond the noise. `watcher` (seed 11) found no difference: its AUCs against `constant` pacing were 0.48 to 0.51, and 0.48 to 0.52.
+But it showed a cost that we had not guessed. A `constant` source pulls one reply at a time, so extra copies queue ahead of the next message, and its p99 went from 2.49 to **3.09 s**.
+
+So ten copies are not the default. A larger stock with six is worth having by itself, and a capacity of up to 96 now adds no copies. In the simulation, for 6,000 sessions, on one seed:
+
+| capacity | p99 | receipts a second | commits a second | an opening's blocks |
+| --- | --- | --- | --- | --- |
+| 64 | 1.80 s | 222 | 216 | 118 |
+| 80 | 1.80 | 185 | 199 | 140 |
+| 96 | 1.79 | 145 | 180 | 161 |
+| 128, with ten copies | 1.44 | 159 | 189 | 210 |
+
+**The default stays 64.** At 96 no reply is sooner, and every reader's opening makes a third more blocks, which is what a crowd is sized for. And a node empties its shelf when its capacity changes, which a new default would do to every service that upgrades.

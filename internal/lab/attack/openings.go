@@ -47,7 +47,7 @@ func watchRealOpenings(ctx context.Context, s Setting) (finding Finding, err err
 		defer room.Close()
 		finding = Finding{What: "at opening, on real nodes and a real newsroom", Unit: "AUC", Chance: 0.5}
 		finding.Success = learnAndGuess(watchOpenings(ctx, t, service, realOpenings, openReader))
-		control := learnAndGuess(watchOpenings(ctx, t, service, realOpenings/10, openMute))
+		control := learnAndGuess(watchOpenings(ctx, t, service, realOpenings/2, openMute))
 		finding = finding.within(readersAUC, string(noGreeting), control)
 	})
 	return finding, err

@@ -48,7 +48,11 @@ func runReaders(ctx context.Context, s Setting) (findings []Finding, err error) 
 		return nil, err
 	}
 	for i, scene := range readersScenes {
-		flawed, err := watchLookalikes(ctx, s.Seed, s.size(120, 600), scene.control, i+1)
+		controls := s.size(120, 600)
+		if scene.control == noGreeting { // it adds only a few acknowledgements to an opening
+			controls = len(lives[i])
+		}
+		flawed, err := watchLookalikes(ctx, s.Seed, controls, scene.control, i+1)
 		if err != nil {
 			return nil, err
 		}
