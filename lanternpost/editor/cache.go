@@ -62,7 +62,7 @@ func (p *Program) hold(id lanternpost.ID) (c *conversation, release func()) {
 	defer p.cache.mu.Unlock()
 	c = p.cache.open[id]
 	if c == nil {
-		c = &conversation{writing: newTurn(), blind: p.index.Blind}
+		c = &conversation{writing: newTurn(), blind: p.index.Blind, account: p.folder.secrets().Account}
 		p.cache.open[id] = c
 	}
 	c.users++
@@ -87,15 +87,18 @@ func (p *Program) with(id lanternpost.ID, fn func(*conversation) error) error {
 		p.cache.account(c)
 	}
 	serial := c.thread.Audience.Serial
+	anchor := c.thread.Anchor
 	err := fn(c)
 	if c.relist && c.listed {
-		p.index.List(c.listing())
+		row := c.listing()
+		row.Editors = c.signedOf(p.keyring.Load(), row.Editors)
+		p.index.List(row)
 		c.relist = false
 		c.dirty = true
 		p.cache.account(c)
 	}
-	if c.thread.Audience.Serial > serial {
-		p.noteSerial(c)
+	if c.thread.Audience.Serial > serial || c.thread.Anchor != anchor {
+		p.noteClaim(c, false)
 	}
 	return err
 }

@@ -19,6 +19,7 @@ const previewSize = 120
 type conversation struct {
 	// writing is held from sealing a batch until a desk has answered, so that each names the one before.
 	writing turn
+	account string // this editor's
 	// These belong to the cache.
 	users int
 	used  time.Time
@@ -288,6 +289,7 @@ func (c *conversation) listing() folder.Row {
 	row.Anchor = c.thread.Anchor
 	row.Team = c.thread.Team
 	row.Preview = nil
+	row.Closed = false
 	if c.thread.Source != (sealing.Identity{}) {
 		row.Introduction = filing.Introduction{}
 	}
@@ -295,6 +297,7 @@ func (c *conversation) listing() folder.Row {
 	for i := range c.items {
 		it := &c.items[i]
 		row.Doubtful = row.Doubtful || it.Sealed != nil
+		row.Closed = row.Closed || it.Verdict == sealing.NoKey && !unshown(it.Kind)
 		switch {
 		case it.Kind >= lanternpost.Note:
 		case it.Verdict == sealing.Former:

@@ -97,6 +97,8 @@ func (p *Program) Enrol(ctx context.Context, name, code string, earlier bool) er
 			return conflict("That key was removed, and cannot come back. " + editor.Name + " must make a new folder.")
 		case replaces && old.Account != editor.Account:
 			return conflict("An earlier editor of that name is still on the key list. Remove that one first.")
+		case old.Identity == p.me.Identity():
+			return conflict("That would remove this folder's own key, since an editor has only one. To change computers, stop this program and move its folder there.")
 		case replaces:
 			r.add(editor, r.teamsOf(old.Identity))
 			r.setTeams(old.Identity, nil)

@@ -112,12 +112,18 @@ func TestWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
 	want := []string{"tip"}
 	for i, give := range []func(){
 		func() { mara.restrict(s) },
-		func() { mara.call(204, "POST", "/api/keys/share", object{"name": "omar", "code": omar.keys().Code}) },
+		func() { // a desk could have staged this, so it takes a person's word
+			mara.call(202, "POST", "/api/keys/share", object{"name": "omar", "code": omar.keys().Code})
+			omar.reads(s, append(slices.Clone(want), "no_key")...)
+			mara.restrict(s)
+		},
 		func() {
 			if report := omar.recover(false); len(report.Withheld) != 1 {
 				t.Errorf("unasked, the safe reports %+v", report)
 			}
 			omar.recover(true) // and mara stays
+			omar.reads(s, append(slices.Clone(want), "late 2")...)
+			mara.restrict(s) // the safe gave it to him, and not to the team
 		},
 	} {
 		mara.restrict(s, "mara")

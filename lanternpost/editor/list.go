@@ -53,6 +53,9 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 	for _, row := range rows {
 		page.Rows = append(page.Rows, screens.Row{Summary: l.roster.Summary(row.Summary), Fingerprint: row.Anchor, Team: k.teamName(row.Team), TeamNumber: row.Team})
 	}
+	if req.Inbox && q.Search != "" {
+		page.Warnings = append(page.Warnings, l.unsearched(q)...)
+	}
 	if req.Counted {
 		page.Counts, page.Labels = l.counts()
 	}
@@ -87,6 +90,20 @@ func (l listing) page(q screens.Query, limit int, page *screens.Page) ([]*folder
 		page.Incomplete = page.Incomplete || l.mayMatchAbove(q, above)
 	}
 	return rows, nil
+}
+
+// unsearched tells of the conversations in which a search has passed over something for want of a key.
+func (l listing) unsearched(q screens.Query) []string {
+	closed := 0
+	for row := range l.shown(q, top) {
+		if row.Closed {
+			closed++
+		}
+	}
+	if closed == 0 {
+		return nil
+	}
+	return []string{"In " + screens.Count(closed, "conversation") + ", this search could not look at entries that are sealed to a key that you do not have."}
 }
 
 func (l listing) mayMatchAbove(q screens.Query, cursor string) bool {

@@ -92,6 +92,12 @@ func (c *conversation) check(t screens.Target) error {
 func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversation) {
 	shown.ID = c.row.ID
 	shown.Preview = c.listing().Preview
+	shown.Editors = c.signedOf(k, shown.Editors)
+	shown.Status.Reason = ""
+	shown.Answering = slices.DeleteFunc(shown.Answering, func(account string) bool {
+		_, known := called(account, k.Personnel.Editors)
+		return !known
+	})
 	shown.Fingerprint = lanternpost.ID(c.thread.Anchor)
 	shown.TeamNumber = c.thread.Team
 	shown.Team = k.teamName(c.thread.Team)
@@ -99,6 +105,9 @@ func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversatio
 	a := c.arrange()
 	moved := false
 	for i, e := range shown.Items {
+		if standsIn(e.Kind) && (i == 0 || shown.Items[i-1].Kind != e.Kind) {
+			e.Seq = 0 // a page tells of a gap only at its start
+		}
 		e.Order = a.flaws[e.Position]
 		moved = moved || e.Order == sealing.Moved
 		shown.Items[i] = c.entry(k, e, &c.items[e.Position])
@@ -197,7 +206,7 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 		warnings = append(warnings, "Some entries here are closed to you. Have a colleague share them before you take anyone off this conversation, or only the safe may open them.")
 	}
 	if c.closedToSome(k) {
-		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. To give them the keys, set who may read it again.")
+		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. If those named below should read them, set who may read it again.")
 	}
 	if n := len(c.Vanished); n > 0 && c.firstHole() < 0 {
 		warnings = append(warnings, fmt.Sprintf("Lost at the newsroom: the desk no longer has %d of the entries that this program had verified.", n))

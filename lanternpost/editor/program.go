@@ -68,6 +68,7 @@ type Program struct {
 
 	keyring  atomic.Pointer[keyring]
 	learning sync.Mutex // held while the keyring is replaced
+	claiming sync.Mutex // held while a claim is replaced
 	revising turn       // held while a list is made and published
 	keysDue  signal
 	fetches  atomic.Uint64 // numbers them as they begin

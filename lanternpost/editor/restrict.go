@@ -4,9 +4,9 @@ package editor
 // step, and only keeps the conversation out of the others' inboxes.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -51,6 +51,21 @@ func sorted(accounts []string) []string {
 	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(accounts)))...)
 }
 
+// signedOf keeps a desk's list of editors to this one and those who are named, since a script may send that list back to be signed.
+func (c *conversation) signedOf(k *keyring, said []string) []string {
+	if !c.thread.Restricted() || len(said) == 0 {
+		return said
+	}
+	signed := slices.DeleteFunc(slices.Clone(said), func(account string) bool {
+		has := func(editor sealing.Identity) bool { return k.people[editor.Fingerprint()].Account == account }
+		return account != c.account && !slices.ContainsFunc(c.thread.Audience.Named, has)
+	})
+	if len(signed) == 0 {
+		return c.audience(k)
+	}
+	return signed
+}
+
 func (c *conversation) deskShowsFewer(k *keyring) bool {
 	beyond := func(account string) bool { return !c.row.Admits(account) }
 	return c.row.Restricted() && (!c.thread.Restricted() || slices.ContainsFunc(c.audience(k), beyond))
@@ -58,7 +73,7 @@ func (c *conversation) deskShowsFewer(k *keyring) bool {
 
 // checkWriter fails if this editor may not write, or what they wrote could reach more than the editors whom the desk shows.
 func (p *Program) checkWriter(k *keyring, c *conversation) error {
-	p.recallSerial(c)
+	disputed := p.recallClaim(c)
 	switch {
 	case !k.InDate():
 		return errExpired
@@ -66,6 +81,8 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 		return worded(http.StatusConflict, sealing.ErrNotAdmitted)
 	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
 		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case disputed:
+		return errCopy
 	case c.thread.AudienceMissing():
 		return worded(http.StatusConflict, sealing.ErrAudienceMissing)
 	case c.deskShowsFewer(k):
@@ -74,31 +91,6 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write.")
 	}
 	return nil
-}
-
-// A desk could copy a restricted conversation under another ID, and leave out its audience entries. So the greatest serial
-// is kept for each source, and a conversation that has a lesser one counts as lacking an entry.
-
-func serialName(c *conversation) string { return "serial " + c.thread.Anchor.String() }
-
-func (p *Program) greatestSerial(c *conversation) uint32 {
-	kept, _ := p.remnant(serialName(c)) // a damaged index fails the next read too
-	if len(kept) != 4 {
-		return 0
-	}
-	return binary.BigEndian.Uint32(kept)
-}
-
-func (p *Program) recallSerial(c *conversation) {
-	c.thread.Seen = max(c.thread.Seen, p.greatestSerial(c))
-}
-
-func (p *Program) noteSerial(c *conversation) {
-	if c.thread.Anchor != (sealing.Fingerprint{}) && c.thread.Audience.Serial > p.greatestSerial(c) {
-		p.cache.mu.Lock()
-		defer p.cache.mu.Unlock()
-		p.cache.remnants[serialName(c)] = binary.BigEndian.AppendUint32(nil, c.thread.Audience.Serial)
-	}
 }
 
 // restrict signs a change's Editors as the audience. It finds their keys in the signed personnel, and never asks a desk.
@@ -163,7 +155,7 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 		}
 	}
 	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
-		p.recallSerial(c)
+		p.recallClaim(c)
 		named, err := choose(k, c)
 		b.Target = screens.Target{ID: t.ID, Version: c.row.Version()}
 		b.Messages = []filing.Message{audienceMessage(named)}
@@ -177,7 +169,11 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 	if err != nil {
 		return err
 	}
-	return local(p.save())
+	err = p.with(t.ID, func(c *conversation) error {
+		p.noteClaim(c, true)
+		return nil
+	})
+	return cmp.Or(err, local(p.save()))
 }
 
 // dropIfPlain has a history fetched again if it came plain. The desk may have sealed it since, under keys that the items lack.
@@ -225,15 +221,15 @@ func (c *conversation) closedTo(k *keyring, editor *sealing.Identity) (keys []se
 		own = editor.Key().ID()
 	}
 	opens := func(id sealing.KeyID) bool { return k.teamKeys[id] || k.teams[id] != nil || editor != nil && id == own }
-	shared := map[string]bool{}
+	shared := map[sealing.Shared]bool{}
 	for _, it := range slices.Backward(c.items) {
 		switch open := slices.ContainsFunc(it.Recipients, opens); {
 		case it.Verdict != sealing.Verified && it.Verdict != sealing.Former:
 		case it.Kind == lanternpost.Share && open:
-			for pair := range slices.Chunk(it.Text, len(it.Salt)+len(it.Key)) {
-				shared[string(pair)] = true
+			for _, key := range sealing.ParseShare(it.Text) {
+				shared[key] = true
 			}
-		case it.Kind != lanternpost.Share && !open && !shared[string(sealing.ShareText([]sealing.Shared{it.Shared}))]:
+		case it.Kind != lanternpost.Share && !open && !shared[it.Shared]:
 			keys = append(keys, it.Shared)
 		}
 	}

@@ -4,6 +4,7 @@ package editor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -148,25 +149,26 @@ func (r *recovery) member(team uint16) bool {
 	return r.List.Member(r.editor.Identity.Fingerprint(), team)
 }
 
-// recover answers for one conversation.
+// recover answers for one conversation. A desk may have chosen its audience, so the safe names nobody but the editor who
+// asks, and gives the rest of that audience only what was meant for their whole team.
 func (r *recovery) recover(c requested) {
 	thread := sealing.NewThread(r.me, sealing.Recovery, c.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
-	due, others := r.open(thread, c.Entries)
+	keys := r.open(thread, c.Entries)
 	named, replaced := renamed(&r.Trust, &thread.State, r.editor)
 	admitted := thread.Admits(&r.Trust, r.editor.Identity)
 	line := fmt.Sprintf("%s (%s)", search.Nickname(lanternpost.ID(thread.Anchor)), c.ID)
 	theirs := (admitted || replaced) && !thread.AudienceMissing()
-	if !r.handOver && (len(others) > 0 || !theirs) {
-		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries", line, len(others)))
+	if !r.handOver && (len(keys.others) > 0 || !theirs) {
+		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries", line, len(keys.others)))
 	}
-	if r.handOver && len(others) > 0 {
-		line += fmt.Sprintf("; %d entries that were SEALED TO OTHERS", len(others))
-		due = append(due, others...)
+	if r.handOver && len(keys.others) > 0 {
+		line += fmt.Sprintf("; %d entries that were SEALED TO OTHERS", len(keys.others))
+		keys.own = append(keys.own, keys.others...)
 	}
 	var messages []filing.Message
 	switch {
 	case theirs && admitted:
-	case theirs && (len(others) == 0 || r.handOver):
+	case theirs && len(named) == 1 && (len(keys.others) == 0 || r.handOver):
 		line += "; the new key takes the place of the old one"
 		messages = append(messages, audienceMessage(named))
 	case r.handOver:
@@ -175,24 +177,32 @@ func (r *recovery) recover(c requested) {
 		if !r.member(thread.Team) {
 			thread.Team = 0
 		}
+	case theirs && len(named) > 1:
+		line += "; only to read, until a colleague who has it shares the past with them"
 	default:
 		return
 	}
-	b := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: append(messages, shareMessages(due)...)}}
-	if len(b.Messages) == 0 {
+	all := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: append(messages, shareMessages(keys.team)...)}}
+	own := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: shareMessages(keys.own)}}
+	if len(all.Messages)+len(own.Messages) == 0 {
 		return
 	}
-	if err := b.seal(&r.Trust, r.me, thread); err != nil { // a source's bad key costs only its own conversation
+	alone := thread.With(thread.State)
+	alone.Audience = sealing.Audience{Team: thread.Team, Named: []sealing.Identity{r.editor.Identity}}
+	alone.Seen = 0
+	if err := cmp.Or(all.seal(&r.Trust, r.me, thread), own.seal(&r.Trust, r.me, alone)); err != nil { // a source's bad key costs only its own conversation
 		r.report.Withheld = append(r.report.Withheld, line+"; "+err.Error())
 		return
 	}
-	r.answer.Conversations = append(r.answer.Conversations, answered{c.ID, b.Messages})
+	r.answer.Conversations = append(r.answer.Conversations, answered{c.ID, append(all.Messages, own.Messages...)})
 	r.report.Given = append(r.report.Given, line)
 }
 
-// open returns the keys of the entries that their writers meant for this editor, and those of the rest. It goes by each
-// entry's signed recipients, since whoever asks could leave out audience entries, or sign one of their own.
-func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (due, others []sealing.Shared) {
+// entryKeys are those of a conversation that no team's key in the answer opens, by whom their writers meant them for.
+type entryKeys struct{ team, own, others []sealing.Shared }
+
+// open goes by each entry's signed recipients, since whoever asks could leave out audience entries, or sign one of their own.
+func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (keys entryKeys) {
 	var opened []sealing.Opened
 	var shared []byte                   // what colleagues have shared with this editor
 	serials := map[uint32]bool{0: true} // of the audiences in which the source has counted this editor
@@ -210,13 +220,17 @@ func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (due, o
 	for _, o := range opened {
 		// While the list has expired, or all who were named have gone, a source seals to the safe alone.
 		meant := o.Verdict == sealing.Verified && len(o.Recipients) == 1 && serials[o.Serial] && r.member(o.Team)
-		if meant || r.addressed(o) || bytes.Contains(shared, o.Key[:]) {
-			due = append(due, o.Shared)
-		} else {
-			others = append(others, o.Shared)
+		switch {
+		case r.addressed(o) && len(o.Recipients) == 1: // to one of their teams
+		case meant && o.Serial == 0 && o.Team == thread.Team:
+			keys.team = append(keys.team, o.Shared)
+		case meant || r.addressed(o) || bytes.Contains(shared, o.Key[:]):
+			keys.own = append(keys.own, o.Shared)
+		default:
+			keys.others = append(keys.others, o.Shared)
 		}
 	}
-	return due, others
+	return keys
 }
 
 func (r *recovery) addressed(o sealing.Opened) bool {

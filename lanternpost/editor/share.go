@@ -2,11 +2,17 @@ package editor
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/search"
 )
 
 var errCatchingUp = unavailable("This program has yet to catch up with the desks, and could miss some conversations. Try again once the inbox is complete.")
@@ -55,32 +61,95 @@ func (p *Program) shareConversations(ctx context.Context, editor sealing.Person)
 		return errCatchingUp
 	}
 	failed := 0
+	var doubted []string
 	for row := range p.allRows() {
 		if row.Unshown == 0 || !row.Admits(editor.Account) {
 			continue
 		}
-		_, err := p.write(ctx, screens.Target{ID: row.ID}, false, func(k *keyring, c *conversation) (batch, error) { return p.draftShare(k, c, editor), nil })
-		if err != nil && err != screens.ErrNoPage {
+		_, err := p.write(ctx, screens.Target{ID: row.ID}, false, func(k *keyring, c *conversation) (batch, error) { return p.draftShare(k, c, editor) })
+		switch err {
+		case nil, screens.ErrNoPage:
+		case errCopy, errNewReader:
+			doubted = append(doubted, fmt.Sprintf("%s (%s)", search.Nickname(row.Named()), row.ID))
+		default:
 			failed++
 		}
 	}
-	if failed > 0 {
+	switch err := p.save(); {
+	case err != nil:
+		return local(err)
+	case failed > 0:
 		return unavailable(fmt.Sprintf("%s has the teams' keys, but %d of the restricted conversations could not be changed. Share with them again.", editor.Name, failed))
+	case len(doubted) > 0:
+		const named = 20
+		return screens.Refusal(http.StatusAccepted, fmt.Sprintf("%s is enrolled and has the past, but for %s where sharing could add a reader. Check who may read each, and set that again: %s.",
+			editor.Name, screens.Count(len(doubted), "conversation"), strings.Join(doubted[:min(len(doubted), named)], ", ")))
 	}
-	return local(p.save())
+	return nil
 }
 
-// draftShare gives an editor what they cannot open of a conversation that the signed audience gives their account. It may be empty.
-func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person) (b batch) {
+var errNewReader = errors.New("a share would give an entry to an account that has never had it")
+
+// draftShare gives an editor's new key the place of the old one, and what that could open. It may be empty.
+// No person has looked at this audience, and a desk may have chosen it. So the share goes only to accounts that have had all that is in it.
+func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person) (b batch, err error) {
 	b.Target = screens.Target{ID: c.row.ID, Version: c.row.Version()}
-	switch named, replaced := renamed(&k.Trust, &c.thread.State, editor); {
-	case p.checkWriter(k, c) != nil:
-	case replaced:
-		b.Messages = append([]filing.Message{audienceMessage(named)}, shareMessages(c.keys(false))...)
-	case c.thread.Admits(&k.Trust, editor.Identity):
-		b.Messages = shareMessages(c.closedTo(k, &editor.Identity))
+	named, replaced := renamed(&k.Trust, &c.thread.State, editor)
+	closed := c.closedTo(k, &editor.Identity)
+	if !replaced && (len(closed) == 0 || !c.thread.Admits(&k.Trust, editor.Identity)) {
+		return b, nil
 	}
-	return b
+	err = p.checkWriter(k, c)
+	if err == errCopy {
+		return b, err
+	}
+	if err != nil { // its own page says why this editor cannot write there
+		return b, nil
+	}
+	readers := slices.DeleteFunc(present(k.List, k.Personnel), func(e sealing.Person) bool { return !c.thread.Admits(&k.Trust, e.Identity) })
+	had := c.hadBy(k, append(readers, editor))
+	novel := func(key sealing.Shared) bool { return !had[key] }
+	switch {
+	case !c.thread.Restricted() || slices.ContainsFunc(closed, novel):
+		return b, errNewReader
+	case replaced:
+		b.Messages = append([]filing.Message{audienceMessage(named)}, shareMessages(slices.DeleteFunc(c.keys(false), novel))...)
+	default:
+		b.Messages = shareMessages(closed)
+	}
+	return b, nil
+}
+
+// hadBy returns the keys of the entries that have been sealed or shared to some key of each of some editors' accounts.
+func (c *conversation) hadBy(k *keyring, editors []sealing.Person) map[sealing.Shared]bool {
+	accounts := map[sealing.KeyID][]string{}
+	for _, person := range k.Personnel.Editors {
+		accounts[person.Identity.Key().ID()] = []string{person.Account}
+	}
+	for _, key := range k.Personnel.Keys {
+		id := key.Key.ID()
+		for _, member := range key.Members {
+			accounts[id] = append(accounts[id], k.people[member].Account)
+		}
+	}
+	recipients := map[sealing.Shared][]sealing.KeyID{}
+	for _, it := range c.items {
+		keys := []sealing.Shared{it.Shared}
+		if it.Kind == lanternpost.Share {
+			keys = sealing.ParseShare(it.Text)
+		}
+		for _, key := range keys {
+			recipients[key] = append(recipients[key], it.Recipients...)
+		}
+	}
+	had := map[sealing.Shared]bool{}
+	for key, ids := range recipients {
+		had[key] = !slices.ContainsFunc(editors, func(e sealing.Person) bool {
+			return !slices.ContainsFunc(ids, func(id sealing.KeyID) bool { return slices.Contains(accounts[id], e.Account) })
+		})
+	}
+	had[c.Introduction] = true // it has no text
+	return had
 }
 
 // renamed returns who is left of an audience, with an editor. It reports whether that named only an earlier key of their account.

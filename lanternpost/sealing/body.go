@@ -212,3 +212,11 @@ func ShareText(keys []Shared) (text []byte) {
 	}
 	return text
 }
+
+// ParseShare returns the keys in a share's text.
+func ParseShare(text []byte) (keys []Shared) {
+	for ; len(text) >= sharedSize; text = text[sharedSize:] {
+		keys = append(keys, Shared{Salt(text), EntryKey(text[len(Salt{}):])})
+	}
+	return keys
+}

@@ -174,8 +174,8 @@ func (s *State) takeShare(text []byte) {
 		had[shared] = true
 	}
 	s.Shares = slices.Clip(s.Shares) // a copy of the state may have the same array
-	for pair := range slices.Chunk(text, sharedSize) {
-		if shared := (Shared{Salt(pair), EntryKey(pair[len(Salt{}):])}); !had[shared] {
+	for _, shared := range ParseShare(text) {
+		if !had[shared] {
 			s.Shares = append(s.Shares, shared)
 		}
 	}

@@ -209,7 +209,8 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 }
 
 func (e entryJSON) downloadable() bool {
-	return e.Document != nil && !e.Document.Deleted && e.Document.Verdict == lanternpost.Verified.String()
+	opened := e.Seal != sealing.NoKey.String() && e.Seal != sealing.Forged.String()
+	return opened && e.Document != nil && !e.Document.Deleted && e.Document.Verdict == lanternpost.Verified.String()
 }
 
 // path is where a document lies in an export. Its position keeps two of one name apart.
@@ -249,6 +250,9 @@ func (e entryJSON) transcribed() string {
 	case e.downloadable():
 		who = "Source, a document"
 		text = e.path()
+	case e.Document != nil && e.Document.Verdict == lanternpost.Verified.String() && !e.Document.Deleted:
+		who = "Source, a document"
+		text = "It is not here: it could not be verified."
 	case e.Document != nil:
 		who = "Source, a document"
 		text = "It is not here: it was deleted, or has not arrived whole."

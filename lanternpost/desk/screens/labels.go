@@ -11,12 +11,11 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"example.org/wick/lanternpost/filing"
-	"example.org/wick/lanternpost/invisible"
 )
 
 // PlainLabel is a label as it looks. One that is pasted from a tip must not keep that tip's invisible marks.
 func PlainLabel(typed string) string {
-	return strings.Join(strings.Fields(invisible.Remove(typed)), " ")
+	return strings.Join(strings.Fields(unmarked(typed)), " ")
 }
 
 func labelKey(label string) string {

@@ -29,11 +29,11 @@ func NamesOf(ids []string) []string {
 	return names
 }
 
-// Editors returns those who have not been removed, by name.
+// Editors returns those who have not been removed, by name. A desk cannot put one editor's name on another's ID.
 func (r Roster) Editors() (all []Person) {
 	for _, name := range slices.Sorted(maps.Keys(r)) {
-		if !r[name].Removed {
-			all = append(all, r[name])
+		if p := r[name]; !p.Removed && p.Name == NameOf(p.ID) {
+			all = append(all, p)
 		}
 	}
 	return all
@@ -49,8 +49,11 @@ func (r Roster) Credit(id string) string {
 
 // PlainName is a name as it is from any keyboard, and however it is pasted.
 func PlainName(typed string) string {
-	return strings.ToLower(strings.TrimSpace(norm.NFKC.String(invisible.Remove(typed))))
+	return strings.ToLower(strings.TrimSpace(norm.NFKC.String(unmarked(typed))))
 }
+
+// unmarked also drops the byte-order mark of a file, which a text may keep.
+func unmarked(typed string) string { return strings.TrimPrefix(invisible.Remove(typed), "\ufeff") }
 
 // Has reports whether an ID is that of an editor who has not been removed.
 func (r Roster) Has(id string) bool {

@@ -26,6 +26,8 @@ type Row struct {
 	// Doubtful says that some entry did not verify, and Judged names the keys and the list with which that was tried.
 	Doubtful bool   `json:",omitempty"`
 	Judged   uint64 `json:",omitempty"`
+	// Closed says that it has a text for which there is no key.
+	Closed bool `json:",omitempty"`
 
 	slot   uint32 // its number on the disk
 	place  filing.Place

@@ -1,0 +1,53 @@
+package editor
+
+// An entry is signed for its source, and not for a conversation's ID. So a desk can copy a restricted conversation under
+// another ID, and leave out its audience entries, or put in those of an editor who is shut out. What is signed in the copy
+// also holds in the original. So the program keeps, for each source that has had an audience, the one ID in which it may write.
+
+import (
+	"encoding/json"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/sealing"
+)
+
+var errCopy = conflict("This source has had a restriction in another conversation. Either it began again, or a desk has made a copy with other readers. " +
+	"Check who should read this one, and set that before you write.")
+
+// A claim says where a source's audience stands. Its ID is zero once two conversations have had one, until this editor sets it.
+type claim struct {
+	ID     lanternpost.ID
+	Serial uint32 // the greatest; zero if there has been no audience
+}
+
+func claimName(c *conversation) string { return "audience " + c.thread.Anchor.String() }
+
+func (p *Program) claimOn(c *conversation) (kept claim) {
+	text, _ := p.remnant(claimName(c)) // a damaged index fails the next read too
+	json.Unmarshal(text, &kept)
+	return kept
+}
+
+// recallClaim has a conversation know its source's greatest serial, and reports whether it may be a copy.
+func (p *Program) recallClaim(c *conversation) (disputed bool) {
+	kept := p.claimOn(c)
+	c.thread.Seen = max(c.thread.Seen, kept.Serial)
+	return kept.Serial > 0 && kept.ID != c.row.ID
+}
+
+// noteClaim follows a change of a conversation's audience. Only one that this editor has chosen ends a dispute.
+func (p *Program) noteClaim(c *conversation, chosen bool) {
+	if !c.listed || c.thread.Anchor == (sealing.Fingerprint{}) || c.thread.Audience.Serial == 0 {
+		return
+	}
+	p.claiming.Lock()
+	defer p.claiming.Unlock()
+	kept := p.claimOn(c)
+	next := claim{Serial: max(kept.Serial, c.thread.Audience.Serial)}
+	if chosen || kept.Serial == 0 || kept.ID == c.row.ID {
+		next = claim{c.row.ID, c.thread.Audience.Serial}
+	}
+	p.cache.mu.Lock()
+	defer p.cache.mu.Unlock()
+	p.cache.remnants[claimName(c)] = encoded(next)
+}
