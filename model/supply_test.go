@@ -1,4 +1,4 @@
-// Package model holds Promela models of the supply protocol, the store's guard and fence, and the watermarks. It has no
+// Package model holds Promela models of the supply protocol, the store's guard, fence and daybook, and the watermarks. It has no
 // Go code but the tests that check them with spin, and show that the checks can fail.
 package model
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/stack"
+	"example.org/wick/internal/base/when"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	freightNumber = 0
 	// maxFreight may wait to be written. What comes behind more is dropped.
 	maxFreight = 4 << 20
+	// A pipeline that has not been used for closeIdleAfter is closed, since its buffers have the last messages.
+	closeIdleAfter = StallTimeout
 	// gatherAnswers lets the answers that one commit releases share a write.
 	gatherAnswers = time.Millisecond
 )
@@ -147,6 +150,7 @@ type pipeline struct {
 	calls   *frameQueue
 	numbers atomic.Uint64
 	waiting sync.Map // a chan response for each call, by its number
+	used    bool     // since closeIfIdle last looked; the Client's lock guards it
 }
 
 // A lane names a pipeline. Each kind of freight has its own, so that it holds up nothing else.
@@ -189,6 +193,7 @@ func (p *Client) pipelineIn(name lane, next Timetable) *pipeline {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if l := p.pipelines[name]; l != nil && l.ctx.Err() == nil {
+		l.used = true
 		return l
 	}
 	var leave time.Time
@@ -197,8 +202,9 @@ func (p *Client) pipelineIn(name lane, next Timetable) *pipeline {
 		leave = next(time.Now())
 	}
 	ctx, fail := context.WithCancelCause(p.open)
-	l := &pipeline{ctx: ctx, calls: newFrameQueue(ctx, gather)}
+	l := &pipeline{ctx: ctx, calls: newFrameQueue(ctx, gather), used: true}
 	p.pipelines[name] = l
+	go p.closeIfIdle(name, l, fail)
 	go func() {
 		// net/http reports no failure while it waits for more of the body.
 		opening := time.AfterFunc(StallTimeout, func() { fail(context.DeadlineExceeded) })
@@ -211,6 +217,27 @@ func (p *Client) pipelineIn(name lane, next Timetable) *pipeline {
 		fail(err)
 	}()
 	return l
+}
+
+// closeIfIdle also forgets the pipeline once it has ended.
+func (p *Client) closeIfIdle(name lane, l *pipeline, end context.CancelCauseFunc) {
+	for ; l.ctx.Err() == nil; when.Sleep(l.ctx, closeIdleAfter) {
+		p.mu.Lock()
+		for range l.waiting.Range {
+			l.used = true
+			break
+		}
+		if !l.used {
+			end(nil)
+		}
+		l.used = false
+		p.mu.Unlock()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pipelines[name] == l {
+		delete(p.pipelines, name)
+	}
 }
 
 func (l *pipeline) call(ctx context.Context, method string, body []byte) (response, error) {

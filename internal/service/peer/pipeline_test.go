@@ -10,11 +10,14 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/store/storetest"
 )
 
 const echo Method[[]byte, []byte] = "echo/1"
@@ -89,6 +92,20 @@ func TestACallMayTakeLongerThanAStall(t *testing.T) {
 		return b, nil
 	})
 	must.Get(echo.Ask(t.Context(), ways(t, mux)["pipelined"], nil))(t)
+}
+
+func TestAnIdlePipelineIsClosedAndKeepsNoMessage(t *testing.T) {
+	t.Parallel()
+	client, address := serving(t, echoing())
+	send := client.Pipelined(address, atOnce)
+	must.Get(echo.Ask(t.Context(), send, []byte("a message")))(t)
+	queue := weak.Make(client.pipelineIn(lane{address: address}, atOnce).calls)
+	storetest.Eventually(t, "its buffers to be freed", func() bool {
+		time.Sleep(time.Second)
+		runtime.GC()
+		return queue.Value() == nil
+	})
+	must.Get(echo.Ask(t.Context(), send, nil))(t)
 }
 
 func TestFreightKeepsItsOrderAndIsDroppedBehindANodeThatIsStuck(t *testing.T) {
