@@ -9,12 +9,13 @@ type turnstiles struct {
 	passes  *turnstile.Turnstile // for packets and timers
 	answers *turnstile.Turnstile // for calls, at their session's owner
 	asks    *turnstile.Turnstile // for calls, where they are made
+	loads   *turnstile.Turnstile // of sessions that nobody waits for
 	hellos  *turnstile.Turnstile
 }
 
 // newTurnstiles favours the work that has come furthest.
 func newTurnstiles() turnstiles {
-	return turnstiles{passes: turnstile.New(16), answers: turnstile.New(8), asks: turnstile.New(4), hellos: turnstile.New(1)}
+	return turnstiles{passes: turnstile.New(16), answers: turnstile.New(8), asks: turnstile.New(4), loads: turnstile.New(2), hellos: turnstile.New(1)}
 }
 
 func (t turnstiles) waiting() int64 {

@@ -224,9 +224,10 @@ func (l *Layout) serve(ctx context.Context, p Process, port int, mux *http.Serve
 	return nil
 }
 
-// newClient keeps a connection for each of the readers, and uses no proxy.
+// newClient keeps a connection for each of the readers, and uses no proxy. It makes no more, or the lab's
+// own questions would swamp a desk that is slow.
 func newClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readers}}
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readers, MaxConnsPerHost: readers}}
 }
 
 // ask is the other end of route.

@@ -11,8 +11,9 @@ import (
 
 const (
 	// maxSettling is the most sessions that one node settles at once. Without it,
-	// a crowd of sources piles calls on a cluster just when it is slow.
-	maxSettling = 128
+	// a crowd of sources piles calls on a cluster just when it is slow. Each takes about four commits,
+	// so this keeps up with the hellos that a strained node reads until a commit takes 2 s.
+	maxSettling = 1024
 	// maxMoving is the most whose documents it moves at once, each with a load or two in memory.
 	maxMoving = 32
 	// maxChores is the most chores that it tries at once, each with a few parts in memory.

@@ -27,6 +27,8 @@ const (
 	// its fence's time. The longest such wait is forgotten by one part in waitMemory at each tick, or by half in 7 s.
 	leastBehind = 100 * time.Millisecond
 	waitMemory  = 50
+	// One that takes longestBacklog to apply what is committed, though it gets on, counts as having waited twice leastBehind.
+	longestBacklog = time.Second
 
 	// A disk that takes tooSlow for tooSlowAfter is trouble even if no other is quicker: saving a reply then takes seconds.
 	tooSlow      = 250 * time.Millisecond
@@ -37,6 +39,8 @@ type delay struct {
 	waits  [stallTicks]time.Duration // the latest first
 	lately time.Duration             // see waitMemory
 	own    time.Duration
+
+	backlog backlog
 
 	// These are as of the last tick at which it was slow.
 	seen    time.Duration
@@ -59,6 +63,10 @@ func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 		usualWait = max(usualWait, stall)
 	}
 	d.lately = max(usualWait, d.lately-d.lately/waitMemory)
+	d.backlog.tick(signs)
+	if d.backlog.long {
+		d.lately = max(d.lately, 2*leastBehind)
+	}
 	queued := 2 * usualWait
 	if stall >= leastBehind {
 		queued = slowTimes * d.lately
@@ -93,6 +101,23 @@ func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 	d.tooSlow.tick(disk >= tooSlow, tooSlowAfter)
 	d.tooSlowLately.tick(disk >= tooSlow, slowAfter)
 	return slower
+}
+
+// A backlog times one committed entry after another until it is applied.
+type backlog struct {
+	entry, applied uint64
+	waited         int // ticks
+	long           bool
+}
+
+func (b *backlog) tick(signs Signs) {
+	b.waited++
+	b.long = b.waited >= ticks(longestBacklog) && signs.Applied > b.applied
+	b.applied = signs.Applied
+	if signs.Applied >= b.entry {
+		b.entry = signs.Committed
+		b.waited = 0
+	}
 }
 
 func (d *delay) troubles() []Trouble {

@@ -38,6 +38,16 @@ func TestAnIdleNodeExcusesABusyOne(t *testing.T) {
 	})
 }
 
+func TestANodeThatLagsIsExcusedOnlyWhileItGetsOn(t *testing.T) {
+	eachWorld(t, func(w *world, judge, lagging *node) {
+		stuck := w.nodes[2]
+		lagging.unapplied = 5
+		stuck.unapplied = 10
+		w.pass(2 * time.Second)
+		w.expect(judge.Excuses(lagging.address) && !judge.Excuses(stuck.address), "only that is excused")
+	})
+}
+
 func TestABusyNodeThatIsCutOffIsNotMerelyBehind(t *testing.T) {
 	eachWorld(t, func(w *world, idle, busy *node) {
 		busy.wait = 200 * time.Millisecond

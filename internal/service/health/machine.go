@@ -39,11 +39,13 @@ func (s *spell) tick(holds bool, while time.Duration) {
 
 // Signs are what a node has seen of itself since the last tick.
 type Signs struct {
-	Peers    []string      // the addresses of the cell's other voters
-	Sync     time.Duration // the quickest of its log's last few syncs
-	Wait     time.Duration // how long the tick waited for a processor
-	Leading  bool
-	Troubles []Trouble // all that the Machine cannot find for itself
+	Peers []string      // the addresses of the cell's other voters
+	Sync  time.Duration // the quickest of its log's last few syncs
+	Wait  time.Duration // how long the tick waited for a processor
+	// The log is committed as far as one entry, and applied as far as another.
+	Committed, Applied uint64
+	Leading            bool
+	Troubles           []Trouble // all that the Machine cannot find for itself
 }
 
 // Vitals are what two nodes tell each other in a call.
@@ -53,7 +55,7 @@ type Vitals struct {
 	Delay    time.Duration // that it adds to a commit by itself
 	Hears    []string      // the nodes that it knows to be running
 	Farthest time.Duration `json:",omitempty"` // see distance
-	Wait     time.Duration `json:",omitempty"` // for a processor, of late
+	Wait     time.Duration `json:",omitempty"` // of late: see leastBehind
 }
 
 // A Machine is one node's judgement of itself. It is not safe for concurrent use.
@@ -158,7 +160,7 @@ func (m *Machine) worseOff() bool {
 	return m.held() != 0 && m.peers.anyRunning(func(theirs Set) bool { return theirs.burden() < m.own().burden() })
 }
 
-// Behind reports whether load would explain why this node saves nothing for a while: it waits for processors, and is not cut off.
+// Behind reports whether load would explain why this node saves nothing for a while: it waits for processors or lags in applying the log, and is not cut off.
 func (m *Machine) Behind() bool {
 	reached := m.peers.where(func(p *peer) bool { return p.answered > 0 && !p.untold })
 	return m.delay.lately >= leastBehind && len(reached)+1 >= m.peers.majority()

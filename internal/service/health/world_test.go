@@ -17,6 +17,7 @@ type node struct {
 	sync, wait time.Duration
 	troubles   []Kind
 	down, old  bool
+	unapplied  uint64  // of the ten entries that are committed in each tick
 	blocked    []*node // that it cannot call
 
 	withdrawals int
@@ -99,6 +100,8 @@ func (w *world) pass(d time.Duration) {
 
 func (w *world) tick(n *node) {
 	signs := Signs{Sync: n.sync + time.Duration(w.dice.Int64N(int64(n.sync/4))), Wait: n.wait, Leading: w.leader == n, Troubles: n.seen()}
+	signs.Committed = 10 * uint64(w.now)
+	signs.Applied = (10 - n.unapplied) * uint64(w.now)
 	for _, other := range w.others(n) {
 		signs.Peers = append(signs.Peers, other.address)
 	}

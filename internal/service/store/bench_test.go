@@ -3,13 +3,17 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/rigs/must"
 )
 
 // BenchmarkCommits offers three nodes, in one process, a busy newsroom's load:
@@ -121,5 +125,31 @@ func BenchmarkTakeover(b *testing.B) {
 				b.ReportMetric(worst.Seconds(), "worst-s")
 			})
 		}
+	}
+}
+
+// A commit of a thousand keys, in a process whose every processor has a queue of goroutines that read and compute.
+func BenchmarkCommitAmongReaders(b *testing.B) {
+	sh := start(b, lone(b))[0].anyShard(b)
+	changes := make([]Change, 1000)
+	for i := range changes {
+		changes[i] = Change{Key: fmt.Sprint(i), Value: make([]byte, 100)}
+	}
+	ctx, cancel := context.WithCancel(b.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	for range 200 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				sh.Get("1")
+				for began := time.Now(); time.Since(began) < 50*time.Microsecond; {
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	for b.Loop() {
+		must.Succeed(b, save(sh, changes...))
 	}
 }

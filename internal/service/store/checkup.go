@@ -133,6 +133,7 @@ func (s *Store) keepChecking() {
 // tick returns the node that should lead in place of this one, if any.
 func (s *Store) tick(peers []string, wait time.Duration) (heir string) {
 	signs := health.Signs{Peers: peers, Sync: s.replica.SyncTime(), Wait: wait, Leading: s.replica.Leading(), Troubles: s.troubles()}
+	signs.Committed, signs.Applied = s.replica.LogIndexes()
 	var withdrawn bool
 	var verdict health.Verdict
 	s.checkup.with(func(m *health.Machine) {

@@ -29,8 +29,6 @@ const (
 	excusedFor = limits.ExcusedFor
 	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
 	handOverEvery = 500 * time.Millisecond
-	// giveWayFor is several times as long as it takes to load a session.
-	giveWayFor = time.Millisecond
 	// gatherFor is how long the first node of a cluster to start waits for the
 	// rest, sooner than take every shard only to hand most of them over.
 	gatherFor = 2 * time.Second
@@ -80,14 +78,6 @@ func (sh *Shard) ownedAt(revision int64) {
 
 // Done is closed once this node knows that it has lost the shard.
 func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
-
-// GiveWay is for a long run of reads that nobody waits for. It pauses for a moment if commits are
-// being applied, since every key that they write has to wait for the readers of etcd's index.
-func (sh *Shard) GiveWay() {
-	if sh.tenure.store.replica.Applying() {
-		time.Sleep(giveWayFor)
-	}
-}
 
 // Range is like Store.Range, but asks no other node. For the shard's own keys
 // it sees all that earlier owners saved, and every Commit that has finished,
