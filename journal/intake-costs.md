@@ -76,7 +76,7 @@ So the bound was taken back. Any script with thousands of requests at once can d
 
 **That is not the whole cure.** In those pairs only 3,700 sessions had opened in time. With all 6,000, and the third row's program, the cell had not recovered 65 s after the starving ended: 18,000 requests failed, and no promise broke.
 Handshakes were down to 11%. The desks, still on their one core, took each other for dead twelve times, and seven times gave up their shards with no reason in the log. Each move loads the sessions again,
-and each failed request tries to write its outcome to the audit log. The bound was not tried on that run. Next we would try it again, and have a node that is itself behind wait longer before it takes another for dead.
+and each failed request tries to write its outcome to the audit log. The bound was not tried on that run. [Starved desks](starved-desks.md) has the cure.
 
 ## The desk, small and large
 

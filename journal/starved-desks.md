@@ -1,0 +1,59 @@
+# Desks that are short of CPU
+
+**The problem.** A cell that had been starved for half a minute did not recover when the starving ended ([intake-costs](intake-costs.md#starved-desks)).
+Its desks took each other for dead, each move of shards loaded the sessions again, and requests ran out of time after their work had been done.
+
+`scenarios/starve OUT CPU 35` shows it. Three desks with 6,000 sessions share one CPU. For 30 s they run 4% of the time, and for 45 s more 35%, which is little over what they need when idle.
+With no second stage, and a quiet machine, the old code recovered too, about as soon as the new. So the first comparison showed nothing.
+
+## What kept it down
+
+1. **Go has no priorities.** Every packet, timer and request readied a goroutine at once. A commit needs some twenty turns at a processor, and waited behind all of them at each.
+2. **Readers held up etcd's one writer.** It takes its index's lock for each key. The readers that came during one key hold that lock from then on, while they queue for a processor, so each key can cost a round of the scheduler.
+3. **Slowness was read as death.** A fence that stood still for 2 s lost its shards, whatever its judge's own commits took. A node that waited 0.4 s for a processor was sick, and one that waited 0.39 s reported no delay at all.
+4. **Each cure added load.** After 5 s with no commit a node left the view, which wakes every source. After 30 s it dropped its shards. Every request that ran out of time wrote a line to the audit log.
+
+The givings-up with no reason in the log came from a node that was only resting from an earlier trouble. It served while the others were sicker, and withdrew again when they were not. Rest now only prolongs a withdrawal.
+
+## Letting work in
+
+| option | why, or why not |
+| --- | --- |
+| at most 16 messages on their way to a shard | Tried before, with no gain. A request that waits for a commit costs nothing, and a healthy surge of `big-cell` would have about as many (reckoned). |
+| a rate, from the time of commits | It cannot tell a slow disk from a busy processor. With a slow disk, more at once is the cure. |
+| **a turnstile: a few pass, and it then goes to the back of the scheduler's queue** | Built. It has no threshold, and waits only if something else is ready to run. |
+
+Passes, calls at both their ends, the loading of shards and hellos each have one, from 16 wide down to 1. The widths were chosen by argument, and not tuned.
+A server accepts one connection in each round, and begins no handshake for a caller who has hung up.
+
+A read now waits for the writes that are being applied. `BenchmarkCommitAmongReaders` commits 1,000 keys among 200 goroutines that read and compute: **520 ms before, and 60 after,** which is one beat.
+That replaces the loader's pause of a millisecond, which had been the same cure for one reader.
+
+## Judging others
+
+A node is *behind* if it often waits 0.1 s for a processor, or takes a second to apply what is committed though it gets on. While either the judge or the silent node is behind, and that node is no sicker, its fence may stand still for 20 s.
+It also gets four times as long as the judge's own commits take. A node that is behind, and still reaches a majority, keeps its tenure and its place in the view.
+The roll call is unchanged, so a node that is dead, paused or cut off is replaced as before. **The price:** one that hangs while it is heard, and names no trouble, takes 20 s to replace in a busy cell.
+
+## Runs
+
+One run each, on a shared Xeon. The first two ran side by side, and the lab's sources were then short of CPU too.
+
+| each with those above | replies a second, at 35% | the backlog after that | takeovers logged |
+| --- | --- | --- | --- |
+| before (97b33f47) | 19 | a ninth had arrived after 60 s | 8 |
+| turnstiles, and patience (ff781624) | 42 | cleared in 50 s | over 14, mostly of one node's tenures that had never served |
+| staying in the view and the tenure (777113b5) | 129 | cleared in 30 s | 2 |
+ROW7
+
+## `big-cell`
+
+**Its first wall was the door.** Half of the default 100,000 seats were free, and the rest were let in at 14 a second, for 25 bits each. The lab's sources then spent the machine on puzzles.
+
+| option | why, or why not |
+| --- | --- |
+| have the lab set `admit` | The scenario leaves it to the node, as an operator would. |
+| 140,000 seats, of which three quarters are free | Tried on the transcripts. A flood then got 87,000 of 100,000 seats for 68,000, on every machine of that size. |
+| **up to 200,000 seats, by the same rule of cores and memory, and half still free** | Built. Nothing changes under ten cores, and 100,000 are free from 23. |
+
+So on a large machine a flood now gets 100,000 sessions for nothing, where it got 50,000. `siege` has not been run there since.
