@@ -112,11 +112,14 @@ func (p *process) acquaint(ctx context.Context, room *newsroom.Newsroom, session
 		return acquaintance{ID: id}, err
 	}
 	view, err := room.Look(ctx, id)
+	if err != nil {
+		return acquaintance{}, err
+	}
 	if hello := view.Introduction; hello.ID != 0 {
 		return acquaintance{id, sealing.Entry{ID: sealing.EntryID(hello.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: hello.Body}}, nil
 	}
-	if err != nil || !view.Keyed {
-		return acquaintance{}, err
+	if !view.Keyed {
+		return acquaintance{}, nil
 	}
 	history, err := room.History(ctx, id)
 	for _, e := range history {
