@@ -7,11 +7,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -187,15 +190,28 @@ func (p *Program) putBackKeys(ctx context.Context, store filing.KeyStore) error 
 	s := p.folder.secrets()
 	theirs := setOf(store.Wraps)
 	lacking := slices.DeleteFunc(slices.Clone(s.Wraps), func(w filing.Wrap) bool { return !theirs.add(w) })
-	if err := p.storeWraps(ctx, lacking); err != nil {
-		return err
-	}
 	latest := s.Verified
 	if s.enrols() && !s.usurped() {
 		latest = s.Own
 	}
+	err := p.storeWraps(ctx, lacking)
+	if err == nil {
+		return p.putBackList(ctx, store, latest)
+	}
+	list, unsound := sealing.ParseList(latest.List)
+	if refusal, _ := errors.AsType[screens.Problem](err); refusal.Status != http.StatusBadRequest || unsound != nil {
+		return err
+	}
+	// This account has stored all that it may. The desks still take the wraps of the latest list's keys, once they have that list.
+	if err := p.putBackList(ctx, store, latest); err != nil {
+		return err
+	}
+	return p.storeWraps(ctx, slices.DeleteFunc(lacking, func(w filing.Wrap) bool { return !list.HasKey(w.Key) }))
+}
+
+func (p *Program) putBackList(ctx context.Context, store filing.KeyStore, latest edition) error {
 	ours, err := directory.ParseCharter(latest.Signed)
-	if err != nil || ours.Address != s.Card.Delegate {
+	if err != nil || ours.Address != p.folder.secrets().Card.Delegate {
 		return nil
 	}
 	if had, err := directory.ParseCharter(store.List); err == nil && had.Address == ours.Address && had.Serial >= ours.Serial {

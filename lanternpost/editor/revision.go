@@ -4,6 +4,7 @@ package editor
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 
 	"example.org/wick"
@@ -15,6 +16,7 @@ type revision struct {
 	serial    uint64 // of the list that it follows
 	list      *sealing.List
 	personnel *sealing.Personnel
+	seats     int // in the list that it follows
 	// rekey gives every team a new key, and not only those whose members have changed.
 	rekey bool
 	// wraps are to be stored before it is published, and seeds are those of this editor's own teams.
@@ -34,8 +36,21 @@ func following(e edition) (*revision, error) {
 		return nil, err
 	}
 	personnel, err := sealing.ParsePersonnel(e.Personnel, list)
-	return &revision{serial: e.Serial, list: list, personnel: personnel}, err
+	return &revision{serial: e.Serial, list: list, personnel: personnel, seats: seats(list)}, err
 }
+
+// seats counts each editor once for each of their teams.
+func seats(list *sealing.List) (n int) {
+	for _, editor := range list.Editors {
+		n += len(editor.Teams)
+	}
+	return n
+}
+
+// roomToRemove is kept free in the personnel. It has a key of under 100 bytes for each seat that a list can have.
+const roomToRemove = 100 * sealing.MaxTeams * sealing.MaxEditors
+
+var errHistoryFull = errors.New("the newsroom's record of its editors is full, so editors can now only be removed")
 
 func (r *revision) present() []sealing.Person { return present(r.list, r.personnel) }
 
@@ -118,6 +133,11 @@ func (r *revision) rotate(t *sealing.Trust, team *sealing.Team, me sealing.Ident
 	if !r.rekey && slices.ContainsFunc(r.personnel.Keys, fits) {
 		return nil
 	}
+	for i, old := range r.personnel.Keys {
+		if old.Team == team.Number {
+			r.personnel.Keys[i].Members = nil
+		}
+	}
 	seed := newTeamSeed(team.Number)
 	team.Key = seed.Keys().Identity().Key()
 	r.personnel.Keys = append(r.personnel.Keys, sealing.TeamKey{Team: team.Number, Key: team.Key, Members: members})
@@ -134,6 +154,7 @@ func (r *revision) rotate(t *sealing.Trust, team *sealing.Team, me sealing.Ident
 
 // sign completes the revision.
 func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e edition, err error) {
+	keys := len(r.personnel.Keys)
 	for i := range r.list.Teams {
 		if err := r.rotate(t, &r.list.Teams[i], me); err != nil {
 			return e, err
@@ -147,6 +168,10 @@ func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e ed
 		}
 	}
 	e = edition{Serial: r.serial + 1, Personnel: r.personnel.Marshal(), Recovery: t.Recovery}
+	grows := len(r.personnel.Keys) > keys && seats(r.list) >= r.seats && !r.rekey
+	if grows && len(e.Personnel) > sealing.MaxPersonnel-roomToRemove {
+		return e, errHistoryFull
+	}
 	r.list.Address = t.Address
 	r.list.Expires = t.Began.Add(sealing.ListLife)
 	r.list.Personnel = sha256.Sum256(e.Personnel)

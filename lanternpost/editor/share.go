@@ -120,17 +120,11 @@ func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person)
 	return b, nil
 }
 
-// hadBy returns the keys of the entries that have been sealed or shared to some key of each of some editors' accounts.
+// hadBy returns the keys of the entries that have been sealed or shared to some key of each of some editors' accounts. A team's key does not count.
 func (c *conversation) hadBy(k *keyring, editors []sealing.Person) map[sealing.Shared]bool {
-	accounts := map[sealing.KeyID][]string{}
+	accounts := map[sealing.KeyID]string{}
 	for _, person := range k.Personnel.Editors {
-		accounts[person.Identity.Key().ID()] = []string{person.Account}
-	}
-	for _, key := range k.Personnel.Keys {
-		id := key.Key.ID()
-		for _, member := range key.Members {
-			accounts[id] = append(accounts[id], k.people[member].Account)
-		}
+		accounts[person.Identity.Key().ID()] = person.Account
 	}
 	recipients := map[sealing.Shared][]sealing.KeyID{}
 	for _, it := range c.items {
@@ -145,7 +139,7 @@ func (c *conversation) hadBy(k *keyring, editors []sealing.Person) map[sealing.S
 	had := map[sealing.Shared]bool{}
 	for key, ids := range recipients {
 		had[key] = !slices.ContainsFunc(editors, func(e sealing.Person) bool {
-			return !slices.ContainsFunc(ids, func(id sealing.KeyID) bool { return slices.Contains(accounts[id], e.Account) })
+			return !slices.ContainsFunc(ids, func(id sealing.KeyID) bool { return accounts[id] == e.Account })
 		})
 	}
 	had[c.Introduction] = true // it has no text

@@ -21,6 +21,9 @@ const (
 	MaxTeamName = 48
 )
 
+// MaxPersonnel is the most bytes of [Personnel] that desks take.
+const MaxPersonnel = 1 << 20
+
 // ListLife is how long a list is made to last. One that claims over a day more is not in date.
 const ListLife = 30 * 24 * time.Hour
 
@@ -67,6 +70,11 @@ func (l *List) Team(number uint16) (Team, bool) {
 		return Team{}, false
 	}
 	return l.Teams[i], true
+}
+
+// HasKey reports whether a key is that of one of its teams.
+func (l *List) HasKey(id KeyID) bool {
+	return slices.ContainsFunc(l.Teams, func(t Team) bool { return t.Key.ID() == id })
 }
 
 // Editor returns the editor, present or former, who has a fingerprint.
@@ -173,11 +181,11 @@ type Person struct {
 	Identity Identity `json:"identity"`
 }
 
-// A TeamKey is a key that a team has had, with its members at that time.
+// A TeamKey is a key that a team has had. Only its latest has Members.
 type TeamKey struct {
 	Team    uint16        `json:"team"`
 	Key     PublicKey     `json:"key"`
-	Members []Fingerprint `json:"members"`
+	Members []Fingerprint `json:"members,omitempty"`
 }
 
 // Person returns the editor, present or former, who has a fingerprint.

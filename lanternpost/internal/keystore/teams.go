@@ -58,3 +58,5 @@ func (t *Teams) ClosedTo(account string) []uint16 {
 	}
 	return t.staffed
 }
+
+func (t *Teams) has(key sealing.KeyID) bool { return t.List != nil && t.List.HasKey(key) }

@@ -15,12 +15,11 @@ import (
 )
 
 const (
-	// maxPersonnel takes some 500 changes of a team of 50.
-	maxPersonnel = 1 << 20
 	// maxWrap leaves room over the 80 bytes that one takes.
 	maxWrap = 256
 	// Each editor may give so many wraps, of so many keys, and so many of any one. The limits are each editor's
-	// own, so that none can fill the store, and so keep out the keys that would remove him.
+	// own, so that none can fill the store, and so keep out the keys that would remove him. Only the last limit
+	// holds for the keys in the latest list, so a removal is never refused.
 	maxWrapsGiven  = 40_000
 	maxKeysGiven   = 4_000
 	maxWrapsOfAKey = 4 * sealing.MaxEditors
@@ -72,11 +71,11 @@ func (s *Store) Add(ctx context.Context, editor string, more filing.KeyStore) er
 }
 
 // newWraps returns as items those of some wraps that the contents lack.
-func (c contents) newWraps(editor string, offered []filing.Wrap) (contents, error) {
+func (c *snapshot) newWraps(editor string, offered []filing.Wrap) (contents, error) {
 	known := map[string][]wrap{}
 	given := map[string]int{}
 	total := 0
-	for key, value := range c {
+	for key, value := range c.contents {
 		if strings.HasPrefix(key, wrapsPrefix) && len(offered) > 0 {
 			known[key] = decoded[[]wrap](value)
 		}
@@ -100,7 +99,7 @@ func (c contents) newWraps(editor string, offered []filing.Wrap) (contents, erro
 		switch {
 		case len(w.Sealed) > maxWrap:
 			return nil, errors.New("one is not a wrapped key")
-		case total > maxWrapsGiven || len(given) > maxKeysGiven || given[key] > maxWrapsOfAKey:
+		case (total > maxWrapsGiven || len(given) > maxKeysGiven) && !c.teams.has(o.Key), given[key] > maxWrapsOfAKey:
 			return nil, errors.New("this account has stored all that one may, so use another")
 		}
 	}
@@ -112,8 +111,8 @@ func (c contents) newWraps(editor string, offered []filing.Wrap) (contents, erro
 }
 
 func (s *Store) check(l list) error {
-	if len(l.Personnel) > maxPersonnel {
-		return fmt.Errorf("the record of the editors may have %d bytes", maxPersonnel)
+	if len(l.Personnel) > sealing.MaxPersonnel {
+		return fmt.Errorf("the record of the editors may have %d bytes", sealing.MaxPersonnel)
 	}
 	keys, _, err := parse(l)
 	if err == nil && keys.Address != s.node.Address() {
