@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 
@@ -20,6 +21,7 @@ import (
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/sealing"
 )
 
@@ -198,4 +200,27 @@ func TestTheEnrollingFolderKeepsItsKey(t *testing.T) {
 	second.token = mara.token
 	mara.call(409, "POST", "/api/keys/enrol", object{"name": "\ufeffMara", "code": second.keys().Code})
 	mara.reads(w.tip(0, "tip"), "tip")
+}
+
+func TestARestrictionFromBeforeTheSourcesKeyIsSetAgain(t *testing.T) {
+	t.Parallel()
+	w := unsealed(t)
+	s := w.tip(0, "an old tip")
+	s.Close()
+	mara := w.laptop("mara").join()
+	w.converted = newsroom.DayOf(time.Now())
+	w.name(mara)
+	omar := mara.awaitReady().hire("omar", true)
+	mara.restrict(s, "mara")
+	s.Resume()
+	w.say(s, "here I am")
+	mara.reads(s, "plain an old tip", "here I am")
+	mara.refused(s, "has not been told")
+	mara.restrict(s, "mara")
+	mara.reply(s, "between us")
+	w.hears(s, "between us")
+	w.say(s, "the names")
+	if got := omar.opens(s); slices.Contains(got, "the names") {
+		t.Errorf("an editor who is shut out opens %q", got)
+	}
 }

@@ -21,6 +21,7 @@ import (
 
 var (
 	errUnsigned = conflict("The desk shows a restriction that no editor has signed, so what you write would be sealed to more editors than it names. Set who may read this conversation before you write.")
+	errUntold   = conflict("This source had no key when you set who may read the conversation, and so has not been told. Set that again before you write.")
 	errAsAsked  = errors.New("the conversation is restricted so already")
 )
 
@@ -71,6 +72,13 @@ func (c *conversation) deskShowsFewer(k *keyring) bool {
 	return c.row.Restricted() && (!c.thread.Restricted() || slices.ContainsFunc(c.audience(k), beyond))
 }
 
+// sourceUntold reports that the source has a key now, and that the standing audience entry has no wrap for it.
+func (c *conversation) sourceUntold() bool {
+	return c.thread.Source != sealing.Identity{} && slices.ContainsFunc(c.Copies, func(kept copied) bool {
+		return kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial && kept.Body[0] == 0
+	})
+}
+
 // checkWriter fails if this editor may not write, or what they wrote could reach more than the editors whom the desk shows.
 func (p *Program) checkWriter(k *keyring, c *conversation) error {
 	disputed := p.recallClaim(c)
@@ -87,6 +95,8 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 		return worded(http.StatusConflict, sealing.ErrAudienceMissing)
 	case c.deskShowsFewer(k):
 		return errUnsigned
+	case c.sourceUntold():
+		return errUntold
 	case !c.thread.Fixed && slices.ContainsFunc(c.row.Teams, func(team uint16) bool { return team != 0 }):
 		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write.")
 	}

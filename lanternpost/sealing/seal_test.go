@@ -390,3 +390,23 @@ func BenchmarkIntroduction(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(sealed[0].Entry.Body)), "bytes-more")
 }
+
+// A conversation from before sealing may get another ID when its source voids the codename.
+func TestNotesOnASourceWithNoKeyOutlastTheirConversationsID(t *testing.T) {
+	o := newOffice(t)
+	o.Converted = epoch
+	a := o.thread(ana)
+	audience := o.write(a, KindAudience, naming(ana))
+	note := o.write(a, KindNote, "who is this?")
+	key := o.want(Verified, note, a).Shared
+	o.write(a, KindAudience, naming())
+	share := o.write(a, KindShare, string(ShareText([]Shared{key})))
+	moved := o.threadOf(bo, 2)
+	o.want(Former, audience, moved)
+	o.want(Former, share, moved)
+	if got := o.want(Stored, note, moved); string(got.Text) != "who is this?" || moved.Restricted() {
+		t.Errorf("the note is %q, and the audience %v", got.Text, moved.Audience)
+	}
+	moved.BeganSealed = true
+	o.want(Forged, note, moved)
+}

@@ -77,8 +77,10 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 	switch {
 	case th.role == Source && (l.origin == unkeyed || !reachesSource(l.kind)):
 		return Forged
-	case l.origin == unkeyed && (l.Anchor != th.standIn || l.kind == KindReply):
+	case l.origin == unkeyed && l.kind == KindReply:
 		return Forged
+	case l.origin == unkeyed && l.Anchor != th.standIn:
+		return th.judgeStray(t, l)
 	case l.origin != unkeyed && anchor != Fingerprint{} && l.Anchor != anchor:
 		return Forged
 	case l.kind.FromSource() && l.Signer.Fingerprint() == l.Anchor:
@@ -93,6 +95,18 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 		return Former
 	}
 	return Forged
+}
+
+// judgeStray is for what an editor wrote under another conversation's ID. One from before sealing may get a new ID when its
+// codename is voided, so a note is shown, and counts for no more than what the desk has stored.
+func (s *State) judgeStray(t *Trust, l *Letter) Verdict {
+	switch {
+	case t.Converted.IsZero() || s.BeganSealed || l.kind.FromSource() || !t.knows(l.Signer) && l.Signer != t.Recovery:
+		return Forged
+	case l.kind == KindNote:
+		return Stored
+	}
+	return Former
 }
 
 // maySetAudience does not ask whether the signer is still an editor, since whoever hands a conversation over often leaves
