@@ -51,7 +51,7 @@ func (r runCmd) Run(ctx context.Context, c *commands) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.serve(ctx, program, filepath.Join(c.Dir, addressFile), invitation), program.Close())
+	return cmp.Or(r.serve(ctx, program, filepath.Join(c.Dir, addressFile), invitation), program.Close())
 }
 
 func (r runCmd) serve(ctx context.Context, program *editor.Program, addressPath, invitation string) error {

@@ -48,7 +48,7 @@ type conversation struct {
 type memory struct {
 	// Introduction opens the source's.
 	Introduction sealing.Shared `json:",omitzero"`
-	// Vanished has the digests of verified entries that the desk's history no longer has.
+	// Vanished has the digests of verified entries that the desk's history no longer has. Each is false if it was Wider.
 	Vanished map[lanternpost.Hash]bool `json:",omitempty"`
 	// Copies are the audience entries and shares, to put back after a restore.
 	Copies []copied `json:",omitempty"`
@@ -138,7 +138,7 @@ func (c *conversation) startAgain() {
 	}
 	for _, it := range c.items {
 		if it.Verdict == sealing.Verified && !unshown(it.Kind) {
-			c.Vanished[it.digest()] = true
+			c.Vanished[it.digest()] = !it.Wider
 		}
 	}
 	c.items = nil
@@ -209,9 +209,10 @@ func (c *conversation) settle(it *item, sealed sealing.Entry, o sealing.Opened) 
 	if o.Signer != (sealing.Identity{}) && !sealed.Kind.FromSource() {
 		it.Signer = o.Signer.Fingerprint()
 	}
-	if len(c.Vanished) > 0 && c.Vanished[it.digest()] {
+	if inTime, had := c.Vanished[it.digest()]; had {
 		delete(c.Vanished, it.digest())
 		it.Verdict = sealing.Verified // even if its writer has left since
+		it.Wider = !inTime
 	}
 	switch {
 	case !it.Verdict.Good():

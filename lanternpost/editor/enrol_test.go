@@ -263,6 +263,9 @@ func TestWhatARestoreLosesIsPutBack(t *testing.T) {
 	lena.start()
 	lena.awaitReady().reply(s, "after")
 	omar.reads(s, "kept", "after")
+	if strings.Contains(omar.browse("/c/"+s.ID.String()), "learnt of the restriction") {
+		t.Error("what came before the restriction raises an alarm")
+	}
 	if got := mara.opens(s); !slices.Equal(got, []string{"kept"}) {
 		t.Errorf("an editor who was shut out opens %q", got)
 	}

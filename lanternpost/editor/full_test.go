@@ -23,13 +23,18 @@ func TestAFullRecordStillTakesEveryRemoval(t *testing.T) {
 	hire(r)
 	r.personnel.Keys = make([]sealing.TeamKey, (sealing.MaxPersonnel-roomToRemove)/(len(encoded(sealing.TeamKey{}))+1)-20)
 	var last edition
-	for next, err := r.sign(trust, s, trust.Recovery); err != errHistoryFull; next, err = r.sign(trust, s, trust.Recovery) {
+	for {
+		next, err := r.sign(trust, s, trust.Recovery)
+		if err == errHistoryFull {
+			break
+		}
 		must.Succeed(t, err)
 		last = next
 		r = must.Get(following(last))(t)
 		hire(r)
 	}
-	for r = must.Get(following(last))(t); len(r.present()) > 0; r = must.Get(following(last))(t) {
+	for range last.Serial { // each list has added an editor
+		r = must.Get(following(last))(t)
 		r.remove(r.present()[0])
 		last = must.Get(r.sign(trust, s, trust.Recovery))(t)
 	}

@@ -17,9 +17,6 @@ import (
 // Nickname follows the source's key if that is known, since a desk can put another source under an ID.
 func (r *Row) Nickname() string { return search.Nickname(cmp.Or(r.Fingerprint, r.ID)) }
 
-// DesksNickname is the one on a desk's own pages, and the one that editors knew before the source had a key.
-func (r *Row) DesksNickname() string { return search.Nickname(r.ID) }
-
 // Link is the address of the conversation's page. It leads to no other source.
 func (r *Row) Link() string { return r.target().link() }
 

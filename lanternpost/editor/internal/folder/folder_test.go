@@ -225,3 +225,19 @@ func BenchmarkHundredThousand(b *testing.B) {
 		})
 	}
 }
+
+func TestAFileThatIsDamagedSaysSo(t *testing.T) {
+	f := &Folder{dir: t.TempDir()}
+	x := must.Get(f.OpenIndex([32]byte{1}))(t)
+	must.Succeed(t, x.Write(Batch{Updates: []Update{{Row: x.List(Row{}), State: make([]byte, 200_000)}}}))
+	must.Succeed(t, x.Close())
+	good := must.Get(os.ReadFile(x.path))(t)
+	head := good[:2*os.Getpagesize()]
+	for name, damaged := range map[string][]byte{"cut short": head, "zeros": make([]byte, len(good)), "overwritten": slices.Concat(head, bytes.Repeat([]byte{0xaa}, len(good)))} {
+		f.dir = t.TempDir()
+		must.Succeed(t, os.WriteFile(filepath.Join(f.dir, indexFile), damaged, 0o600))
+		if _, err := f.OpenIndex([32]byte{1}); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -53,8 +53,8 @@ var (
 	deletionKey = []byte("deletion")
 )
 
-// ErrDamaged means that a record of the index does not decrypt.
-var ErrDamaged = errors.New(`the index on this computer is damaged: stop the program, delete the file "index" in its folder, and start it again`)
+// ErrDamaged means that the index, or a record of it, cannot be read.
+var ErrDamaged = errors.New(`the index on this computer is damaged: stop the program, delete the files "index" and "lock" in its folder, and start it again`)
 
 // An Index has the conversations that the program has opened. Its methods may be called at once.
 type Index struct {
@@ -79,7 +79,7 @@ func (f *Folder) OpenIndex(key [32]byte) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", x.path, err)
 	}
-	err = x.db.Update(func(tx *bbolt.Tx) error {
+	err = x.update(func(tx *bbolt.Tx) error {
 		for _, t := range allTables {
 			if _, err := tx.CreateBucketIfNotExists([]byte(t)); err != nil {
 				return err
@@ -139,7 +139,7 @@ func onAllCores(n int, fn func(i int) error) error {
 	for core := range cores {
 		g.Go(func() (err error) {
 			for i := core; i < n && err == nil; i += cores {
-				err = fn(i)
+				err = guarded(func() error { return fn(i) })
 			}
 			return err
 		})
@@ -170,7 +170,13 @@ func (x *Index) readRows(tx *bbolt.Tx) error {
 func (x *Index) view(fn func(*bbolt.Tx) error) error {
 	x.file.RLock()
 	defer x.file.RUnlock()
-	return x.db.View(fn)
+	return guarded(func() error { return x.db.View(fn) })
+}
+
+func (x *Index) update(fn func(*bbolt.Tx) error) error {
+	x.file.RLock()
+	defer x.file.RUnlock()
+	return guarded(func() error { return x.db.Update(fn) })
 }
 
 // get returns nil if there is no such record.
@@ -277,9 +283,7 @@ func (x *Index) write(b Batch) error {
 	}
 	// bbolt splits no page before it commits, so in any other order each insertion would move all before it.
 	slices.SortStableFunc(records, func(a, b record) int { return bytes.Compare(a.key, b.key) })
-	x.file.RLock()
-	defer x.file.RUnlock()
-	return x.db.Update(func(tx *bbolt.Tx) (err error) {
+	return x.update(func(tx *bbolt.Tx) (err error) {
 		for _, u := range b.Updates {
 			err = errors.Join(err, cut(tx, u.Row.slot, u.From+len(u.Pages)))
 		}
@@ -347,7 +351,7 @@ func (x *Index) writeCopy() error {
 		return err
 	}
 	forgetDeletion := func(tx *bbolt.Tx) error { return tx.Bucket([]byte(noteTable)).Delete(deletionKey) }
-	err = bbolt.Compact(fresh, x.db, bytesPerCommit)
+	err = guarded(func() error { return bbolt.Compact(fresh, x.db, bytesPerCommit) })
 	if err == nil {
 		err = fresh.Update(forgetDeletion)
 	}
