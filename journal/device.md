@@ -13,7 +13,7 @@ hash and time, copied the documents across, and kept the differences in the sett
 | Where do IDs come from? | A random start at each `Open`, counted up. | A counter in the folder. An old copy of it would give a second message an ID that is filed, and the newsroom would drop that and call it saved. The price: 4,000 runs that each send a message fill a conversation, which gives `ErrFull`. |
 | What does a reconnection do if there is no conversation? | It says so. The next thing that is sent in that run begins one, unless the newsroom has said that the codename is void. | Beginning at once, which brought a void codename back to life. Or a question, which breaks the scripts that give `/reconnect` and then a message. |
 | How is "only a fresh codename chooses a cell" held? | `Entrance.Draw` sets a field that nothing else can, and which remembers the cell of a hello that may have left. Any other codename returns first. | A second type in `lanternpost.Config`. Programs that make their own secrets would need a way round it, so at that level it stays the caller's word. |
-| What if a voiding outlasts its session? | The messages that were saved or on their way when it was asked for go again first, if they are missing. At first they waited for the person, and the voiding erased them. | Dropping the voiding, and asking again. The codename would then work on, for someone who believes it void. |
+| What if a voiding outlasts its session? | The messages that were saved or on their way when it was asked for go again first, if they are missing. At first they waited for the person, and the voiding erased them. Then a lost one went after a later one that was still waiting, which seed 1641 of the sealed simulation found. | Dropping the voiding, and asking again. The codename would then work on, for someone who believes it void. |
 | How is a folder converted? | In place, by one atomic commit, between two writes of the settings. | Beside the original, with a rename. That needs room for a second copy of each document, and is no safer. |
 | How does a covering message follow its documents? | It waits until each offer is acknowledged. A later message ends the wait. | Holding every message so: with five large documents the chat would stop for hours. |
 | When is a cancellation over? | When the newsroom has answered `Cancel`, which follows the stream's reset. | At the reset's acknowledgement, a round trip sooner. But the reset drops a receipt that is on its way, so the source could never learn that it was too late. |

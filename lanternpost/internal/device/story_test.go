@@ -340,7 +340,7 @@ func TestAVoidingThatOutlastsItsSessionStillGoesAfterItsMessages(t *testing.T) {
 	k := voiding()
 	for range 2 {
 		k.comeBack(format.Restored{Era: 2}, welcome)
-		k.wantWritten("last words", "saved", "void")
+		k.wantWritten("saved", "last words", "void")
 	}
 	k = voiding()
 	k.comeBack(format.Welcome{Conversation: [16]byte{2}})

@@ -19,8 +19,8 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		}
 		d.judge(w.Withheld, changed)
 		d.noteReplacements()
-		d.takeUpMessages(w)
 		d.sayAgain(m, expected)
+		d.takeUpMessages(w)
 		d.Count[format.Document] = max(d.Count[format.Document], int(w.Documents))
 		d.takeUpDocuments(m)
 		// A restore may have undone a choice, which then goes again.
@@ -54,7 +54,7 @@ func (d *Device) judge(withheld, changed bool) {
 		stated := d.Census.Stated.Has(position)
 		switch {
 		case stated && (!whole || e.Document != nil): // a message that was filed can have been damaged since
-		case !e.Saved && !e.Foreign && position >= d.Held && !stated && e.Document.unjudged(): // rule 2
+		case !e.Saved && !e.Foreign && !e.Replaced && position >= d.Held && !stated && e.Document.unjudged(): // rule 2
 		case whole || asked:
 			absent.add(position)
 		case (changed || d.Absent.Has(position)) && !d.Census.Restored: // only a restore brings anything back
@@ -148,11 +148,19 @@ func (d *Device) expectedBeforeVoiding(changed bool) (positions []int) {
 	return positions
 }
 
-// sayAgain sends those of some messages that are missing.
+// sayAgain sends those of some messages that are missing. Any later one that waits is put behind them, to keep the order.
 func (d *Device) sayAgain(m Moment, positions []int) {
+	began := false
 	for _, position := range positions {
-		if old := d.Entry(position); d.wanting(old) {
-			d.queue(m, Entry{}, d.Body(position), &old) // one that no longer fits stays missing
+		old := d.Entry(position)
+		displaced := began && d.Standing(old) == Waiting
+		if !displaced && !d.wanting(old) {
+			continue
+		}
+		_, err := d.queue(m, Entry{}, d.Text(old), &old) // one that no longer fits stays as it is
+		began = began || err == nil
+		if displaced && err == nil {
+			d.Absent.add(position)
 		}
 	}
 }
