@@ -48,6 +48,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
 - [coming-back](coming-back.md): a lost site leaves in one edition and now returns in one step, and a source prepares its handshake while its gateway is away.
 - [sites](sites.md): spreading gateways and paths over sites, and why not one relay from each.
+- [fewer-packets](fewer-packets.md): a census; a step up in rate costs more than the supply that asks for it, and one answer does for two.
 - [refills](refills.md): after a lost site, quiet sources refill in place of cover while their surviving blocks can call for more.
 - [unseen-loss](unseen-loss.md): both ends send more when half of the listed relays are dead, within bounds that a crowd can bear.
 - [websocket](websocket.md): the whole link runs inside, and the gateway's one loop reads it, so every limit holds.

@@ -55,7 +55,11 @@ f4a80168 has the other patches. The first three were measured at 085e5acd, three
 | and its carries by `VPMULTISHIFTQB` | 356 to 372 µs | That patch was not kept. |
 
 On paper: a packet's two multiplications can share their doublings, for 11 to 19% of the curve. But both must then be done on arrival, and lanes that blindings now fill would be idle, which costs about as much.
-A key for each hop in the header would halve the curve, and make a block 96 bytes longer. That and the links' own records ([huge-pages](huge-pages.md)) are what is left, and the first is a new form of packet.
+Counting the vector operations of four shapes of comb gave 21% at best, for a second implementation of the curve.
+[A key for each hop](sphinx-variant.md#measured-again-in-a-network) halves the curve, but is a new form of packet. The links' own records ([huge-pages](huge-pages.md)) would save about 6% of a relay and 11% of a gateway, by the profile, but would be our own TLS.
+A tick of a quarter of a hold might save 8%, but some replies would then come sooner than their holds allow. So what was left was to send [fewer packets](fewer-packets.md).
+
+The 3 ms are not all fixed. Much of a light relay's time is batches of the curve with most lanes empty. At `newsday`'s load, all that is outside the packets' way comes to 11%.
 
 ## A million sessions
 

@@ -43,3 +43,22 @@ should look at 5b0456f again.
 **Wrong guess.** We expected classic to win on CPU through its smaller blocks. It hardly does: in a
 4 KB packet a block's share of the refill is under a tenth of its cost either way. It wins on size,
 and draws on CPU.
+
+## Measured again, in a network
+
+Relays and gateways were to take 0.70 of their cores, and this was the only large saving left. 778ae1fa is the form with blocks of 314 bytes, on today's code.
+Two networks ran side by side on five threads of a busy Xeon, one pair for each row, for 35 s. Each had `newsday`'s traffic at a scale of 0.06, and a middle layer of three, so that those relays had their usual packets.
+
+| ms a second: classic, and a key for each hop | three relays | gateways | intake | sources |
+| --- | --- | --- | --- | --- |
+| with IFMA | 92, 80 | 103, 111 | 422, 453 | 551, 615 |
+| without | 153, **107** | 132, 126 | 419, 418 | 835, 807 |
+
+Both pairs were short of CPU, with a p99 of 4 to 6 s, and in the first the trial sent 9% more packets. In the simulation its smaller supplies cost 8 to 15% more receipts and 4 to 7% more commits, at the same p99.
+
+**Classic stays.** The gain is 30% of a relay without IFMA, and nothing of the whole network with it. Against that:
+
+- A block passes 280 bytes, and shelves grow by 44%. The form with 266 has a source keep the keys of every path for as long as a block lives.
+- A relay that took both forms could tell old programs' packets from new ones'. So every node and every source would have to change at one moment, and no earlier program would work.
+
+A new network on processors without IFMA should still look at it.

@@ -75,3 +75,10 @@ register; 190 with two partial products interleaved; and 171 with limbs stored a
 Nothing outside the curve was worth changing. In A's profiles with AVX2 the lanes are still three quarters of a
 block and of unwrapping. SHA-256 and ChaCha20 are each well under a tenth of a block, and the allocations in
 unwrapping are Adiantum's key schedule, inside its library.
+
+## Anchors in registers
+
+A step read memory 838 times, and a Zen 3 reads two vectors in a cycle. With a product's two constants in registers it reads 478 times, and a square now goes column by column to leave room for them.
+32 products took 413, 410 and 416 µs before, and 460, 389 and 391 after, in turn on an EPYC without IFMA. The runs that warmed it up gave 394 and 388. So the gain is 2 to 5% of the curve. A Xeon showed none.
+
+On paper, Karatsuba's differences and converting each limb only once would take a step from 1,500 vector operations to 1,390. That needs new bounds on every limb, and was not built.
