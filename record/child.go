@@ -234,21 +234,19 @@ func lightScreen(c *lanternpost.Conversation) *View {
 	v := &View{Tone: "ok", ID: idOf(status.ID), Over: status.Err != nil, Restored: !status.Restored.IsZero()}
 	for _, e := range history {
 		item := Item{Tok: tokenOf(string(e.Text)), Sum: sum(string(e.Text)), Mine: e.Kind == lanternpost.FromSource}
-		switch {
-		case e.Replaced:
+		if e.Replaced && e.Standing.Missing() {
 			continue
-		case !item.Mine:
-		case e.Delivery == wick.DeliverySaved:
-			item.State = saved
-		case e.Delivery == wick.DeliveryFailed:
-			item.State = perhaps
-			if e.Kept {
+		}
+		item.State = lightState(e)
+		switch {
+		case !item.Mine || item.State == saved:
+		case item.State == waiting:
+			v.Tone = "wait"
+		default:
+			v.Tone = "bad"
+			if e.Kept && e.Standing.Missing() {
 				item.Resend = strconv.Itoa(e.Position)
 			}
-			v.Tone = "bad"
-		default:
-			item.State = waiting
-			v.Tone = "wait"
 		}
 		v.Items = append(v.Items, item)
 	}
@@ -256,4 +254,21 @@ func lightScreen(c *lanternpost.Conversation) *View {
 		v.Tone = "bad"
 	}
 	return v
+}
+
+// lightState is stateOf, for an entry that no screen has put into words.
+func lightState(e lanternpost.Entry) string {
+	switch {
+	case e.Standing == lanternpost.Forgotten:
+		return gone
+	case e.Kind != lanternpost.FromSource:
+		return ""
+	case e.Standing == lanternpost.Undelivered:
+		return notDelivered
+	case e.Delivery == wick.DeliverySaved:
+		return saved
+	case e.Delivery == wick.DeliveryFailed:
+		return perhaps
+	}
+	return waiting
 }
