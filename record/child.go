@@ -170,6 +170,7 @@ func (c *child) screen() *View {
 	v.ID = idOf(shown.ID)
 	v.Gone = shown.Connection.Gone
 	v.Restored = strings.Contains(shown.Connection.Advice, "when the newsroom was restored")
+	v.Warnings = shown.Readers.Warnings
 	for _, s := range shown.Items {
 		item := Item{Tok: tokenOf(s.Text), Sum: sum(s.Text), Mine: s.Mine, Doc: s.Name != "", State: stateOf(s)}
 		if item.Doc {
@@ -187,6 +188,12 @@ func (c *child) screen() *View {
 			v.Gap = "lost"
 		case s.Key == "gap":
 			v.Gap = "unavailable"
+		case s.Doubted != "":
+			v.Items = append(v.Items, Item{Tok: tokenOf(s.Doubted), Sum: sum(s.Doubted), Former: true})
+		case s.Notice && s.Tone == source.Bad:
+			v.Alarms = append(v.Alarms, s.Text)
+		case s.Notice && strings.Contains(s.Text, "a key that you do not have"):
+			v.Alarms = append(v.Alarms, s.Text)
 		case s.Notice:
 			v.Restored = v.Restored || strings.Contains(s.Text, "restored from a backup")
 		case !s.Deleted || s.Cancelled && item.Tok != "A": // one that is deleted comes back as "A document"
@@ -233,7 +240,8 @@ func lightScreen(c *lanternpost.Conversation) *View {
 	status := c.Status(context.Background())
 	v := &View{Tone: "ok", ID: idOf(status.ID), Over: status.Err != nil, Restored: !status.Restored.IsZero()}
 	for _, e := range history {
-		item := Item{Tok: tokenOf(string(e.Text)), Sum: sum(string(e.Text)), Mine: e.Kind == lanternpost.FromSource}
+		text := string(e.Text) + string(e.Doubted)
+		item := Item{Tok: tokenOf(text), Sum: sum(text), Mine: e.Kind == lanternpost.FromSource, Former: e.Doubted != nil}
 		if e.Replaced && e.Standing.Missing() {
 			continue
 		}

@@ -61,7 +61,7 @@ func ask(e *Event, n *node, method, path string, body any, take func(*http.Respo
 	if e.Op == "readyz" && storming.Load() {
 		patience = time.Second
 	}
-	if e.Op == "download" || e.Op == "export" {
+	if e.Op == "download" || e.Op == "export" || strings.HasPrefix(e.Op, "keys ") {
 		patience = 120 * time.Second
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -73,13 +73,21 @@ func ask(e *Event, n *node, method, path string, body any, take func(*http.Respo
 		sent = []byte(form.Encode())
 	}
 	req, _ := http.NewRequestWithContext(ctx, method, "https://"+n.ip+":8443"+path, bytes.NewReader(sent))
+	cookie := "lanternpost-desk"
+	if p := programOf(e.Who); p != nil && !slices.Contains(atTheDesk, e.Op) {
+		pages := p.pages.Load()
+		cookie = "lanternpost-editor"
+		req.Host = pages.Host
+		req.URL.Scheme = "http"
+		req.URL.Host = "127.0.0.1:" + pages.Port()
+	}
 	if isForm {
 		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}
 	if strings.HasPrefix(path, "/api/") {
 		req.Header.Set("Authorization", "Bearer "+signInOf(e.Who))
 	} else {
-		req.AddCookie(&http.Cookie{Name: "lanternpost-desk", Value: signInOf(e.Who + " in a browser")})
+		req.AddCookie(&http.Cookie{Name: cookie, Value: signInOf(e.Who + " in a browser")})
 	}
 	if e.T0 == 0 {
 		e.T0 = now()
@@ -185,6 +193,7 @@ type threadJSON struct {
 	Entries []struct {
 		Position                     int
 		Kind, Text, Author, Delivery string
+		Seal, Order, Doubted, Sealed string
 		Document                     *struct {
 			Name, SHA256, Verdict string
 			Deleted, Sealed       bool
@@ -195,7 +204,11 @@ type threadJSON struct {
 
 func (t *Thread) add(page threadJSON) {
 	for _, j := range page.Entries {
-		e := Entry{Pos: j.Position, Kind: j.Kind, Tok: tokenOf(j.Text), Sum: sum(j.Text), State: j.Delivery, Author: j.Author}
+		text := j.Text + j.Doubted
+		e := Entry{Pos: j.Position, Kind: j.Kind, Tok: tokenOf(text), Sum: sum(text), State: j.Delivery, Author: j.Author, Seal: j.Seal, Order: j.Order}
+		if j.Sealed != "" {
+			e.Seal = unopened
+		}
 		if d := j.Document; d != nil {
 			e.Tok = tokenOf(d.Name)
 			e.Sum = d.SHA256[:12]
@@ -275,7 +288,7 @@ func counts(e Event, n *node) {
 			e.List.Counts[m[1]+m[2]], _ = strconv.Atoi(strings.ReplaceAll(m[3], ",", ""))
 		}
 		e.List.Counts["title"] = news.Unread
-		e.List.Warned = strings.Contains(page, "may lack some") || strings.Contains(page, "No answer from")
+		e.List.Warned = strings.Contains(page, "may lack some") || strings.Contains(page, "No answer from") || strings.Contains(page, "lack the rest")
 	}
 	note(e)
 }
@@ -393,6 +406,10 @@ func insist(r *rand.Rand, desks []*node, e Event, method, path string, body any)
 			try.Arg = partOfAPage
 			try.Shown = firstPosition(page[gap:])
 		}
+		if strings.Contains(page, "a key that you do not have") { // it leaves the news unread if that is among them
+			try.Status = 0
+			return note(try)
+		}
 		if answer.Position != nil {
 			answer.Positions = []int{*answer.Position}
 		}
@@ -481,7 +498,7 @@ func (b *beat) watch() {
 			b.last = cmp.Or(read(e, n).Thread, b.last)
 			continue
 		}
-		small := slices.IndexFunc(b.last.Entries, func(d Entry) bool { return d.State == "verified" && !d.Deleted && d.Size < 500_000 })
+		small := slices.IndexFunc(b.last.Entries, func(d Entry) bool { return d.State == "verified" && !d.Deleted && !d.closed() && d.Size < 500_000 })
 		if tok := pick(b.r, b.last.Entries).Tok; small >= 0 && b.r.IntN(2) == 0 {
 			b.w.download(e, n, b.last.Entries[small])
 		} else if strings.HasPrefix(tok, b.p.name) {
@@ -498,7 +515,7 @@ func (b *beat) act() {
 	page := "/c/" + e.Conv
 	var documents []Entry
 	if b.last != nil {
-		documents = slices.DeleteFunc(slices.Clone(b.last.Entries), func(d Entry) bool { return d.State != "verified" || d.Deleted })
+		documents = slices.DeleteFunc(slices.Clone(b.last.Entries), func(d Entry) bool { return d.State != "verified" || d.Deleted || d.closed() })
 	}
 	switch dice := r.IntN(100); {
 	case dice < 14:
@@ -512,7 +529,7 @@ func (b *beat) act() {
 		}
 	case dice < 18:
 		body := b.compose(&e, 'r')
-		insist(r, desks, e, "POST", page+"/send", url.Values{"id": e.Toks, "text": {body["text"].(string)}})
+		insist(r, desks, e, "POST", page+"/send", url.Values{"id": {strings.Repeat(e.Toks[0], 2)}, "text": {body["text"].(string)}})
 	case dice < 21:
 		var batch []any
 		for range 2 + r.IntN(7) {
@@ -523,6 +540,7 @@ func (b *beat) act() {
 		body := b.compose(&e, 'n')
 		body["note"] = true
 		insist(r, desks, e, "POST", api+"/messages", body)
+	case dice < 30 && b.w.sealing.Load() && programOf(e.Who) == nil: // a sealed desk's own page shows no text, and so marks nothing as read
 	case dice < 30:
 		e.Op = "mark read"
 		e.Arg = "page"
@@ -585,7 +603,7 @@ func (w *world) browse(r *rand.Rand, n *node) {
 		case 3:
 			counts(e, n)
 		default:
-			list(e, n, "", fmt.Sprintf("absent%sx%d", n.name, i))
+			list(e, n, "", fmt.Sprintf("absent%s%sx%d", marker, n.name, i))
 		}
 		sleep(r.ExpFloat64() * 0.3 * w.slowness())
 	}

@@ -50,7 +50,7 @@ type court struct {
 	events            []*Event
 	files             map[string]*file
 	cells, per, seats int
-	inspected         bool
+	inspected, sealed bool
 	restores          []wipe
 	findings          map[string][]string
 	checks            map[string]int
@@ -217,6 +217,7 @@ func judge(events []*Event) (status int) {
 	c.chores()
 	c.strays()
 	c.longFaults()
+	c.sealing()
 	return c.verdict()
 }
 
@@ -231,6 +232,8 @@ func (c *court) gather() {
 			c.cells = e.Pos[0]
 			c.per = e.Pos[1]
 			c.seats = e.Pos[2]
+		case e.Kind == "mark" && e.Op == "sealed":
+			c.sealed = true
 		case e.Op == "backup" && e.Err == "":
 			backup = e.T0
 		case e.Op == "disaster":
@@ -397,7 +400,7 @@ func (c *court) request(f *file, e *Event) {
 		if e.Thread != nil {
 			c.thread(f, e)
 			for _, d := range e.Thread.Entries {
-				if i := slices.Index(e.Toks, d.Tok); d.State == "verified" && !d.Deleted {
+				if i := slices.Index(e.Toks, d.Tok); d.State == "verified" && !d.Deleted && !d.closed() {
 					c.hold(i >= 0 && e.Sums[i] == f.sumOf(d.Tok), "P53 an export lacks a document, or has another in its place", e, d)
 				}
 			}
@@ -428,8 +431,17 @@ func (c *court) thread(f *file, e *Event) {
 	clashes := f.clashes(e.T)
 	last := ""
 	c.hold(len(t.Entries) == t.Length || changing, "P27 a conversation is shorter than its length", e, len(t.Entries), t.Length)
+	c.verdicts(f, e)
 	for i, entry := range t.Entries {
 		c.hold(entry.Pos == i, "P27 positions have a hole", e, i, entry)
+		if entry.Kind == "audience" || entry.Kind == "share" {
+			c.hold(f.began("editors", e.T) || c.faulted("lost laptop", 0, e.T), "P27 an entry is not what was sent", e, entry)
+			continue
+		}
+		if entry.closed() {
+			hidden = true
+			continue
+		}
 		if entry.Kind == "lost" || entry.Kind == "unavailable" {
 			hidden = true
 			c.hold(entry.Kind != "lost" || changing || c.faulted("damage", e.T0, e.T), "P38 an entry is called lost, and nothing was damaged", e, entry)
@@ -465,7 +477,7 @@ func (c *court) thread(f *file, e *Event) {
 		switch {
 		case a.tok == "" || removed:
 		case a.pos >= 0:
-			there := a.pos < len(t.Entries) && (t.Entries[a.pos].Tok == a.tok || slices.Contains([]string{"lost", "unavailable"}, t.Entries[a.pos].Kind))
+			there := a.pos < len(t.Entries) && (t.Entries[a.pos].Tok == a.tok || t.Entries[a.pos].closed() || slices.Contains([]string{"lost", "unavailable"}, t.Entries[a.pos].Kind))
 			c.hold(there, "P27 an entry that was confirmed or shown is not at its position", e, a)
 		default:
 			c.hold(len(places[a.tok]) > 0 || hidden, "P23 something that was called saved is not at the desk", e, a)
@@ -509,7 +521,7 @@ func (c *court) mayRepeat(f *file, tok string, by float64) bool {
 func (c *court) filing(f *file, e *Event) {
 	t := e.Thread
 	c.hold(slices.Contains(f.values(e, "spam", "false"), fmt.Sprint(t.Spam)), "P51 the mark as spam is wrong", e, t.Spam)
-	c.hold(slices.Contains(f.values(e, "editors", ""), strings.Join(t.Editors, ",")), "P54 the list of editors is wrong", e, t.Editors)
+	c.hold(slices.Contains(c.restrictions(f, e), strings.Join(t.Editors, ",")), "P54 the list of editors is wrong", e, t.Editors)
 	c.hold(slices.Contains(f.values(e, "assignee", ""), t.Assignee) || t.Assignee == "" && f.began("editors", e.T), "P51 the assignee is wrong", e, t.Assignee)
 	for _, label := range []string{"red", "green", "blue"} {
 		sets := f.possible(e, func(s *Event) bool { return strings.HasSuffix(s.Op, "label") && s.Arg == label })
@@ -633,6 +645,7 @@ func (c *court) listing(e *Event) {
 			least++
 		case e.Op == "list" && e.Arg == "" && !moved:
 			c.hold(has, "P49 the inbox lacks a conversation, and does not say so", e, f.name)
+		case c.mayLackKeys(f, e):
 		case f.name == about && slices.ContainsFunc(owed, func(a fact) bool { return a.tok == query }) && !f.began("shred", e.T, query) && !f.began("cancel", e.T, query) && !f.cancelledByVoiding(query, e.T):
 			if c.faulted("damage", e.T0, e.T) {
 				c.hold(has, "P52 a search missed a tip in a damaged archive, and did not say so", e, query)
@@ -749,7 +762,8 @@ func (c *court) audit(e *Event) {
 			action = map[string]string{"spamtrue": "marked as spam", "spamfalse": "marked as not spam", "mark readtrue": "marked as read", "mark readfalse": "marked as unread"}[r.Op+r.Arg]
 		case r.Op == "search" && strings.HasPrefix(r.Toks[0], "absent"):
 			shown := searched[r.Toks[0]]
-			if r.Who != e.Who && shown < r.List.Pages { // its editor may have had a restricted conversation
+			// Its editor may have had a restricted conversation. A sealed newsroom keeps no words.
+			if (r.Who != e.Who || c.sealedSince() < math.Inf(1)) && shown < r.List.Pages {
 				wordless[r.Who] -= r.List.Pages - shown
 				shown = r.List.Pages + min(wordless[r.Who], 0)
 			}
@@ -778,6 +792,7 @@ func (c *court) source(f *file) {
 		switch {
 		case e.Kind == "view" && e.Op == "":
 			c.screen(f, e, withheld)
+			c.alarms(f, e)
 			if e.View.Over && !told[e.Device] {
 				told[e.Device] = true
 				c.hold(c.mayEnd(f, e, opened[e.Device]), "P10 a session failed, for no reason but faults", e, "device", e.Device, e.View.Title)
@@ -975,7 +990,8 @@ func (c *court) verdict() (status int) {
 		}
 		status = 1
 	}
-	if last := c.events[len(c.events)-1]; status == 0 && (last.Op != "end" || len(c.threads) == 0 || c.checks["P57"] == 0 || tally["editor write"] < 20 && tally["source begin"] > 0) {
+	thin := c.checks["P100"] == 0 && (c.checks["P57"] == 0 || tally["editor write"] < 20 && tally["source begin"] > 0)
+	if last := c.events[len(c.events)-1]; status == 0 && (last.Op != "end" || len(c.threads) == 0 || thin) {
 		fmt.Println("Nothing broke, but the record is incomplete, or has too little in it.")
 		return 2
 	}

@@ -31,6 +31,8 @@ type shape struct {
 	restore, rot, twins   bool
 	chores                bool
 	upgrades, sick, sited bool
+	sealed, hostile       bool
+	converts              bool  // to sealing, in the storm
 	salvages              bool  // the disaster leaves one disk, and no backup
 	oneCell               bool  // is all that a disaster takes
 	large                 int64 // the size of one more document
@@ -50,7 +52,8 @@ func (s shape) arrivals() float64 {
 var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "cells-restore", "large", "lone-restore", "spool", "twins"}
 
 // namedShapes run only when they are asked for, so that each seed keeps its shape.
-var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "salvage", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore"}
+var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "salvage", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore",
+	"sealed", "cells-sealed", "sealed-restore", "sealing", "hostile"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -64,7 +67,13 @@ func shapeOf(name string, r *rand.Rand) shape {
 	}
 	s.restore = strings.HasSuffix(name, "restore")
 	s.upgrades = strings.Contains(name, "upgrade")
+	s.sealed = strings.Contains(name, "sealed")
 	switch name {
+	case "sealing":
+		s.converts = true
+		s.fold = 5
+	case "hostile":
+		s = shape{name: name, cells: 1, nodesPerCell: 1, storm: s.storm, sealed: true, hostile: true}
 	case "salvage":
 		s.restore = true
 		s.salvages = true
@@ -159,6 +168,9 @@ func run(dir string, seed uint64, name string) {
 	if w.upgrades {
 		earlier.Store(new(filepath.Join(dir, "bin", "earlier")))
 	}
+	if w.sealed {
+		mark("sealed", "")
+	}
 	w.build()
 	accounts := slices.Concat(staff, guests)
 	if w.chores {
@@ -168,6 +180,14 @@ func run(dir string, seed uint64, name string) {
 		var err error
 		within(60, func() bool { err = w.hire(name); return err == nil })
 		must(err)
+	}
+	if w.hostile {
+		w.runHostile(seed)
+		return
+	}
+	if w.sealed {
+		w.startEnroller()
+		w.enrolStaff()
 	}
 	for i := range w.sources + w.crowd {
 		everyone = append(everyone, newPerson(w, seed, i, i >= w.sources))
@@ -228,7 +248,15 @@ func run(dir string, seed uint64, name string) {
 		if w.rot {
 			story.Go(func() { s.rot(dice(3)) })
 		}
+		if w.sealed {
+			story.Go(func() { s.changeStaff(dice(5)) })
+		}
+		work.Go(func() { s.crashPrograms(dice(6)) })
 		switch {
+		case w.converts:
+			sleep(w.storm * 0.3)
+			s.turnSealingOn(dice(5))
+			sleep(w.storm * 0.6)
 		case w.sick:
 			s.sicken(dice(3))
 		case w.sited:
@@ -247,6 +275,9 @@ func run(dir string, seed uint64, name string) {
 	mark("the faults are over", "")
 	s.calm.Unlock()
 	w.drain(&work)
+	if w.sealed || w.converts {
+		s.settleKeys()
+	}
 	quiet.Store(true)
 	w.inspect()
 	w.clearUp()
@@ -399,12 +430,18 @@ func (w *world) inspect() {
 		if !strings.HasPrefix(t.Src, "c") {
 			w.export(e, pick(r, w.desks))
 		}
+		if w.sealed || w.converts {
+			w.envelopes(e, t.Thread.Length)
+		}
 	})
 	each([]*node{w.desks[0], w.desks[len(w.desks)-1]}, audit)
 	for _, p := range everyone {
 		if pr := p.process.Load(); pr != nil && pr.view.Load() != nil {
 			note(Event{Kind: "view", Op: "last", Src: p.name, Device: p.device, View: pr.view.Load(), Final: true})
 		}
+	}
+	if w.sealed || w.converts {
+		w.seizeSealed()
 	}
 	mark("inspected", "")
 

@@ -33,7 +33,7 @@ type Event struct {
 	Toks   []string `json:",omitempty"` // a token is the first word of a message, or a document's name
 	Sums   []string `json:",omitempty"`
 	Pos    []int    `json:",omitempty"`
-	Shown  int      `json:",omitempty"` // with partOfAPage, the position from which no entry was unavailable
+	Shown  int      `json:",omitempty"` // with partOfAPage, the position from which no entry was unavailable; of a trick, what it may cost
 	Status int      `json:",omitempty"` // of HTTP, or of a process; 0 with Err if there was no answer
 	Err    string   `json:",omitempty"`
 	Final  bool     `json:",omitempty"` // the faults are over, and nothing is changing
@@ -52,7 +52,9 @@ type View struct {
 	Restored        bool   `json:",omitempty"` // it tells of a restore
 	Earlier         bool   `json:",omitempty"` // the program is of the earlier release
 	Gap             string `json:",omitempty"`
-	Items           []Item
+	// Alarms are the notices that something is wrong with an entry, and Warnings those about who reads.
+	Alarms, Warnings []string `json:",omitempty"`
+	Items            []Item
 }
 
 // An Item is a message or a document on it.
@@ -61,6 +63,7 @@ type Item struct {
 	Resend          string `json:",omitempty"` // the key by which it can be sent again
 	Key             string `json:",omitempty"` // of a document that can be cancelled
 	Mine, Doc       bool   `json:",omitempty"`
+	Former          bool   `json:",omitempty"` // it is shown only on request
 }
 
 // partOfAPage is the Arg of a look at a conversation that was told of unavailable entries. It leaves the news unread if, and only if, some is among those.
@@ -95,9 +98,16 @@ type Thread struct {
 
 type Entry struct {
 	Kind, Tok, Sum, State, Author string `json:",omitempty"` // State is a delivery or a verdict
+	Seal, Order                   string `json:",omitempty"` // from an editors' program
 	Pos, Size, Saved              int
 	Deleted, Sealed               bool `json:",omitempty"`
 }
+
+// unopened is the Seal of a sealed entry, as a desk itself gives it.
+const unopened = "unopened"
+
+// closed reports that the reader had no key to the entry.
+func (e Entry) closed() bool { return e.Seal == "no_key" || e.Seal == unopened }
 
 // A List is all the pages of a view or a search, or the counts beside the inbox.
 type List struct {
@@ -137,7 +147,7 @@ func note(e Event) *Event {
 	defer record.Unlock()
 	record.events = append(record.events, &e)
 	record.file.Write(append(line, '\n'))
-	if e.Kind == "fault" || e.Kind == "mark" {
+	if e.Kind == "fault" || e.Kind == "mark" || e.Kind == "trick" || e.Kind == "seizure" {
 		record.file.Flush()
 	}
 	return &e

@@ -97,6 +97,10 @@ func (s *storm) listCells() {
 		args = append(args, "--add", fmt.Sprint(cell))
 	}
 	sh(s.dir, args...)
+	s.installKey(key)
+}
+
+func (s *storm) installKey(key string) {
 	for _, n := range s.desks {
 		sh(n.etc, "cp", key, "service.key.new")
 		sh(n.etc, "mv", "service.key.new", "service.key")

@@ -39,9 +39,12 @@ type world struct {
 	shape
 	dir, address, network string
 	identity              *age.X25519Identity
+	enroller              *program
+	enrolment             string // the public half of the enroller's key
 	bucket                *bucket
 	nodes, desks          []*node
 	homes                 []*node     // the sources' machines
+	sealing               atomic.Bool // the root has signed keys for that
 	backedUp, restored    atomic.Bool // by a disaster; the second only if the archive has survived
 }
 
@@ -302,9 +305,15 @@ func (w *world) build() {
 		hostList(w.role("relay:1")), hostList(w.role("relay:2")), hostList(w.role("relay:3")), hostList(w.role("gateway")), hostList(w.cell(0)), settings)
 	w.identity, err = age.GenerateX25519Identity()
 	must(err)
-	write(filepath.Join(main, "masthead.toml"), fmt.Sprintf("name = \"The Record\"\nunsealed_messages = true\nrecipients = [%q]\n", w.identity.Recipient()))
-	sh(main, "wick", "keygen", "--service", root)
-	sh(main, "lanternpost-desk", "masthead", "masthead.toml", root)
+	sh(w.dir, "wick", "keygen", "--service", root)
+	switch {
+	case w.sealed:
+		w.signMasthead(w.makeKeys())
+	case w.upgrades:
+		w.signMasthead("")
+	default:
+		w.signMasthead("unsealed_messages = true\n")
+	}
 	for c := range w.cells {
 		write(filepath.Join(folder(c), "desk-files", "bucket.key"), "access\nsecret\n")
 		if c > 0 {
@@ -328,6 +337,12 @@ func (w *world) build() {
 	if !within(90, w.well) {
 		must(fmt.Errorf("the desks did not start: %s", w.lastLine(w.desks[0].name)))
 	}
+}
+
+// signMasthead has the root sign one with some more lines, and write it to the nodes' key file if that is named.
+func (w *world) signMasthead(lines string, nodes ...string) {
+	write(filepath.Join(w.dir, "masthead.toml"), fmt.Sprintf("name = \"The Record\"\nrecipients = [%q]\n%s", w.identity.Recipient(), lines))
+	sh(w.dir, append([]string{"lanternpost-desk", "masthead", "masthead.toml", "root.key"}, nodes...)...)
 }
 
 // well reports whether the operator's status succeeds, and every desk says that it is healthy.
