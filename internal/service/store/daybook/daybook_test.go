@@ -2,6 +2,7 @@ package daybook
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store/replica"
@@ -279,4 +281,34 @@ func FuzzPage(f *testing.F) {
 			t.Error("its notes have changed")
 		}
 	})
+}
+
+// BenchmarkOpen has one heir take ten shards of a cell of 100,000 sessions, 20 s into a surge.
+func BenchmarkOpen(b *testing.B) {
+	s := spool{}
+	var g Group
+	for shard := range limits.Shards {
+		book := newBook(shard)
+		change := func(i, size int) replica.Change {
+			return replica.Change{Key: fmt.Sprintf("s/%02d/%032x/s", shard, i), Value: make([]byte, size), Lazy: true, Packs: true}
+		}
+		for i := range 5000 {
+			new(Group).Add(book, change(i, 32))
+		}
+		s.apply(new(Group).Post(book, packAbove)...)
+		for i := range 2500 {
+			g.Add(book, change(i%500, 200))
+		}
+	}
+	s.apply(g.Pages("T", 1)...)
+	all, _ := s.read("", "", 0)
+	read := func(prefix, after string, limit int) ([]replica.Entry, error) {
+		byKey := func(e replica.Entry, key string) int { return strings.Compare(e.Key, key) }
+		from, _ := slices.BinarySearchFunc(all, max(prefix, after+"\x00"), byKey)
+		to, _ := slices.BinarySearchFunc(all, prefix+"\xff", byKey)
+		return all[from:min(to, from+cmp.Or(limit, to))], nil
+	}
+	for b.Loop() {
+		must.Get(Open(read, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}))(b)
+	}
 }
