@@ -44,7 +44,7 @@ One run each, on a shared Xeon. The first two ran side by side, and the lab's so
 | before (97b33f47) | 19 | a ninth had arrived after 60 s | 8 |
 | turnstiles, and patience (ff781624) | 42 | cleared in 50 s | over 14, mostly of one node's tenures that had never served |
 | staying in the view and the tenure (777113b5) | 129 | cleared in 30 s | 2 |
-ROW7
+| reads that give way, and a later store, with sealed messages (5930e864) | 84 | cleared in 40 s | 5 or more, of one desk that got a tenth as much CPU as the others |
 
 ## `big-cell`
 
