@@ -61,10 +61,11 @@ func runTrial(_ context.Context, s Setting) ([]Finding, error) {
 		Finding{What: "sessions open at once", Unit: "sessions", Success: r.Sessions}.atMost(0.9 * defaultSeats),
 		{What: "the most work asked for", Unit: "bits", Success: r.Bits},
 		{What: "left by the attacker", Unit: "sessions", Success: float64(r.Left)},
+		{What: "of which conversations", Unit: "sessions", Success: float64(r.Filed)},
 		Finding{What: "left after one purge", Unit: "sessions", Success: float64(r.Unpurged)}.atMost(0),
 		{What: "the purge", Unit: "s", Success: r.Purge},
 	}
-	if r.Left == 0 || !s.Short && r.Sessions < freeCrowd {
+	if r.Left == 0 || r.Filed <= 0 || !s.Short && r.Sessions < freeCrowd {
 		err = errors.Join(err, errors.New("the attacker never pressed the desk, so these are no verdict"))
 	}
 	return findings, withFigures(err, findings)

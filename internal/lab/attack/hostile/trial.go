@@ -59,6 +59,7 @@ type Tried struct {
 
 	IdleBefore, IdleAfter float64 // the cores that all desks used with nothing to do
 	Left, Unpurged        int     // the attacker's sessions and conversations that the operator saw, before the purge and after
+	Filed                 int     // the attacker's conversations among those, before the purge
 	Purge                 float64 // the wait for that
 }
 
@@ -210,6 +211,7 @@ func (s *trial) left() int {
 // purge does what an operator would with lanternpost-desk purge --unread.
 func (s *trial) purge() {
 	s.result.Left = s.left()
+	s.result.Filed = s.survey().Unread - len(s.result.Newcomers) - len(s.result.NewcomersAfter)
 	start := time.Now()
 	must.Get(s.operator().Purge(s.ctx, desk.Purge{Window: desk.Window{Since: s.began, Until: start}, Unread: true}))(s.t)
 	s.result.Purge = time.Since(start).Seconds()

@@ -3,12 +3,12 @@ package hostile
 // This file is what the attacker does to the tip line. Its frames are those of docs/lanternpost.md.
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +21,7 @@ import (
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/entry"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 	confirmCopies = 2
 	poisonCopies  = 5
 	// dripRepeats is how many of its last bytes each packet of a drip repeats, so that loss leaves no gap.
-	dripRepeats = 400
+	dripRepeats = 3000
 	// mostCrumbs is less than an offer.
 	mostCrumbs    = 50
 	uploadsAtOnce = 4
@@ -47,14 +48,30 @@ func tipFrame(kind byte, body ...[]byte) []byte {
 	return append(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(joined))), joined...)
 }
 
-func tipHello(returning byte, proof []byte) []byte { return tipFrame(1, []byte{1, returning}, proof) }
-func tipText(text []byte) []byte                   { return tipFrame(2, text) }
-
-func tipOffer(size uint32) []byte {
-	return tipFrame(3, make([]byte, 4), binary.BigEndian.AppendUint32(nil, size), noise(32), []byte("leak.pdf"))
+func tipHello(returning byte, proof []byte) []byte {
+	const (
+		frameHello = 1
+		version    = 3
+	)
+	return tipFrame(frameHello, []byte{version, returning}, proof, make([]byte, 2+len(lanternpost.ID{})))
 }
 
-var tinyMessage = tipText([]byte("x"))
+// entryIDs gives each entry its own, or the newsroom would take it for one that it has.
+var entryIDs atomic.Uint64
+
+// tipEntry returns a plain entry that refers to none, with no number and no time.
+func tipEntry(kind entry.Kind, rest ...[]byte) []byte {
+	const frameEntry = 12
+	id := binary.BigEndian.AppendUint64(nil, entryIDs.Add(1))
+	return tipFrame(frameEntry, id, []byte{byte(kind)}, make([]byte, 1+8+4+4), slices.Concat(rest...))
+}
+
+func tipText(text []byte) []byte { return tipEntry(entry.Message, text) }
+func tinyMessage() []byte        { return tipText([]byte("x")) }
+
+func tipOffer(size uint64, hash []byte) []byte {
+	return tipEntry(entry.Document, binary.BigEndian.AppendUint64(nil, size), hash, make([]byte, 1+sha256.Size+1), []byte("leak.pdf"))
+}
 
 // A seat is a forged session with a conversation.
 type seat struct {
@@ -109,7 +126,7 @@ func (r *raid) forge(in *intruder, tick func() bool) {
 
 // sit confirms a new session, in each of the ways that could keep a seat or leave a record.
 func (me *raider) sit(f *forger) {
-	s := &seat{forger: f, chat: append(tipHello(0, noise(32)), tinyMessage...)}
+	s := &seat{forger: f, chat: append(tipHello(0, noise(32)), tinyMessage()...)}
 	me.opened++
 	switch me.opened % 8 {
 	case 0:
@@ -149,7 +166,7 @@ func (me *raider) play(trick trick) {
 		s.poison()
 		me.seats = slices.Delete(me.seats, at, at+1) // its chat may have a gap now
 	case trickDrip, trickRush:
-		s.chat = append(s.chat, tinyMessage...)
+		s.chat = append(s.chat, tinyMessage()...)
 		s.sendChat(max(len(s.chat)-dripRepeats, 0), len(s.chat))
 	case trickUnfinished:
 		s.leaveUnfinished()
@@ -169,7 +186,9 @@ func (me *raider) play(trick trick) {
 // poison has one step meet a whole window of the shortest messages.
 func (s *seat) poison() {
 	start := len(s.chat)
-	s.chat = append(s.chat, bytes.Repeat(tinyMessage, (limits.InteractiveWindow-start)/len(tinyMessage))...)
+	for range (limits.InteractiveWindow - start) / len(tinyMessage()) {
+		s.chat = append(s.chat, tinyMessage()...)
+	}
 	for from := start + pieceSize; from < len(s.chat); from += pieceSize {
 		for range poisonCopies {
 			s.sendChat(from, min(from+pieceSize, len(s.chat)))
@@ -208,10 +227,12 @@ func (s *seat) abandonEarlier() (frames []byte) {
 	return frames
 }
 
+var endlessOffer = tipOffer(0, make([]byte, sha256.Size))
+
 // crumble adds a byte to four offers that never end, and to all the further chats that there can be, which it has reset.
 func (s *seat) crumble() {
 	s.crumbs = min(s.crumbs+1, mostCrumbs)
-	content := tipOffer(0)[:s.crumbs]
+	content := endlessOffer[:s.crumbs]
 	var frames []byte
 	for number := 1; number < limits.MaxStreams; number++ {
 		id := stream.ID(4 * number)
@@ -232,8 +253,7 @@ func (s *seat) sendEmptyDocuments() {
 	frames := s.abandonEarlier()
 	hash := sha256.Sum256(nil)
 	for range uploadsAtOnce {
-		offer := tipFrame(3, binary.BigEndian.AppendUint32(nil, uint32(s.bulk)), make([]byte, 4), hash[:], []byte("x"))
-		frames = append(frames, piece(bulkStream(s.bulk), 0, offer)...)
+		frames = append(frames, piece(bulkStream(s.bulk), 0, tipOffer(0, hash[:]))...)
 		s.bulk++
 	}
 	s.write(nil, frames)
@@ -247,12 +267,13 @@ func (s *seat) claim() {
 // impose plays the tricks that need a transport which repairs its losses, with the real client.
 func (r *raid) impose(t testnet.T) {
 	proof := noise(32)
+	shard := wick.Shard(mixnet.Rand.IntN(wick.Shards)) // a return to any other would be sent elsewhere
 	var chat, upload *wick.Stream
 	var held *wick.Session
 	begin := func(returning byte) {
 		ctx, cancel := context.WithTimeout(r.ctx, 3*stepTimeout)
 		defer cancel()
-		cfg := wick.Config{Network: r.file, Pacing: wick.Fast, Proxy: wick.NoProxy, Dir: t.TempDir(), Key: [32]byte(noise(32)), DialContext: r.dialMetered, Returning: returning == 1}
+		cfg := wick.Config{Network: r.file, Pacing: wick.Fast, Proxy: wick.NoProxy, Dir: t.TempDir(), Key: [32]byte(noise(32)), DialContext: r.dialMetered, Returning: returning == 1, Shard: &shard}
 		next, err := wick.Dial(ctx, r.Address, cfg)
 		if err != nil {
 			return
@@ -268,7 +289,7 @@ func (r *raid) impose(t testnet.T) {
 			chat.WaitSaved(ctx)
 		}
 	}
-	text := tipText(noise(lanternpost.MaxText))
+	text := noise(lanternpost.MaxText)
 	unsaid := []byte(nil)
 	for r.ctx.Err() == nil {
 		switch trick := r.trick(); {
@@ -279,7 +300,7 @@ func (r *raid) impose(t testnet.T) {
 			unsaid = nil
 		case trick == trickChat:
 			if len(unsaid) == 0 {
-				unsaid = text
+				unsaid = tipText(text)
 			}
 			unsaid = unsaid[writeSome(chat, unsaid):]
 		case trick == trickDocuments && upload == nil:
@@ -310,6 +331,6 @@ func offer(ctx context.Context, held *wick.Session) *wick.Stream {
 		time.Sleep(time.Second)
 		return nil
 	}
-	upload.Write(tipOffer(lanternpost.MaxDocument))
+	upload.Write(tipOffer(lanternpost.MaxDocument, noise(sha256.Size)))
 	return upload
 }
