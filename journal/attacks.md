@@ -75,3 +75,6 @@ and most of the limits are zero, which is also what a run scores in which nothin
 - `siege` would have passed if no hostile source had got in. It must now fill a stock, and three quarters of the budget.
 
 None of these had hidden a leak. Running the attacks in full again did find the door at fault: see [hostile.md](hostile.md).
+
+It happened once more. `siege` writes the tip line's frames by itself, and went on writing version 1 after desks had come to refuse that. Its seats still filled, so it still passed, with no message or document filed.
+It now gives no verdict unless it has left conversations. Only its short form has been run since.
