@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -63,10 +62,9 @@ func (p *process) listenForEditors() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := net.Listen("tcp", p.layout.listenAddress(p.self, deskPort))
-	return tls.NewListener(pacedListener{l}, &tls.Config{
+	return tls.Listen("tcp", p.layout.listenAddress(p.self, deskPort), &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"},
-	}), err
+	})
 }
 
 // runDesk runs the real desk, on its default settings, until ctx ends or the node stops.
@@ -81,20 +79,4 @@ func (p *process) runDesk(ctx context.Context, room *newsroom.Newsroom, listener
 		return nil
 	}
 	return err
-}
-
-// A pacedListener's connections are read only just before each of the store's beats. It is a trial.
-type pacedListener struct{ net.Listener }
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return pacedConn{conn}, err
-}
-
-type pacedConn struct{ net.Conn }
-
-func (c pacedConn) Read(b []byte) (int, error) {
-	beat := when.OnBeat(time.Now(), 60*time.Millisecond)
-	time.Sleep(time.Until(beat) - 20*time.Millisecond)
-	return c.Conn.Read(b)
 }
