@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -90,14 +91,13 @@ type frameQueue struct {
 
 	// These belong to the one goroutine that takes the frames.
 	ctx    context.Context
-	gather func() // returns once they are to leave
 	beat   <-chan time.Time
 	taken  []byte
 	unread []byte
 }
 
-func newFrameQueue(ctx context.Context, gather func()) *frameQueue {
-	return &frameQueue{wake: make(chan struct{}, 1), ctx: ctx, gather: gather, beat: time.Tick(checkIdleAfter)}
+func newFrameQueue(ctx context.Context) *frameQueue {
+	return &frameQueue{wake: make(chan struct{}, 1), ctx: ctx, beat: time.Tick(checkIdleAfter)}
 }
 
 func (f *frameQueue) add(appendFrame func([]byte) []byte) {
@@ -121,7 +121,7 @@ func (f *frameQueue) size() int {
 func (f *frameQueue) take() ([]byte, error) {
 	select {
 	case <-f.wake:
-		f.gather()
+		runtime.Gosched() // whatever else is ready may have a frame too
 	case <-f.beat:
 		f.add(func(b []byte) []byte { return b })
 		<-f.wake

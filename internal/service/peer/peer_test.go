@@ -31,7 +31,7 @@ func serving(t testing.TB, mux *Mux) (_ *Client, address string) {
 // ways returns the ways to a mux: from its own node, and from another.
 func ways(t testing.TB, mux *Mux) map[string]Send {
 	client, address := serving(t, mux)
-	return map[string]Send{"here": mux.Send, "shared": client.Shared(address), "apart": client.Apart(address), "pipelined": client.Pipelined(address, atOnce)}
+	return map[string]Send{"here": mux.Send, "shared": client.Shared(address), "apart": client.Apart(address), "pipelined": client.Pipelined(address)}
 }
 
 func TestErrorsKeepTheirNumbersAndTexts(t *testing.T) {

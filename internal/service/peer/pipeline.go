@@ -29,8 +29,6 @@ const (
 	maxFreight = 4 << 20
 	// A pipeline that has not been used for closeIdleAfter is closed, since its buffers have the last messages.
 	closeIdleAfter = StallTimeout
-	// gatherAnswers lets the answers that one commit releases share a write.
-	gatherAnswers = time.Millisecond
 )
 
 var errFreightDropped = errors.New("too much is waiting to be sent to that node")
@@ -57,20 +55,10 @@ func (mux *Mux) servePipeline(w http.ResponseWriter, req *http.Request) {
 	defer end()
 	a := &answerer{mux: mux, ctx: ctx, running: map[uint64]context.CancelFunc{}}
 	defer a.crew.Dismiss()
-	a.answers = newFrameQueue(ctx, a.gather)
+	a.answers = newFrameQueue(ctx)
 	control.Flush()
 	writer.Go(func() { io.Copy(&streamWriter{w: w}, a.answers) }) // after a failure the caller hears nothing, and hangs up
 	readFrames(stallingBody{req.Body, control}, a.take)
-}
-
-// gather waits only if more answers are to come.
-func (a *answerer) gather() {
-	a.mu.Lock()
-	more := len(a.running) > 0
-	a.mu.Unlock()
-	if more {
-		time.Sleep(gatherAnswers)
-	}
 }
 
 // take serves freight in its order, and each other call on a goroutine of its own.
@@ -156,17 +144,13 @@ type pipeline struct {
 // A lane names a pipeline. Each kind of freight has its own, so that it holds up nothing else.
 type lane struct{ address, freight string }
 
-// A Timetable returns when calls may next leave, given when some last did.
-type Timetable func(left time.Time) time.Time
-
 // Pipelined returns the cheapest way to a node for many small calls. A long call holds up those behind it.
-// All the calls to one address must have the same timetable.
-func (p *Client) Pipelined(address string, next Timetable) Send {
+func (p *Client) Pipelined(address string) Send {
 	return func(ctx context.Context, method string, body []byte) ([]byte, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		a, err := p.pipelineIn(lane{address: address}, next).call(ctx, method, body)
+		a, err := p.pipelineIn(lane{address: address}).call(ctx, method, body)
 		if err == nil && a.code != 0 {
 			return nil, errorFrom(address, a.code, a.body)
 		}
@@ -177,7 +161,7 @@ func (p *Client) Pipelined(address string, next Timetable) Send {
 // Freight returns a way to a node for calls that have no answer, and may be lost. It waits for nothing.
 func (p *Client) Freight(address string) Send {
 	return func(_ context.Context, method string, body []byte) ([]byte, error) {
-		l := p.pipelineIn(lane{address, method}, atOnce)
+		l := p.pipelineIn(lane{address, method})
 		if l.calls.size() > maxFreight {
 			return nil, errFreightDropped
 		}
@@ -186,23 +170,16 @@ func (p *Client) Freight(address string) Send {
 	}
 }
 
-func atOnce(left time.Time) time.Time { return left }
-
 // pipelineIn opens a pipeline, unless the lane has one that works. It does not wait.
-func (p *Client) pipelineIn(name lane, next Timetable) *pipeline {
+func (p *Client) pipelineIn(name lane) *pipeline {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if l := p.pipelines[name]; l != nil && l.ctx.Err() == nil {
 		l.used = true
 		return l
 	}
-	var leave time.Time
-	gather := func() {
-		time.Sleep(time.Until(leave))
-		leave = next(time.Now())
-	}
 	ctx, fail := context.WithCancelCause(p.open)
-	l := &pipeline{ctx: ctx, calls: newFrameQueue(ctx, gather), used: true}
+	l := &pipeline{ctx: ctx, calls: newFrameQueue(ctx), used: true}
 	p.pipelines[name] = l
 	go p.closeIfIdle(name, l, fail)
 	go func() {

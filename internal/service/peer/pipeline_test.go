@@ -73,12 +73,12 @@ func TestAPipelineFailsWithItsNodeAndOpensAgain(t *testing.T) {
 		address = l.Addr().String()
 		server := NewServer(handler, slog.New(slog.DiscardHandler))
 		go server.Serve(client.Secure(l))
-		_, err := echo.Ask(t.Context(), client.Pipelined(address, atOnce), nil)
+		_, err := echo.Ask(t.Context(), client.Pipelined(address), nil)
 		if _, answered := errors.AsType[*Error](err); answered || (err != nil) != (i == 1) {
 			t.Errorf("node %d: %v", i, err)
 		}
 		server.Close()
-		if _, err := echo.Ask(t.Context(), client.Pipelined(address, atOnce), nil); Settled(err) {
+		if _, err := echo.Ask(t.Context(), client.Pipelined(address), nil); Settled(err) {
 			t.Errorf("a node that is gone answered: %v", err)
 		}
 	}
@@ -97,9 +97,9 @@ func TestACallMayTakeLongerThanAStall(t *testing.T) {
 func TestAnIdlePipelineIsClosedAndKeepsNoMessage(t *testing.T) {
 	t.Parallel()
 	client, address := serving(t, echoing())
-	send := client.Pipelined(address, atOnce)
+	send := client.Pipelined(address)
 	must.Get(echo.Ask(t.Context(), send, []byte("a message")))(t)
-	queue := weak.Make(client.pipelineIn(lane{address: address}, atOnce).calls)
+	queue := weak.Make(client.pipelineIn(lane{address: address}).calls)
 	storetest.Eventually(t, "its buffers to be freed", func() bool {
 		time.Sleep(time.Second)
 		runtime.GC()
@@ -140,7 +140,7 @@ func FuzzFrames(f *testing.F) {
 	if got, err := parseRequest(q.append(nil)); err != nil || !reflect.DeepEqual(got, q) {
 		f.Fatalf("%+v, %v", got, err)
 	}
-	queue := newFrameQueue(f.Context(), nil)
+	queue := newFrameQueue(f.Context())
 	queue.add(q.append)
 	queue.add((&response{7, Late, []byte("1 2 3")}).append)
 	f.Add(queue.frames)

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// Under load packets and calls leave for each node so long before each beat, in time to be saved in that beat's group.
-	sendAhead = 10 * time.Millisecond
+	// Under load a batch of packets leaves for each node so long before each beat, in time to be saved in that beat's group.
+	sendAhead = 15 * time.Millisecond
+	// readAhead is time enough to read and unwrap them before that.
+	readAhead = 10 * time.Millisecond
 	// sendTimeout abandons a batch. Its sources will have sent again by then.
 	sendTimeout = time.Second
 	// maxOutbox is a tenth of a second of the heaviest traffic. More is dropped.
@@ -216,7 +218,7 @@ func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method str
 
 // NextPackets returns when packets are best given to Send: just in time to leave for the next beat.
 func (s *Store) NextPackets(now time.Time) time.Time {
-	return s.nextDeparture(now.Add(sendAhead)).Add(-sendAhead)
+	return s.nextDeparture(now.Add(readAhead)).Add(-readAhead)
 }
 
 func (s *Store) nextDeparture(left time.Time) time.Time {
@@ -227,7 +229,7 @@ func (s *Store) pipelined(address string) peer.Send {
 	if s.Level() < peer.PipelineLevel {
 		return s.replica.Peers().Shared(address)
 	}
-	return s.replica.Peers().Pipelined(address, s.nextDeparture)
+	return s.replica.Peers().Pipelined(address)
 }
 
 // freight returns the way to a node for what has no answer, and may be lost.
