@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	newsfiling "example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -111,21 +111,17 @@ func (p *process) acquaint(ctx context.Context, room *newsroom.Newsroom, session
 	if err != nil || id == (lanternpost.ID{}) || p.scenario.Sessions.Unsealed {
 		return acquaintance{ID: id}, err
 	}
-	view, err := room.Look(ctx, id)
+	logs, err := room.Logs(ctx, []newsfiling.From{{ID: id}})
 	if err != nil {
 		return acquaintance{}, err
 	}
-	if hello := view.Introduction; hello.ID != 0 {
+	if hello := logs[0].Summary.Introduction; hello.ID != 0 {
 		return acquaintance{id, sealing.Entry{ID: sealing.EntryID(hello.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: hello.Body}}, nil
 	}
-	if !view.Keyed {
-		return acquaintance{}, nil
-	}
-	history, err := room.History(ctx, id)
-	for _, e := range history {
+	for _, e := range logs[0].Entries {
 		if e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload {
 			return acquaintance{id, e.Travelled()}, nil
 		}
 	}
-	return acquaintance{}, errors.Join(err, errors.New("the conversation has nothing that its source sealed"))
+	return acquaintance{}, nil
 }
