@@ -72,6 +72,8 @@ These are five starts each, in turns, on seven threads of a busy machine. The pe
 On two threads, with no collection below 700 MiB, a start took 3.85 s for 4.08, and 340 MiB more. With `MADV_HUGEPAGE` on the heap beforehand, and more garbage, it took 3.3 s and 240 MiB more.
 That advice cannot be undone without forbidding huge pages, so it was not kept. To halve the start still needs half the records, or another store.
 
+[The daybook](daybook.md) has since brought fewer records.
+
 **The backlog slept.** With 2,500 sessions the last node served 6.5 s after the kill, and the waiting replies left evenly between 6.8 and 7.6 s.
 A call to a shard's owner pauses for longer after each failure, up to 1.5 s. A new owner cut that short, but a node that came back at its address was no new owner.
 And a call that came a moment before the owner knew of its shard began a pause twice as long. Now a new tenure cuts it short, and the pauses begin anew, so a test's call follows within 40 ms.
