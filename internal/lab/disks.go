@@ -54,7 +54,7 @@ func (h *host) format() error {
 func (h *host) recordOutage() {
 	var cut time.Time
 	var names []string
-	sources := h.layout.withRole(scenario.Source)
+	sources := h.layout.sourceProcesses()
 	for _, p := range h.layout.Processes {
 		if h.children[p] == nil {
 			continue

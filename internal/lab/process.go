@@ -95,6 +95,9 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 	case scenario.Archive:
 		return p.runArchive(ctx)
 	case scenario.Source:
+		if p.self.Readers {
+			return p.runReaders(ctx)
+		}
 		return p.runSources(ctx)
 	default:
 		return p.runEditors(ctx)

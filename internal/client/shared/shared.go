@@ -13,6 +13,8 @@ import (
 type Resources struct {
 	Timers    *when.Queue
 	Envelopes *port.Envelopes
+	// NoBallast has a reader skip the work that only makes it as slow as a source. Its gateways could tell by the timing.
+	NoBallast bool
 }
 
 type key struct{}

@@ -37,7 +37,8 @@ type Sample struct {
 	// The most for any one session.
 	HeldMax            int   `json:"held_max,omitempty"`
 	CredentialBytesMax int   `json:"credential_bytes_max,omitempty"`
-	LagMax             int64 `json:"lag_max,omitempty"` // microseconds that a source's timer waited for a processor
+	LagMax             int64 `json:"lag_max,omitempty"`         // microseconds that a source's timer waited for a processor
+	ReadersLagMax      int64 `json:"readers_lag_max,omitempty"` // and a reader's
 }
 
 // A Meter gathers one process's counts, and writes a Sample each second.
@@ -62,6 +63,7 @@ func (m *Meter) Add(s Sample) {
 	c.Readers += s.Readers
 	c.ReadersEnded += s.ReadersEnded
 	c.LagMax = max(c.LagMax, s.LagMax)
+	c.ReadersLagMax = max(c.ReadersLagMax, s.ReadersLagMax)
 	c.HeldMax = max(c.HeldMax, s.HeldMax)
 	c.CredentialBytesMax = max(c.CredentialBytesMax, s.CredentialBytesMax)
 }

@@ -24,6 +24,9 @@ func (j *Judgement) reportReaders(r *Report) {
 	open := 0
 	for _, change := range j.Readers {
 		open += change.Open
+		if change.At <= 0 {
+			r.Readers.AtStart = open
+		}
 		r.Readers.Peak = max(r.Readers.Peak, open)
 		r.Readers.Ended += change.Ended
 	}

@@ -95,7 +95,8 @@ func (b *Blocks) follow(net supply.Network, mailboxes []Mailbox) {
 func (b *Blocks) Next() supply.Number { return b.credentials.next }
 
 // Make returns count blocks, or nil if the budget, the memory or the network does not allow so many.
-func (b *Blocks) Make(now time.Time, count int, probe bool) []sphinx.Block {
+// The first blanks of them are only counted: they have paths and stubs, but no bytes, and must not be sent.
+func (b *Blocks) Make(now time.Time, count, blanks int, probe bool) []sphinx.Block {
 	if !supply.Passable(b.net) || len(b.mailboxes) == 0 || count > b.Allowance(now) {
 		return nil
 	}
@@ -111,13 +112,17 @@ func (b *Blocks) Make(now time.Time, count int, probe bool) []sphinx.Block {
 	for i := range b.budgets {
 		b.budgets[i].used += float64(count)
 	}
-	blocks, stubs, err := b.mint.NewBlocks(specs)
+	blocks, stubs, err := b.mint.NewBlocks(specs[blanks:])
 	if err != nil {
 		return nil
 	}
-	for i, stub := range stubs {
+	for i := range specs {
 		r := &b.routes[len(b.routes)-count+i]
-		r.stub = stub
+		if i < blanks {
+			r.stub = sphinx.Stub(specs[i].Seed[:])
+		} else {
+			r.stub = stubs[i-blanks]
+		}
 		if probe {
 			r.fate = offered
 		}
@@ -125,7 +130,7 @@ func (b *Blocks) Make(now time.Time, count int, probe bool) []sphinx.Block {
 			b.trace.Issued(r.number, &specs[i], b.net.Expiry())
 		}
 	}
-	return blocks
+	return slices.Insert(blocks, 0, make([]sphinx.Block, blanks)...)
 }
 
 // mailboxFor sends each pair of blocks to both gateways, so that a reply's copies do not die with

@@ -447,11 +447,11 @@ func TestWithTwoRelaysInEachLayerBlocksTakeEveryPath(t *testing.T) {
 
 func TestNoBlockIsMadeBeyondTheBudgetOrWithNoGateway(t *testing.T) {
 	p := newPair(64)
-	if p.Blocks.Make(p.now, Budget(0)+1, false) != nil || len(p.Blocks.Make(p.now, Budget(0), false)) != Budget(0) {
+	if p.Blocks.Make(p.now, Budget(0)+1, 0, false) != nil || len(p.Blocks.Make(p.now, Budget(0), 0, false)) != Budget(0) {
 		t.Error("the budget's burst is not what it states")
 	}
 	p.SetNetwork(p.now, p.Blocks.net, nil)
-	if p.Blocks.Make(p.now.Add(time.Minute), 1, false) != nil {
+	if p.Blocks.Make(p.now.Add(time.Minute), 1, 0, false) != nil {
 		t.Error("a block ends nowhere")
 	}
 }
@@ -462,7 +462,7 @@ func TestNoBlockKeepsToOneSite(t *testing.T) {
 	for seed := range 200 {
 		p := newSeededPair(64, seed)
 		p.SetNetwork(start, net, mailboxesAt(0, 1))
-		p.Blocks.Make(start, 16, false)
+		p.Blocks.Make(start, 16, 0, false)
 		for _, spec := range p.specs {
 			paths[[supply.Layers]sphinx.NodeID{spec.Path[0].Ref.Node, spec.Path[1].Ref.Node, spec.Path[2].Ref.Node}]++
 		}

@@ -38,7 +38,7 @@ func witnessed() *witness {
 // fill makes so many blocks, at a pace that the budget allows.
 func (w *witness) fill(count int, probe bool) {
 	w.now = w.now.Add(time.Minute)
-	w.Blocks.Make(w.now, count, probe)
+	w.Blocks.Make(w.now, count, 0, probe)
 }
 
 func TestWhatTheSessionAndTheTraceAreTold(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hpke"
 	"slices"
+	"time"
 
 	"example.org/wick/internal/base/wire"
 	"example.org/wick/internal/protocol/stream"
@@ -23,6 +24,8 @@ const (
 	ticketContext = "wick 1 ticket"
 	// readerSupply is the most blocks that a reader's forward packet really carries. It only counts the others.
 	readerSupply = 8
+	// readerProbe is enough for a probe, whose answer takes no more up to a loss of 63%.
+	readerProbe = 4
 	// Greeting is what a reader writes on its first stream, and is sent back. A source's opening has such an exchange too.
 	Greeting = "\x00"
 	// MaxGreeting is how long a reader may make that. A long first write displaces a block, which shows, so it must match a source's.
@@ -107,10 +110,43 @@ type readerState struct {
 	keys    keys   // in it
 	service *ecdh.PublicKey
 
+	noBallast bool
+	carried   int // the most blocks that the packet in the making is to have
 	// No block below unsent is sent again. A node that takes the session up cannot know what the last one has spent (promise 2).
 	unsent supply.Number
 	// emptiedAt is one more than the number of the last reply before the cell dropped its sources' blocks, or zero.
 	emptiedAt uint64
+}
+
+// carry says how many of the next supply's blocks are to be sent, if the source is a reader. The rest are ballast:
+// they are made only so that its packets leave no sooner than a source's.
+func (s *Source) carry(count int) {
+	if s.reader == nil {
+		return
+	}
+	s.reader.carried = count
+	if s.reader.noBallast {
+		s.supplier.MakeOnly(count)
+	}
+}
+
+// toAnswer returns how many blocks a node may need to answer a reader's supply.
+func (s *Source) toAnswer(kind supply.Kind) int {
+	if kind == supply.Probe && s.net.Loss() <= crowdLoss {
+		return readerProbe
+	}
+	return readerSupply
+}
+
+// knockIsBallast reports that a knock would go as cover. No service can lose a reader, so it needs one only for new keys.
+func (s *Source) knockIsBallast(now time.Time) bool {
+	return s.reader != nil && s.Welcomed() && now.Before(s.rekey.dueAt) && !s.rekey.revoked
+}
+
+// skipKnock counts such a knock's blocks, and does none of its work.
+func (s *Source) skipKnock(now time.Time) {
+	s.carry(0)
+	s.supplier.Issue(now, verdictCopies, knockRoom, supply.Probe)
 }
 
 // readerForward returns a reader's forward packet.
@@ -118,7 +154,7 @@ func (s *Source) readerForward(p *body, frames []byte) []byte {
 	omitted := 0
 	if p.supply != nil {
 		next := p.supply.First + supply.Number(len(p.supply.Blocks))
-		before, last := p.supply.Split(int(min(next-min(s.reader.unsent, next), readerSupply)))
+		before, last := p.supply.Split(int(min(next-min(s.reader.unsent, next), supply.Number(s.reader.carried))))
 		omitted = len(before.Blocks)
 		p.supply = last
 		s.reader.unsent = max(s.reader.unsent, next)
@@ -126,10 +162,10 @@ func (s *Source) readerForward(p *body, frames []byte) []byte {
 	return s.enclose(s.keys.forward.seal(kindForward, s.id, nil, append(p.appendHeader(nil, false), frames...)), omitted)
 }
 
-// readerHello returns a reader's hello. No service can lose a reader, so a knock that wants no new keys goes as cover.
-func (s *Source) readerHello(h *Hello, message []byte) []byte {
+// readerHello returns a reader's hello, or nil for cover.
+func (s *Source) readerHello(now time.Time, h *Hello, message []byte) []byte {
 	s.reader.unsent = h.supply.First + supply.Number(len(h.supply.Blocks))
-	if h.Knock && !h.rekey && !s.rekey.revoked {
+	if s.knockIsBallast(now) {
 		return nil
 	}
 	return s.enclose(message, 0)
@@ -157,7 +193,7 @@ func (s *Source) ticket() []byte {
 		return nil
 	}
 	if r.keys != s.keys || !s.service.Equal(r.service) {
-		t := ticket{s.keys, s.bond, [ed25519.PublicKeySize]byte(s.signerKey()), s.life, s.rekey.revoked}
+		t := ticket{s.keys, s.bond, s.signer, s.life, s.rekey.revoked}
 		r.sealed = t.seal(s.service, s.id)
 		r.keys = s.keys
 		r.service = s.service

@@ -42,6 +42,9 @@ func (s *Supply) Split(count int) (before, last *Supply) {
 	return before, last
 }
 
+// MakeOnly has each supply from now on leave its fresh blocks blank, but for the newest count.
+func (s *Supplier) MakeOnly(count int) { s.made = count }
+
 // LastSnapshot returns the newest snapshot, or an empty one.
 func (s *Supplier) LastSnapshot() Snapshot {
 	if s.snapshot == nil {

@@ -43,7 +43,7 @@ func (*counted) Observe(*Snapshot)                     {}
 func (*counted) Count(_, _ Number) (working, held int) { return 0, 0 }
 func (*counted) Dead() Set                             { return nil }
 func (*counted) Stranded(Number) bool                  { return false }
-func (c *counted) Make(_ time.Time, count int, _ bool) []sphinx.Block {
+func (c *counted) Make(_ time.Time, count, _ int, _ bool) []sphinx.Block {
 	c.next += Number(count)
 	return make([]sphinx.Block, count)
 }

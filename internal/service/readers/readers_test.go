@@ -39,13 +39,15 @@ func newTable(memory int, revocations uint32, send func([]session.Reply, time.Du
 
 func sendNothing([]session.Reply, time.Duration) {}
 
-func newWorld(t testing.TB, seed uint64) *world {
+func newWorld(t testing.TB, seed uint64) *world { return newWorldOf(t, seed, false) }
+
+func newWorldOf(t testing.TB, seed uint64, noBallast bool) *world {
 	w := &world{t: t, spent: map[int]bool{}, says: []byte(session.Greeting)}
 	w.World = sim.New(sim.Newsday(), rand.New(rand.NewPCG(seed, 0)), w)
 	w.loseTable()
 	random := w.NewRand()
 	c := cloak.New(w.Now, cloak.Config{Mint: &w.Mint, Rand: random})
-	w.source = session.NewSource(w.Now, session.SourceConfig{Service: sim.ServiceKey, Blocks: c.Blocks, Pacer: c.Pacer, Rand: random, Reader: true})
+	w.source = session.NewSource(w.Now, session.SourceConfig{Service: sim.ServiceKey, Blocks: c.Blocks, Pacer: c.Pacer, Rand: random, Reader: true, NoBallast: noBallast})
 	c.Cover(w.source)
 	w.SetSource(end{w.source, c, w})
 	return w
@@ -150,6 +152,34 @@ func TestAReaderOutlivesChangesOfKeysAndARevocation(t *testing.T) {
 		w.Publish()
 		w.run(2 * time.Minute)
 		w.checkServed(seed)
+	}
+}
+
+func TestBallastChangesNoPacket(t *testing.T) {
+	for seed := range uint64(20) {
+		live := func(noBallast bool) *world {
+			w := newWorldOf(t, seed, noBallast)
+			w.RotateKeys()
+			for _, lost := range []int{10, 45} {
+				w.run(20 * time.Minute)
+				w.Crash(1, w.Rand.Perm(w.Relays)[:lost], time.Second, time.Minute)
+				w.Crash(sim.GatewayTier, []int{w.Own[0].Place}, time.Second, 25*time.Second)
+				w.loseTable()
+			}
+			w.run(20 * time.Minute)
+			w.checkServed(seed)
+			return w
+		}
+		with := live(false)
+		without := live(true)
+		alike := func(a, b arrival) bool { return a.at.Equal(b.at) && len(a.message) == len(b.message) }
+		if !slices.EqualFunc(with.heard, without.heard, alike) || len(with.spent) != len(without.spent) {
+			t.Errorf("seed %d: %d packets and %d replies with ballast differ from %d and %d without", seed, len(with.heard), len(with.spent), len(without.heard), len(without.spent))
+		}
+		made := len(without.Mint.Specs)
+		if all := len(with.Mint.Specs); made > all*2/3 {
+			t.Errorf("seed %d: %d blocks of %d were made all the same", seed, made, all)
+		}
 	}
 }
 
