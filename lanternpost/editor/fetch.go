@@ -107,11 +107,15 @@ func (p *Program) catchUp(ctx context.Context, id lanternpost.ID) error {
 
 // refresh has the next list show what this editor has just done. If it fails, the desks' changes bring the same.
 func (p *Program) refresh(ctx context.Context, ids ...lanternpost.ID) {
-	ctx, cancel := context.WithTimeout(ctx, 2*lagAllowed)
-	defer cancel()
+	if p.keyring.Load().checkReader(p.me.Identity()) != nil {
+		return
+	}
 	for some := range slices.Chunk(ids, filing.MaxLogs) {
-		if p.keyring.Load().checkReader(p.me.Identity()) == nil {
-			p.fetch(ctx, some, make([]outcome, len(some)))
+		limited, cancel := context.WithTimeout(ctx, 2*lagAllowed)
+		err := p.fetch(limited, some, make([]outcome, len(some)))
+		cancel()
+		if err != nil {
+			return
 		}
 	}
 }

@@ -81,10 +81,10 @@ func (n *Newsroom) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log
 	logs := make([]filing.Log, len(wanted))
 	var spent atomic.Int64
 	var g errgroup.Group
-	g.SetLimit(logsAtOnce)
+	readers := make(chan struct{}, logsAtOnce)
 	for i, from := range wanted {
 		g.Go(func() error {
-			log, err := n.logOf(reading, from, &spent)
+			log, err := n.logOf(reading, from, &spent, readers)
 			if err != nil {
 				gone := errors.Is(err, ErrNotFound)
 				log = filing.Log{Gone: gone, Silent: !gone, Summary: Summary{ID: from.ID}}
@@ -97,11 +97,14 @@ func (n *Newsroom) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log
 	return logs, ctx.Err()
 }
 
-func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.Int64) (log filing.Log, err error) {
+// logOf takes a place among the readers only once it has the head. Another cell's head waits for a commit, which all should share.
+func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.Int64, readers chan struct{}) (log filing.Log, err error) {
 	box, h, err := n.headFor(ctx, from.ID)
 	if err != nil {
 		return log, err
 	}
+	readers <- struct{}{}
+	defer func() { <-readers }()
 	log = filing.Log{Summary: h.Shown(), Stamp: h.Stamp()}
 	if from.Position > 0 && h.Count[lanternpost.Upload] > 0 {
 		log.Documents, err = n.documentsBefore(ctx, box, from.Position)
