@@ -37,7 +37,44 @@ These came from use: a newsroom of 085e5acd, upgraded, sealed, backed up and res
 | Search without a team's earlier keys. | "Nothing here has all of those words." | The page also says in how many conversations it could not look. |
 | Restore a restricted conversation. | Each entry from before the restriction was marked in red. | They keep their marks from before. |
 | Start on an index that is cut short or overwritten. | A bus error, or a panic. | It says which file to delete. |
+| Mark as read with a `length`, after a restriction. | Each `audience` entry and share counted as a new message. | They do not. |
 | Paste a name with a byte-order mark. | No such editor. | It is the same name. |
 | Press *Try again* on a plain reply. | The form had lost `plain`. | It keeps that. |
 
 A conversation's nickname changes when its old source first comes with a key. Showing the desk's nickname beside the new one was tried, and an existing test rightly refused it: a desk chooses that name.
+
+## A flood, in two cells
+
+Real processes on three cores of a busy machine: a network, two cells of one desk each, and two editors' programs. 5,000 sources each sent 120 words, 100 at a time, in 110 s.
+Meanwhile one program was killed twice and one desk once, and a script sent 65 replies. Both programs then listed all 5,000 once, and found the 65. Delivery of those replies was not checked.
+
+| the median of nine, with 5,000 conversations | |
+| --- | --- |
+| the inbox | 8 ms |
+| a conversation | 60 ms |
+| a search: for a word in none, a phrase in none, a word in all | 58, 62 and 60 ms |
+
+Clearing the flood's 4,500 by phrase went wrong: four rounds of *All that match* said that they had marked 7,041. The program had 2 s to fetch what it had just changed, so each round picked some of the last again.
+And fetching was slow, since each conversation of the other cell waited for a commit there, 16 at a time. The benchmarks have one cell, and so had not shown it.
+
+| | before | after |
+| --- | --- | --- |
+| a first start, until it has caught up, in two runs | 11.9 and 11.3 s | 5.8 and 5.7 s, with all of a call's heads asked for at once |
+| rounds to clear the flood | 4, in 11.8 s | 3, in 5.8 s, with that and 2 s for each call |
+
+What is left is mostly CPU: 1 ms for each conversation at the desks, and 0.6 ms in the program. Between distant cells each conversation still costs round trips, 16 at a time. Sending a whole call on to its cell would end that, and was not built.
+100,000 conversations were not tried through real processes.
+
+## What held
+
+A second program on one folder, a killed program, a limit on the index's size, a desk that is down, and keys and codes with spaces or capitals each worked, or named the cause.
+So did searches in Arabic and Chinese, exports, a return on a new device, a withheld history with a chosen journalist, and a restore.
+`TestAScriptGetsWhatAnUnsealedDeskGives` sends the same 52 requests to a program and to an unsealed desk, and the answers agree.
+
+By reading alone: no desk's markup, link or redirect reaches a page, and `remote` checks roles and restrictions where the pages do. No new way to find a source was seen.
+
+## What is left
+
+- The limits in [sealing.md](../docs/sealing.md#limits) gained three: a new index believes a rival audience, the safe remembers nothing, and a desk can stop a program.
+- An export through the program has up to two "downloaded" lines in the audit log for each document. At an unsealed desk it has none.
+- A restricted conversation from before sealing gets a new ID when it is voided, and so is taken for a copy until its audience is set again.

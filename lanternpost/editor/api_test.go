@@ -1,0 +1,110 @@
+package editor
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+)
+
+// script has a request on each line. C is a conversation, V its first version, and LONG a text that is too long.
+const script = `GET C
+GET C?from=1
+GET C?from=9
+GET C?from=-1
+GET /api/conversations/00000000000000000000000000000001
+POST /api/conversations/00000000000000000000000000000001/messages {"id":"a","text":"x"}
+GET /api/conversations?view=other
+GET /api/conversations?after=x
+POST C/messages {"id":"n","text":"a note","note":true}
+POST C/messages {"id":"n","text":"a note","note":true}
+POST C/messages {"id":"n","text":"a note"}
+POST C/messages {"id":"n","text":"another","note":true}
+POST C/messages {"text":"no id"}
+POST C/messages {"id":"LONG","text":"x"}
+POST C/messages {"id":"e","text":" "}
+POST C/messages {"id":"e","text":"LONG"}
+POST C/batch {"messages":[]}
+POST C/batch {"messages":[{"id":"a","text":"one"},{"id":"a","text":"one"},{"id":"b","text":"two"}]}
+POST C/batch {"messages":[{"id":"c","text":"three"},{"id":"a","text":"other"},{"id":"d","text":"never"}]}
+POST C/batch {"messages":[{"id":"a","text":"one"},{"id":"f","text":"four\u0000\u200b"}]}
+POST C/answering
+PATCH C {}
+PATCH C {"read":true,"length":1}
+GET C
+PATCH C?version=V {"label":"Harbour","assignee":"mara"}
+PATCH C?version=V {"label":"Harbour","assignee":"mara"}
+PATCH C?version=V {"spam":true}
+PATCH C?version=V {"editors":["mara"]}
+PATCH C?version=x {"spam":true}
+PATCH C {"assignee":"nobody"}
+PATCH C {"editors":["nobody"]}
+POST C/messages?version=V {"id":"g","text":"five"}
+GET C/documents/0
+GET C/documents/99
+DELETE C/documents/0
+DELETE C/documents/1
+DELETE C/documents/1
+GET C/documents/1
+PATCH C {"read":true}
+GET C
+PATCH C {"editors":[" Mara"],"unlabel":"harbour"}
+PATCH C {"editors":["mara","mara"]}
+PATCH C?version=V {"editors":["mara"]}
+POST /api/survey {"since":"2020-01-02T00:00:00Z","until":"2020-01-01T00:00:00Z"}
+POST /api/purge {"since":"2020-01-01T00:00:00Z","until":"2020-01-02T00:00:00Z"}
+DELETE C?version=V
+DELETE C
+DELETE C
+GET C
+GET C/export
+POST /api/logout
+GET /api/conversations`
+
+// incidental is what differs between any two newsrooms, and what the program adds if all is well.
+var incidental = regexp.MustCompile(`,?"(id":"[0-9a-f]{32}|seal":"verified|(nickname|opened|active|version|heard|time|delivery|sha256|fingerprint|error)":"(\\.|[^"])*)"`)
+
+func (l *laptop) runScript() (answers []string) {
+	s := l.tip(0, "a tip")
+	must.Get(s.Upload(l.t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(l.t)
+	l.say(s)
+	version := regexp.MustCompile(`"version":"(.*?)"`).FindSubmatch(l.call(200, "GET", path(s), nil))[1]
+	fill := strings.NewReplacer(" C", " "+path(s), "=V", "="+string(version), "LONG", strings.Repeat("x", lanternpost.MaxText+1))
+	for line := range strings.SplitSeq(script, "\n") {
+		parts := strings.SplitN(fill.Replace(line)+" ", " ", 3)
+		status, answer, err := l.try(parts[0], parts[1], []byte(parts[2]))
+		answers = append(answers, fmt.Sprintf("%s: %d %s %v", line, status, incidental.ReplaceAll(answer, nil), err))
+	}
+	return answers
+}
+
+func TestAScriptGetsWhatAnUnsealedDeskGives(t *testing.T) {
+	_, mara := sealed(t)
+	w := unsealed(t)
+	w.Seal()
+	w.startDesk()
+	direct := w.laptop("mara").join()
+	direct.api = w.url
+	got := mara.runScript()
+	for i, want := range direct.runScript() {
+		if got[i] != want {
+			t.Errorf("the program and the desk differ:\n%s\n%s", got[i], want)
+		}
+	}
+}
+
+func TestARestrictionIsNotUnread(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "one", "two")
+	mara.restrict(s, "mara")
+	mara.restrict(s)
+	w.say(s, "three")
+	mara.restrict(s, "mara")
+	mara.call(204, "PATCH", path(s), object{"read": true, "length": 2})
+	if got := string(mara.call(200, "GET", path(s), nil)); !strings.Contains(got, `"unread":1,`) {
+		t.Errorf("one message came after that length: %.200s", got)
+	}
+}
