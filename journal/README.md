@@ -114,6 +114,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [end-to-end](end-to-end.md): how messages are sealed: each entry opens by itself, the keys come in the view, and editors hold theirs in a program.
 - [editors-program](editors-program.md): why its search scans an encrypted file, why a reply names how much its writer knew, and what the safe believes.
 - [sealed-newsroom](sealed-newsroom.md): the desk masks sources' wraps as it files them, tells editors' programs only what has changed, and seals what was stored by changing a conversation's key.
+- [sealing-attacked](sealing-attacked.md): what a hostile desk and a shut-out editor got from the editors' program, what an honest newsroom lost, and a flood in two cells.
 - [other-inputs](other-inputs.md): new cases of the same kinds, tried by a second reader; what broke, what held, and what is left.
 - [what-a-source-means](what-a-source-means.md): one form for a screen and a conversation; what is held back; when a pipe has fetched its replies; what was not mended.
 - [deleting](deleting.md): overwriting in place beat shredding keys, and leaves nothing after six minutes; its cost was measured only on a busy machine.
