@@ -3,7 +3,7 @@
 ## The problem
 
 Relays and gateways were to take 0.70 of 085e5acd's cores, and [a packet's cost](hops-floor.md) has no large part left to save. A packet that is not sent spares five nodes and a source.
-**We saved 7% of the packets, so that aim is missed.**
+**We saved 7% of the packets, which about pays for what sealing and the tip line's welcome had added. So that aim is missed.**
 
 All figures are from the simulation unless they say otherwise. a92c0550 has the census, and the patches that lost.
 
@@ -49,7 +49,14 @@ Together, for 6,000 or 8,000 sessions, with the same messages before and after:
 | `sixteen` | 2,652 became 2,430 | 6.20, 6.11 | 5.96, 6.13 |
 | 20% lost at each hop | 2,410 became 2,140 | 2.52, 2.44 | 2.29, 2.38 |
 
-An opening with no greeting now looks more like one with. So the attack on readers needs far more sessions for its control to see that a greeting is missing.
+On real nodes, 085e5acd ran beside e4c1bf9f, which seals: `newsday` at a scale of 0.06, on 20 relays, without IFMA, seed 7102, once.
+
+| | sources' packets | replies | blocks made | relays' cores | gateways' | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 085e5acd | 112,598 | 42,597 | 620,341 | 0.280 | 0.059 | 1.92 s |
+| e4c1bf9f | 108,840 | 43,266 | 501,392 | 0.277 | 0.058 | 1.93 |
+
+An opening with no greeting now looks more like one with. So the control in the attack on readers fell from an AUC of 0.85 to 0.65, and now has five to thirteen times the sessions.
 
 **Editions.** In a real run, `newsday`'s five silent relays ended their probations in four editions, each of which goes to every link. They now wait for each other. In the authorities' simulation six returned in
 one or two views on 59 seeds of 60, and in five on the other. Their evictions still take four editions, since to wait there loses packets.

@@ -58,7 +58,8 @@ In the simulation, one seed each. Receipts are for 4,000 sessions.
 | the reserve stays at 12 blocks | 1.41 | 9.1 | not measured |
 
 Five copies at once in a burst, a slower trickle, extra copies from a leaner stock, and no early receipt for a full supply each gained nothing.
-`deep-stock` at a tenth, for 90 s, gave 1.56 s on 8.75 blocks (seed 301).
+`deep-stock` at a tenth, for 90 s, gave 1.56 s on 8.75 blocks (seed 301). At c5526bf9, for 180 s, it gave **2.01 s** on 9.2 (seed 7101): the desks stood still for 4 s on a shared machine.
+Without those ten seconds it was 1.53 s. Its replies were within 0.5% of their limit, before [a later saving](fewer-packets.md#kept) of 2.6%.
 
 ## The default
 
