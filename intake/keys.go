@@ -37,6 +37,11 @@ func statePrefix(id wick.SessionID) string {
 	return shardPrefix(store.ShardOf(id[:])) + id.String() + "/"
 }
 
+func sessionOfState(shard int, key string) (wick.SessionID, error) {
+	digits := strings.TrimPrefix(key, shardPrefix(shard))
+	return wick.ParseSessionID(digits[:min(idDigits, len(digits))])
+}
+
 func tombKey(id wick.SessionID) string    { return tombSpace + id.String() }
 func holderKey(box wick.SessionID) string { return holderSpace + box.String() }
 func boxKey(id wick.SessionID) string     { return boxSpace + id.String() }

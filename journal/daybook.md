@@ -60,6 +60,28 @@ Two quarter-size lines of 1,500 sessions ran side by side on the same five cores
 
 In the lab a packet's link delay now mostly passes while it waits in the socket. That flatters a source's wait by some 20 ms, and does not touch a reply's.
 
+## At full size
+
+One run each, in turn, with seed 3103, on a machine without IFMA. The later build also seals replies and has the other changes of the day, and it still held calls for the beat.
+
+| | 085e5acd | efeade1a |
+| --- | --- | --- |
+| `newsday`: cores of the intake; of the network | 2.11; 5.77 | 1.88; 5.59 |
+| a reply's median; 99th percentile, in seconds | 0.889; 1.92 | 0.951; **2.01** |
+| `blackout`: a reply's 99th percentile; longest | | **7.85; 17.4** |
+
+Those in bold miss their limits. That start read 203,000 keys in 0.67 s, and etcd took 1.21 s.
+An heir now loads first the sessions that have chunks in its daybook, since a lost reply is repeated only from memory and loading all takes some seconds. That this caused the longest wait is a guess.
+
+**What the beat costs a reply.** One line of 2,800 sessions, with 0.7 of the chat, changed its setting every 3 s:
+
+| | mean from the editor to a spent block, ms | the intake's CPU |
+| --- | --- | --- |
+| as it is | 40 | 1 |
+| a beat of 40 ms | 31 | 1.09 |
+| the mixer reads at once | 40 | 1.02 |
+| the leader does not gather | 41 | 1.02 |
+
 ## What failed
 
 - **One thread for a calm node,** in place of two: 0.618 against 0.613. We did not check for how long it stayed at one.

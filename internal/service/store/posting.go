@@ -28,6 +28,9 @@ func (k *keeper) openBooks(tab *table) (books [Shards]*daybook.Book, err error) 
 	return daybook.Open(k.tenure.store.pagerAt(tab.revision), gained)
 }
 
+// Recent returns most of the shard's keys that were lazily set in the last seconds, but for those that pack.
+func (sh *Shard) Recent() []string { return sh.book.Recent() }
+
 func (s *Store) pagerAt(revision int64) daybook.Pager {
 	return func(prefix, after string, limit int) ([]Entry, error) {
 		return s.replica.RangeAt(revision, prefix, after, limit)

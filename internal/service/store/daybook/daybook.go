@@ -107,6 +107,19 @@ func (b *Book) Get(key string) []byte {
 	return nil
 }
 
+// Recent returns the keys that have a saved note which no sheet could have. So they were set since the last posting.
+func (b *Book) Recent() (keys []string) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	b.saved.Ascend(func(n *note) bool {
+		if !n.packs {
+			keys = append(keys, n.key)
+		}
+		return true
+	})
+	return keys
+}
+
 // A Pager reads the entries that start with prefix and sort later than after: at most limit, unless that is zero.
 type Pager func(prefix, after string, limit int) ([]replica.Entry, error)
 
