@@ -9,6 +9,7 @@ import (
 	"time"
 
 	protocol "example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/daybook"
 	"example.org/wick/internal/service/store/replica"
@@ -233,7 +234,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	k.countTakeovers(tab)
 	k.observe(tab, tick)
 	k.noteGone(k.tenure.store.replica.Gone)
-	k.tenure.store.checkup.with(k.noteExcused)
+	k.tenure.store.checkup.with(func(m *health.Machine) { k.noteExcused(tab, m) })
 	books, err := k.openBooks(tab)
 	if err != nil {
 		k.tenure.store.cfg.Log.Warn("cannot read what the shards' last owners saved", "why", err)

@@ -18,9 +18,10 @@ func (k *keeper) noteGone(isGone func(address string) bool) {
 	}
 }
 
-func (k *keeper) noteExcused(m *health.Machine) {
+// noteExcused also excuses a node that has withdrawn and owns nothing. With no tenure it would pass no packet or call on.
+func (k *keeper) noteExcused(tab *table, m *health.Machine) {
 	for name, f := range k.fences {
-		f.excused = m.Excuses(addressOf(name))
+		f.excused = m.Excuses(addressOf(name)) || !tab.mayOwn(name) && !slices.Contains(tab.owners[:], name)
 	}
 }
 

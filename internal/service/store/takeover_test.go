@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/health"
 )
 
 func TestWhichTenuresAreEnded(t *testing.T) {
@@ -41,6 +42,17 @@ func TestWhichTenuresAreEnded(t *testing.T) {
 	check([]string{"dead"}, "dead/1")
 	slow.since = time.Now().Add(-excusedFor)
 	check(nil, "slow/1")
+}
+
+func TestANodeThatHasWithdrawnIsExcusedOnceItOwnsNothing(t *testing.T) {
+	tab := &table{fences: map[string]int64{"self/1": 1, "done/1": 1, "owner/1": 1}, withdrawn: map[string]bool{"done/1": true, "owner/1": true}}
+	tab.owners[0] = "owner/1"
+	k := &keeper{tenure: &tenure{name: "self/1"}}
+	k.observe(tab, false)
+	k.noteExcused(tab, health.New("self"))
+	if !k.fences["done/1"].excused || k.fences["owner/1"].excused {
+		t.Errorf("they stand as %+v and %+v", k.fences["done/1"], k.fences["owner/1"])
+	}
 }
 
 func TestNoShardIsHandedToANodeThatHasYetToEndItsEarlierTenure(t *testing.T) {
