@@ -43,6 +43,8 @@ These came from use: a newsroom of 085e5acd, upgraded, sealed, backed up and res
 
 A conversation's nickname changes when its old source first comes with a key. Showing the desk's nickname beside the new one was tried, and an existing test rightly refused it: a desk chooses that name.
 
+`TestReplacingTheEnrolmentAndRecoveryKeys` failed once under the race detector: list 2 came before the new masthead. By reading, a renewal that had waited behind a person's change then made a second list. It now looks again. The failure was not reproduced.
+
 ## A flood, in two cells
 
 Real processes on three cores of a busy machine: a network, two cells of one desk each, and two editors' programs. 5,000 sources each sent 120 words, 100 at a time, in 110 s.
@@ -62,12 +64,14 @@ And fetching was slow, since each conversation of the other cell waited for a co
 | a first start, until it has caught up, in two runs | 11.9 and 11.3 s | 5.8 and 5.7 s, with all of a call's heads asked for at once |
 | rounds to clear the flood | 4, in 11.8 s | 3, in 5.8 s, with that and 2 s for each call |
 
+The whole run was made again after the last mend. Both programs had all 5,000, and the 64 replies that were confirmed; one more got a 503. Catching up took 5.2 s.
+
 What is left is mostly CPU: 1 ms for each conversation at the desks, and 0.6 ms in the program. Between distant cells each conversation still costs round trips, 16 at a time. Sending a whole call on to its cell would end that, and was not built.
 100,000 conversations were not tried through real processes.
 
 ## What held
 
-A second program on one folder, a killed program, a limit on the index's size, a desk that is down, and keys and codes with spaces or capitals each worked, or named the cause.
+A wrong passphrase, a second program on one folder, a killed program, a limit on the index's size, a desk that is down, and keys and codes with spaces or capitals each worked, or named the cause.
 So did searches in Arabic and Chinese, exports, a return on a new device, a withheld history with a chosen journalist, and a restore.
 `TestAScriptGetsWhatAnUnsealedDeskGives` sends the same 52 requests to a program and to an unsealed desk, and the answers agree.
 

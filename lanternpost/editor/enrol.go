@@ -345,7 +345,12 @@ func (p *Program) tendList(ctx context.Context, store filing.KeyStore) error {
 	if err == nil && own.Expires.Sub(k.Began) > sealing.ListLife-renewEvery && s.Own.Recovery == k.Recovery {
 		return nil
 	}
-	_, err = p.issue(ctx, func() (*revision, error) { return p.latest(store) })
+	_, err = p.issue(ctx, func() (*revision, error) {
+		if p.folder.secrets().Own.Serial != s.Own.Serial {
+			return nil, errBusy // a person has just made one, so look again
+		}
+		return p.latest(store)
+	})
 	if err == errNeedsRestart {
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 var (
 	ErrNoList          = errors.New("the newsroom's key list has expired or has not arrived: have the administrator who enrols editors start their program")
 	ErrNoSource        = errors.New("this source's key has not arrived, or is sealed to a key that you do not have: wait for the source, or ask a colleague for the team's earlier keys")
-	ErrNotAdmitted     = errors.New("your key is not among those that have this conversation: ask an editor who has it to add you")
+	ErrNotAdmitted     = errors.New("your key is not among those that have this conversation: ask an editor who has it to add you, or if there is none, ask the safe")
 	ErrAudienceMissing = errors.New("a change of who may read this conversation is missing: set who may read it again before you write")
 )
 
