@@ -90,3 +90,17 @@ func TestANodeThatOnlyRestsDoesNotWithdrawAgain(t *testing.T) {
 		w.expect(sick.withdrawals == 1, "its shards have moved once")
 	})
 }
+
+func TestOnlyANodeThatHasWithdrawnForSlownessHasItsShardsTaken(t *testing.T) {
+	eachWorld(t, func(w *world, judge, sick *node) {
+		sick.troubles = []Kind{StaleView}
+		w.pass(5 * time.Second)
+		w.expect(sick.withdrawn && !judge.TooSlow(sick.address), "it can hand them over itself")
+		sick.sync = 200 * time.Millisecond
+		w.pass(3 * time.Second)
+		w.expect(judge.TooSlow(sick.address) && !sick.TooSlow(judge.address), "they are to be taken")
+		sick.mend()
+		w.pass(3 * time.Second)
+		w.expect(!judge.TooSlow(sick.address), "that has ended")
+	})
+}

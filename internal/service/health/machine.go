@@ -56,6 +56,7 @@ type Vitals struct {
 	Hears    []string      // the nodes that it knows to be running
 	Farthest time.Duration `json:",omitempty"` // see distance
 	Wait     time.Duration `json:",omitempty"` // of late: see leastBehind
+	TooSlow  bool          `json:",omitempty"` // see [Machine.TooSlow]
 }
 
 // A Machine is one node's judgement of itself. It is not safe for concurrent use.
@@ -150,7 +151,17 @@ func (m *Machine) own() Set { return m.current | m.held() }
 
 // Vitals returns what to tell the other nodes.
 func (m *Machine) Vitals() Vitals {
-	return Vitals{Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest, Wait: m.delay.lately}
+	return Vitals{
+		Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest,
+		Wait: m.delay.lately, TooSlow: m.Withdrawn() && m.delay.slower.on,
+	}
+}
+
+// TooSlow reports whether another node has withdrawn for being slow, and this one has not withdrawn. That node would
+// need seconds to hand its shards over, so they are to be taken.
+func (m *Machine) TooSlow(address string) bool {
+	p := m.peers.at(address)
+	return p != nil && p.tells() && p.vitals.TooSlow && !m.Withdrawn()
 }
 
 // Withdrawn reports whether the node is to have no shards. That is never so of the one that is best off.

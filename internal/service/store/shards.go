@@ -161,6 +161,7 @@ type fence struct {
 	missed  bool // a majority does not hear it now
 	gone    bool // it was heard, and is missed
 	excused bool // see [health.Machine.Excuses]
+	tooSlow bool // see [health.Machine.TooSlow]
 }
 
 // A table is who is alive and who owns what, at one revision.
@@ -185,13 +186,33 @@ func (k *keeper) serve(parent context.Context) error {
 	wg.Go(func() { s.keepSweeping(ctx) })
 	err := k.tenure.run(ctx, cancel)
 	wg.Wait()
-	s.publish(new(routes))
+	s.publish(s.routesAfter(err))
 
 	// If this fails, the fence's silence has the same effect.
 	farewell, cancel := context.WithTimeout(s.ctx, beatEvery)
 	defer cancel()
 	s.replica.Write(farewell, deleteOp(k.tenure.fence()))
 	return err
+}
+
+// routesAfter returns the routes to use until the next tenure. If the others ended the last, they have the shards, and a slow node may need seconds to begin again.
+func (s *Store) routesAfter(end error) *routes {
+	if end != errFenced {
+		return new(routes)
+	}
+	tab, _ := s.readTable() // after an error it is empty
+	return tab.routesFrom(s.cfg.Address)
+}
+
+// routesFrom returns a node's routes to the others.
+func (tab *table) routesFrom(own string) *routes {
+	r := &routes{owners: tab.owners}
+	for i, owner := range tab.owners {
+		if address := addressOf(owner); address != own {
+			r.remote[i] = address
+		}
+	}
+	return r
 }
 
 // watch runs a round on every tick, and as soon as a shard has moved.
@@ -234,7 +255,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	k.countTakeovers(tab)
 	k.observe(tab, tick)
 	k.noteGone(k.tenure.store.replica.Gone)
-	k.tenure.store.checkup.with(func(m *health.Machine) { k.noteExcused(tab, m) })
+	k.tenure.store.checkup.with(func(m *health.Machine) { k.noteHealth(tab, m) })
 	books, err := k.openBooks(tab)
 	if err != nil {
 		k.tenure.store.cfg.Log.Warn("cannot read what the shards' last owners saved", "why", err)
@@ -319,7 +340,8 @@ func (k *keeper) observe(tab *table, tick bool) {
 // follow opens the shards that have become ours, and publishes the routes.
 func (k *keeper) follow(ctx context.Context, tab *table, books [Shards]*daybook.Book) {
 	s := k.tenure.store
-	r := &routes{handler: k.handler, owners: tab.owners}
+	r := tab.routesFrom(s.cfg.Address)
+	r.handler = k.handler
 	gained := 0
 	for i, owner := range tab.owners {
 		if owner == k.tenure.name && k.owned[i] != nil {
@@ -332,9 +354,6 @@ func (k *keeper) follow(ctx context.Context, tab *table, books [Shards]*daybook.
 			k.tenure.shards[i].Store(sh)
 			k.handler.Own(sh)
 			gained++
-		}
-		if address := addressOf(owner); address != s.cfg.Address {
-			r.remote[i] = address
 		}
 	}
 	r.local = k.owned

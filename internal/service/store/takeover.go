@@ -18,10 +18,12 @@ func (k *keeper) noteGone(isGone func(address string) bool) {
 	}
 }
 
-// noteExcused also excuses a node that has withdrawn and owns nothing. With no tenure it would pass no packet or call on.
-func (k *keeper) noteExcused(tab *table, m *health.Machine) {
+// noteHealth does the same for the checkup's. A node that has withdrawn and owns nothing has no reason to lose its tenure.
+func (k *keeper) noteHealth(tab *table, m *health.Machine) {
 	for name, f := range k.fences {
-		f.excused = m.Excuses(addressOf(name)) || !tab.mayOwn(name) && !slices.Contains(tab.owners[:], name)
+		owns := slices.Contains(tab.owners[:], name)
+		f.excused = m.Excuses(addressOf(name)) || !tab.mayOwn(name) && !owns
+		f.tooSlow = owns && m.TooSlow(addressOf(name))
 	}
 }
 
@@ -38,7 +40,7 @@ func (k *keeper) patience(f *fence) time.Duration {
 func (k *keeper) silent() (names []string) {
 	for name, f := range k.fences {
 		stuck := f.rounds >= deadRounds && time.Since(f.since) >= k.patience(f)
-		if (f.gone || stuck) && addressOf(name) != k.tenure.store.cfg.Address {
+		if (f.gone || stuck || f.tooSlow) && addressOf(name) != k.tenure.store.cfg.Address {
 			names = append(names, name)
 		}
 	}
@@ -81,7 +83,7 @@ func (k *keeper) countTakeovers(tab *table) {
 			f := k.fences[name]
 			s.takeovers.Add(1)
 			s.cfg.Log.Warn("taking over the shards of a silent node",
-				"node", addressOf(name), "gone", f.gone, "last_commit_ago", time.Since(f.since).Round(time.Millisecond))
+				"node", addressOf(name), "gone", f.gone, "too_slow", f.tooSlow, "last_commit_ago", time.Since(f.since).Round(time.Millisecond))
 		}
 	}
 }

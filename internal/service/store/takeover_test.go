@@ -42,6 +42,10 @@ func TestWhichTenuresAreEnded(t *testing.T) {
 	check([]string{"dead"}, "dead/1")
 	slow.since = time.Now().Add(-excusedFor)
 	check(nil, "slow/1")
+
+	slow.since = time.Now()
+	slow.tooSlow = true
+	check(nil, "slow/1")
 }
 
 func TestANodeThatHasWithdrawnIsExcusedOnceItOwnsNothing(t *testing.T) {
@@ -49,7 +53,7 @@ func TestANodeThatHasWithdrawnIsExcusedOnceItOwnsNothing(t *testing.T) {
 	tab.owners[0] = "owner/1"
 	k := &keeper{tenure: &tenure{name: "self/1"}}
 	k.observe(tab, false)
-	k.noteExcused(tab, health.New("self"))
+	k.noteHealth(tab, health.New("self"))
 	if !k.fences["done/1"].excused || k.fences["owner/1"].excused {
 		t.Errorf("they stand as %+v and %+v", k.fences["done/1"], k.fences["owner/1"])
 	}
