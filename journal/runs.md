@@ -400,8 +400,10 @@ An earlier run (e71ba26) stood still for ten seconds after the surge. [One sync 
 | 68d5824b | `newsday` | 74001 | 2.49 | 5.9 | 6.3 | 3 | 448 |
 | | `deep-stock`, before its extra copies | 74003 | 1.86 | 7.9 | 6.5 | 3 | 78 |
 | | `big-cell` | 74005 | never: 125,014 undelivered | | 10.4 | 3 | 136 |
+| 945905a9 with 00d2218f | `big-cell` | 3201 | never: 193,740 undelivered | | 12.4 | 3 | 168 |
+| baabcd7b | [`big-cell`](starved-desks.md#big-cell) | 3202 | never: 93,214 undelivered | | 11.1 | 3 | 63 |
 
-In the first seven, the warm-up's openings left a backlog that spoiled the first 15 to 90 s. Two runs never recovered. [Many sources](many-sources.md) has the feedbacks that were found. No run here has their mends.
+In the first seven, the warm-up's openings left a backlog that spoiled the first 15 to 90 s. Two runs never recovered. [Many sources](many-sources.md) has the feedbacks that were found. Only the last two runs have their mends.
 In `big-cell` the sources took 19.6 cores and made 68 million blocks, and the desks confirmed under half the replies.
 
 These replace three earlier rows. On machine B, in turn, `worst-minute` had a p99 of 1.92, 8.56 and 1.91 s at d0dd0ee (the second on a starved host), and 4.86, 4.62 and 5.04 at 6dc7c98.

@@ -74,6 +74,19 @@ These are three seeds each, with 500 sessions on two threads of a busy machine, 
 Only the time of the withdrawal is beyond the noise. It has not been run at full size.
 A least wait of 1 s flapped: in the seeded test of a central node that is slow for a second each minute, that node withdrew four times.
 
+## Taken, and not handed over
+
+The withdrawal was a commit of the slow node's own, behind all that it had in flight. Its vitals now say that it is too slow, and the others end its tenure as they would a dead node's.
+It goes on passing packets and calls to the new owners until it has another. Four seeds each, with 800 sessions and 30 bursts a second, side by side on seven cores:
+
+| | the heirs serve after | the desk's wait, p99 | the worst ten seconds' p99 |
+| --- | --- | --- | --- |
+| handed over (5a6f80ab) | 2.5 to 3.6 s | 1.9 to 3.1 s | 2.8, 3.8 and 3.9 s; one had too short a drain |
+| **taken** | 1.8 to 1.9 s | 1.0 to 1.6 s | 2.6 to 3.2 s |
+
+Before 5a6f80ab, a node that had withdrawn was also taken for dead every 7 s, since its commits took over 2 s. It dropped its third of the packets until it had a new tenure. One that owns nothing now has 20 s.
+Neither change has been run at full size.
+
 ## Not done
 
 - A desk that the last layer cannot reach stays in the view, and swallows its share of the sources' packets. If it left, no relay would dial it, and it could not see that it is cured.

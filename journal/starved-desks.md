@@ -57,3 +57,17 @@ One run each, on a shared Xeon. The first two ran side by side, and the lab's so
 | **up to 200,000 seats, by the same rule of cores and memory, and half still free** | Built. Nothing changes under ten cores, and 100,000 are free from 23. |
 
 So on a large machine a flood now gets 100,000 sessions for nothing, where it got 50,000. `siege` has not been run there since.
+
+**It still misses by far.** Two runs at full size, on 32 threads of an EPYC without IFMA. No promise was broken.
+
+| commit, seed | undelivered, of about 250,000 | requests that failed | takeovers logged | cores: sources, relays, intake | a desk's MiB | the host kept it waiting, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 945905a9 with 00d2218f, 3201 | 193,740 | 229,500 | 23 | 17.3, 5.6, 4.8 | 3,215 | 168 |
+| baabcd7b, 3202, sealed | 93,214 | 14,500 | 2 at most, for one death | 18.9, 6.3, 2.9 | 2,427 | 63 |
+
+In both the machine was full from the warm-up on, and the sources ran 2 to 25 s late. The first run is what showed the readers' hold on etcd: a desk applied commits for 0.4 s in 10, with 8,500 beginnings waiting for one of 128 places.
+Between the two, reads learned to give way, those places became 1,024, and the lab's own questions to a desk were held to 256 connections. These were not measured apart.
+
+In the second, something waited for the disk for 50 to 70% of the time, and the desks called themselves overloaded on 0.9 cores each. 100,000 sources sync their folders on the desks' disk.
+A fifth of `big-cell` on seven cores had a desk's wait of 5.4 s at p99 on a shared disk, and 1.0 s with every disk in memory. There the sources' lag of 4 s in the surge set the replies' p99 of 5 s.
+So **these runs measure the lab's machine more than the cell.** By proportion from the fifth, the surge needs about 38 Xeon cores, and a survivor's live heap is near 1 GB. Whether it stays under 2 GiB is not known.
