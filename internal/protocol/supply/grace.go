@@ -7,7 +7,11 @@ package supply
 // So for a quiet source the blocks that survive stand in for a part of its first aid, and earn it a grace period. It
 // refills in place of cover meanwhile, and hurries only if its slots have been too few.
 
-import "time"
+import (
+	"time"
+
+	"example.org/wick/internal/protocol/limits"
+)
 
 const (
 	// blocksPerSupply surviving blocks are about as likely to get one reply through as one supply is to arrive, if half of
@@ -19,6 +23,8 @@ const (
 	bareShare = 8
 	// roundsGrace is the grace period that a whole round of first aid would earn.
 	roundsGrace = 28 * time.Second
+	// convictedWithin of the relays that a fault has killed, those that it has silenced leave the view too.
+	convictedWithin = 8 * time.Second
 )
 
 // A grace is the time for which a quiet source with a dry stock does not hurry.
@@ -59,5 +65,14 @@ func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
 	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * float64(roundsGrace)))
 	if until.After(now) {
 		s.grace.until = until
+	}
+}
+
+// planTopUp draws the time from which a quiet source makes up for a few lost relays. One supply then does
+// for all that have failed together, and a crowd's are spread out. A run of losses cannot put it off for ever.
+func (s *Supplier) planTopUp(now time.Time, old Network) {
+	left := surviving(old, s.net, 0) * unseenRelaysSurviving(old, s.net)
+	if shortBelow < left && left < 1 && now.Sub(s.topUpAt) > limits.RefillSpread {
+		s.topUpAt = s.within(now.Add(convictedWithin), limits.RefillSpread)
 	}
 }
