@@ -185,6 +185,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [rush](rush.md): after a death in the surge, messages queued behind blocks and compaction; now those wait, and the desk's p99 is 0.3 to 0.5 s, not 4.
 - [registers](registers.md): a missing instruction in a library tripled a hop's cryptography on Intel; and what more threads give a relay.
 - [many-sources](many-sources.md): an idle source in the lab went from 67 to 38 µs a second, which misses 25; and four ways in which a starved run kept itself starved.
+- [crowd-costs](crowd-costs.md): where a reader's opening, rest and refills go; openings that no longer grow so in a jam; and what would save more, at a price.
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
 - [editors-calls](editors-calls.md): frames of our own would save 2% of the intake, and went; one line of the audit log now covers ten minutes.
 - [intake-costs](intake-costs.md): what an opening and a reply cost the intake; blocks left the heap, and its CPU was not halved.

@@ -68,7 +68,13 @@ As ten relays failed, the gateways took over three cores for six seconds, and th
 | while they open | 2.7 cores, at 125 a second | 13 cores, at 625 |
 | the history, as of 2,500 sources | 39 lines and 4 KB each | 1 GB, or 150 MB packed |
 
-So memory should fit. Late in the warm-up, with the network's share, 32 such cores are borderline. A quarter has not been run.
+So memory should fit. Late in the warm-up, with the network's share, 32 such cores are borderline.
+
+## A quarter of `crowd`
+
+At f546af43, seed 3102, on 32 threads of an EPYC without IFMA, **the machine was full throughout.** The p99 was 21.6 s, and 39 messages were undelivered. 217,599 of 240,000 readers opened, none ended, and no promise was broken.
+Sources took 19.6 cores, relays 6.3, gateways 4.05 (5.6 to 7.9 around a change of view) and the intake 1.5. Of 5.78 million forward packets in 180 s only 2.4 million were cover, and 779,000 were dropped by overload.
+A desk took 1,280 MiB, and a gateway 269. [crowd-costs](crowd-costs.md) goes on from there.
 
 ## A gateway that goes silent
 
