@@ -53,7 +53,7 @@ var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "ce
 
 // namedShapes run only when they are asked for, so that each seed keeps its shape.
 var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "salvage", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore",
-	"sealed", "cells-sealed", "sealed-restore", "sealing", "hostile"}
+	"sealed", "cells-sealed", "sealed-restore", "sealing", "upgrade-sealing", "hostile"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -69,7 +69,7 @@ func shapeOf(name string, r *rand.Rand) shape {
 	s.upgrades = strings.Contains(name, "upgrade")
 	s.sealed = strings.Contains(name, "sealed")
 	switch name {
-	case "sealing":
+	case "sealing", "upgrade-sealing":
 		s.converts = true
 		s.fold = 5
 	case "hostile":
@@ -255,6 +255,9 @@ func run(dir string, seed uint64, name string) {
 		switch {
 		case w.converts:
 			sleep(w.storm * 0.3)
+			if w.upgrades {
+				s.upgrade(dice(4))
+			}
 			s.turnSealingOn(dice(5))
 			sleep(w.storm * 0.6)
 		case w.sick:
