@@ -464,7 +464,7 @@ func (c *court) thread(f *file, e *Event) {
 			places[entry.Tok] = append(places[entry.Tok], entry)
 		}
 		if kind == 'm' && !f.began("resend", e.T, entry.Tok) {
-			c.hold(entry.Tok > last || changing, "P24 a source's messages are out of order", e, last, entry.Tok)
+			c.hold(entry.Tok > last || changing || f.cameBackAfter(entry.Tok, last), "P24 a source's messages are out of order", e, last, entry.Tok)
 			last = entry.Tok
 		}
 	}
@@ -496,6 +496,19 @@ func (c *court) thread(f *file, e *Event) {
 			}
 		}
 	}
+}
+
+// cameBackAfter reports that a message was still waiting on one device when a return had brought that device another's message.
+func (f *file) cameBackAfter(tok, other string) bool {
+	if f.offers[tok] == nil || f.offers[other] == nil || f.offers[tok].Device == f.offers[other].Device {
+		return false
+	}
+	return slices.ContainsFunc(f.events, func(e *Event) bool {
+		shows := func(tok, state string) bool {
+			return slices.ContainsFunc(e.View.Items, func(i Item) bool { return i.Tok == tok && i.State == state })
+		}
+		return e.View != nil && shows(tok, waiting) && shows(other, saved)
+	})
 }
 
 // sentAgain reports whether something may have been sent after a time.
