@@ -162,6 +162,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [ninth-look](ninth-look.md): the last testers, six mends that caused bugs, and what was not run.
 - [tenth-look](tenth-look.md): the outside check of permanent names, each verdict that changed, and the second reading of changed fault tests.
 - [eleventh-look](eleventh-look.md): an attack on the conversion, the planted bugs after permanent names, and the outside check of pipelined commits, shelves and readers.
+- [twelfth-look](twelfth-look.md): attacks on sealing, its outside checks, and the outside check of the daybook.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring
