@@ -14,7 +14,7 @@ Nothing in this table was run before its mend. Those marked † are now among th
 | the design | A source's second device chose a journalist, whose replies still went to everybody. | The team follows that choice. |
 | the design | Narrowing could leave nobody, which on the wire meant everybody. An honest hand-over by an editor who then left needed the safe. | There is no narrowing. |
 | the design | A program verified a stolen laptop's entries by its folder's list, before its view came. | It gives no verdict until then. |
-| the design | Hold "yes" back until the source has asked another question. The two look as if they were written at once. | Not mended. |
+| the design | Hold "yes" back until the source has asked another question. The two look as if they were written at once. | Stated as a limit. |
 | the code | † Drop a message, and call the document after it deleted. A tombstone has no parents. | A document no longer stands for its parents. |
 | the code | † Answer a page with fewer entries than the program had verified. | The page is refused. |
 | the code | Change a source's team by delivering one of its older messages late. Pin a conversation with a note from another. | Mended. |

@@ -65,7 +65,7 @@ func (c *court) mayLackKeys(f *file, e *Event) bool {
 func (c *court) restrictions(f *file, e *Event) []string {
 	lists := f.values(e, "editors", "")
 	recovered := func(r *Event) bool { return r.Op == "keys answer" && r.good() && r.T < e.T0 }
-	if !c.faulted("lost laptop", 0, e.T) || slices.ContainsFunc(c.events, recovered) {
+	if !c.sealed || !c.faulted("lost laptop", 0, e.T) || slices.ContainsFunc(c.events, recovered) {
 		return lists
 	}
 	for _, list := range lists {
