@@ -9,7 +9,7 @@ Times are from a shared Xeon with IFMA turned off, one run each: 4,980 readers o
 | before | the reader | relays | gateways | the intake |
 | --- | --- | --- | --- | --- |
 | an opening, ms | 24, of which blocks take 35% and the hellos' HPKE 5% | 10 | 4 | 2.8 |
-| a quiet second, µs | 53, of which blocks take 36% | | | |
+| a quiet second, µs | 49, of which blocks take 36% | | | |
 
 An edition costs a gateway about 12 µs a link, and a reader about 85 µs, by their shares of the profiles. So `crowd`'s seven to ten editions are about one of its 30 cores.
 The *answers* to the refills that follow are dearer: three replies for every session, or by arithmetic four cores.
@@ -55,6 +55,19 @@ The last row would save some three of the 30 cores. We did not take it: `newsday
 A reader makes blocks that it never sends, and knocks that go as cover, so that its packets leave no sooner than a source's. We thought of dropping that at the quiet rate, where slots hide a millisecond.
 But a phone's or a browser's timers fire on a grid, against which a gateway could time the work. So only the lab skips it. A probe now sends four blocks and not eight, since its answer takes two.
 A node whose loops show a loss that no view does would answer a source's on five, if it took the probe at all.
+A quiet reader in the lab now takes **34 µs a second for 49.** Over the 90 s with the fault, and with the changes above, readers took 0.24 cores for 0.33, and the network what it did, within the noise.
 
 Readers also had shared processes with sources, whose replies then queued behind a crowd's refills, and those that were late opened in a burst. Both are mended ([the lab](../docs/lab.md#many-sources-in-one-process)).
 That lets the load ease when the machine is short, so `crowd` now limits how far its readers may fall behind, and its figures cannot be set beside earlier ones.
+
+## New keys, and every gateway restarting
+
+A hundredth of `crowd` on five threads, with 5,000 links at each gateway, seed 1. Both met their limits, and no reader ended.
+
+| | reply p99, slowest | readers behind | a gateway | |
+| --- | --- | --- | --- | --- |
+| `extra/crowd-keys` | 1.92, 4.5 s | 0.46 s | 144 MiB | Renewals went in place of cover. At their height the sources took twice their cores, and the network a third more. |
+| `extra/crowd-gateways` | 5.62, 8.1 s | 4.2 s | 243 MiB | The threads were full for 15 s. TLS's handshake was 55% of the gateways, and stubs 5%. |
+
+Neither shows the full size. A gateway then has three times the links, and **by proportion a restart would pass its 512 MiB.** Readers yielded to sources there, as they would not at a real gateway's door.
+And no run was long enough for the sessions' own hourly keys.
