@@ -69,5 +69,5 @@ A hundredth of `crowd` on five threads, with 5,000 links at each gateway, seed 1
 | `extra/crowd-keys` | 1.92, 4.5 s | 0.46 s | 144 MiB | Renewals went in place of cover. At their height the sources took twice their cores, and the network a third more. |
 | `extra/crowd-gateways` | 5.62, 8.1 s | 4.2 s | 243 MiB | The threads were full for 15 s. TLS's handshake was 55% of the gateways, and stubs 5%. |
 
-Neither shows the full size. A gateway then has three times the links, and **by proportion a restart would pass its 512 MiB.** Readers yielded to sources there, as they would not at a real gateway's door.
+Neither shows the full size. A gateway then has three times the links, and whether a restart stays within its 512 MiB is not known: 128 of the 243 are a fixed allowance. Readers yielded to sources there, as they would not at a real gateway's door.
 And no run was long enough for the sessions' own hourly keys.
