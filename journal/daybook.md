@@ -2,7 +2,7 @@
 
 **The problem.** The intake was to take half of its 2.1 cores in `newsday`, and to start in half its 3.1 s. [Small trims](intake-costs.md) had given 2 to 7%.
 
-**The start now takes about 2 s. The CPU was not halved.** We had guessed that what is written was most of the cost. It is a quarter.
+**The start now takes 2 to 2.3 s. The CPU was not halved.** We had guessed that what is written was most of the cost. It is a quarter.
 
 ## Counting first
 
@@ -70,7 +70,11 @@ One run each, in turn, with seed 3103, on a machine without IFMA. The later buil
 | a reply's median; 99th percentile, in seconds | 0.889; 1.92 | 0.951; **2.01** |
 | `blackout`: a reply's 99th percentile; longest | | **7.85; 17.4** |
 
-Those in bold miss their limits. That start read 203,000 keys in 0.67 s, and etcd took 1.21 s.
+At 92911b6a, with seed 7403, `blackout` had a median of 0.914, a 99th percentile of **8.43** and a longest of 11.8, and the desk's median was 46 ms again.
+The cell served 2.3 s after its start. The limit allows 491 replies over 7.5 s: the cell's outage made 358, and the gateways' 615.
+`newsday` at 05bd4c4b, with seed 3301, took 2.04 cores of the intake and 5.65 of the network, and its 99th percentile was **2.07.**
+
+Those in bold miss their limits. The start at efeade1a read 203,000 keys in 0.67 s, and etcd took 1.21 s.
 An heir now loads first the sessions that have chunks in its daybook, since a lost reply is repeated only from memory and loading all takes some seconds. That this caused the longest wait is a guess.
 
 **What the beat costs a reply.** One line of 2,800 sessions, with 0.7 of the chat, changed its setting every 3 s:
@@ -94,3 +98,14 @@ On a made-up spool of 470,000 records, reading took 0.6 s, etcd's two passes thr
 
 The gateways' half of `blackout` was only profiled. In the 2.3 s after they returned, with 6,000 sessions on five cores, TLS handshakes were half of the machine, and two thirds of that was ML-KEM, X25519 and Ed25519.
 Nothing else had over 5%, so it stays as [it was left](coming-back.md#first-links-after-every-gateway-has-restarted).
+
+One full-size run then timed every dial (05bd4c4b with a line of logging, seed 7404). The 32 threads were full for 3 s, and seven attempts of 80,000 failed.
+
+| a first link, seconds after the gateways' start | p10 | p50 | p90 |
+| --- | --- | --- | --- |
+| has its socket | 0.1 | 0.8 | 2.2 |
+| has shaken hands | 0.5 | 1.7 | 2.8 |
+| has the view | 0.7 | 2.4 | 3.4 |
+
+So each exchange waits most of a second for a processor. A parked reply needs one more, since stubs leave only after the view, and in the run at 92911b6a such replies came at 3.9 s.
+**Stubs sent with the hello** would save that exchange. It was not built: a source would give them before it knew that the gateway had lost its keys, and we have not worked out what that shows.
