@@ -44,6 +44,10 @@ func (tx *Tx) Session() *Session { return (*Session)((*driver.Tx)(tx).Session())
 // if it is not. It must be quick, and must not wait for an Update. A crash, or a takeover, may come first.
 func (tx *Tx) OnSaved(fn func()) { tx.driver().OnSaved(fn) }
 
+// Defer says that the step's records follow from what is saved already. If it changes nothing else, a source then counts it as saved
+// at once, and writes them with the next change. A crash, or [Session.Close], before that loses them. At the intake it does nothing.
+func (tx *Tx) Defer() { tx.driver().Defer() }
+
 // First reports that the [Handler] has yet to complete a step since the session was opened or
 // resumed here. That is the time to make up for an OnSaved that a crash or a takeover prevented.
 func (tx *Tx) First() bool { return tx.driver().First() }

@@ -96,3 +96,8 @@ All were judged on paper.
 | A double ratchet, or MLS | A codename alone must bring the history back, and so must the safe. That undoes what they add. |
 | age for each entry | It has no associated data, and costs X25519 for each recipient of each entry. |
 | Decrypting in the desk's pages, or sealing on arrival | Neither holds against a desk that is running. |
+
+## A reply's second write
+
+Sealed, `newsday`'s median rose from 0.89 to 0.95 s, and its p99 from 1.92 to 2.01 and 2.07. A source wrote each reply twice, as it came and with its verdict, and the lab's 40,000 share one disk with the desks.
+Opening before the first write would let a desk time a source's machine. But a verdict follows from the saved bytes and keys, and a run already opens what the last one left. So it now waits for the next write (`Tx.Defer`).

@@ -238,12 +238,22 @@ func (c *Conversation) open(batch *device.Batch, left *backlog) {
 		if left != nil {
 			s.Judge(batch, c.thread(), left.trust)
 		} else {
-			s.News = append(s.News, s.Judge(batch, c.thread(), s.trust)...)
+			replies := s.Judge(batch, c.thread(), s.trust)
+			s.News = append(s.News, replies...)
+			s.opened = len(replies)
 		}
 		return nil
 	}
 	for c.update(c.life, judge) != nil && c.life.Err() == nil {
 		time.Sleep(feedRetry) // Session.Err tells the application what is wrong
+	}
+}
+
+// deferVerdicts spares a reply a second write to the disk. Should they be lost, the next run has it in its backlog.
+// A move has no backlog, so none is deferred once the session may be replaced.
+func (s *step) deferVerdicts() {
+	if s.opened > 0 && s.opened == len(s.News) && len(s.Freed) == 0 && s.Stage == device.Ready && !s.over {
+		s.tx.Defer()
 	}
 }
 

@@ -223,3 +223,32 @@ func TestAHandlerThatWaitsToWriteAWholeStepHearsOfRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestDeferredRecordsAreSeenAtOnceAndSavedWithTheNextChange(t *testing.T) {
+	end := &countingEnd{stopped: make(chan error, 1)}
+	s := New(quietMachine{}, stream.New(stream.Source, 0), end, nil)
+	defer func() { <-s.Stop(ErrClosed) }()
+	for i, step := range []struct {
+		do    func(*Tx)
+		saved int64
+	}{
+		{func(tx *Tx) { tx.Set("a", []byte("1")); tx.Defer() }, 0},
+		{func(tx *Tx) { tx.Set("b", tx.Get("a")); tx.Defer() }, 0},
+		{func(tx *Tx) {
+			if got := string(tx.Get("b")); got != "1" {
+				t.Errorf("a later step reads %q", got)
+			}
+		}, 0},
+		{func(tx *Tx) { tx.Set("c", []byte("3")) }, 3},
+		{func(tx *Tx) { tx.Set("d", []byte("4")); tx.Attach(0, func() {}); tx.Defer() }, 4},
+		{func(tx *Tx) { tx.Set("e", make([]byte, maxDeferred+1)); tx.Defer() }, 5},
+	} {
+		err := s.Update(t.Context(), func(tx *Tx) error {
+			step.do(tx)
+			return nil
+		})
+		if err != nil || end.saved.Load() != step.saved {
+			t.Errorf("step %d gave %v, with %d records saved and not %d", i, err, end.saved.Load(), step.saved)
+		}
+	}
+}

@@ -9,6 +9,9 @@ import (
 	"example.org/wick/internal/protocol/session"
 )
 
+// maxDeferred is how much the steps whose records wait may come to.
+const maxDeferred = 64 << 10
+
 // An Overlapper is an End whose writes take so long that a step should not have to wait for the one under way.
 type Overlapper interface {
 	// StartSave is the first half of Save, and finish the rest. Unless written is nil, it is closed once the write has
@@ -25,6 +28,7 @@ type write struct {
 	records records
 	onSaved []func()
 	confirm bool
+	shown   bool // a step has changed records that may not be in this write
 	cause   session.Cause
 
 	written <-chan struct{} // see Overlapper
@@ -67,8 +71,15 @@ func (s *Session) startWrite(now time.Time) (*write, error) {
 	}
 	s.flushed++
 	w := &write{
-		pass: s.flushed, at: now, next: next, batch: batch, records: s.unsaved, onSaved: s.onSaved,
+		pass: s.flushed, at: now, next: next, batch: batch, onSaved: s.onSaved, shown: s.deferred,
 		confirm: s.confirm || len(s.onSaved) > 0, cause: s.machine.Cause(),
+	}
+	if s.pressing || len(batch.Changes) > 0 || s.unsavedSize > maxDeferred {
+		w.records = s.unsaved
+		s.unsaved = nil
+	}
+	if s.unsaved == nil {
+		s.unsavedSize = 0
 	}
 	if s.saving == nil {
 		s.saving = w.records
@@ -76,8 +87,8 @@ func (s *Session) startWrite(now time.Time) (*write, error) {
 		s.saving = maps.Clone(s.saving)
 		maps.Copy(s.saving, w.records)
 	}
-	s.unsaved = nil
-	s.unsavedSize = 0
+	s.pressing = false
+	s.deferred = false
 	s.onSaved = nil
 	s.confirm = false
 
@@ -133,7 +144,7 @@ func (s *Session) finishWrite(w *write, later records) (err error) {
 
 	// Wake the application if there is news for it. If not, wake only those who waited for this write.
 	present := s.digest(w.at)
-	if len(w.batch.Changes)+len(w.records) > 0 || present != s.announced {
+	if len(w.batch.Changes)+len(w.records) > 0 || w.shown || present != s.announced {
 		s.announced = present
 		s.wake()
 	} else if w.confirm {

@@ -112,6 +112,8 @@ func (tx *Tx) commit() {
 		op()
 	}
 	s := tx.s
+	s.pressing = s.pressing || len(tx.ops) > 0 || len(tx.records) > 0 && !tx.deferred
+	s.deferred = s.deferred || tx.deferred
 	if s.unsaved == nil {
 		s.unsaved = tx.records
 	} else {

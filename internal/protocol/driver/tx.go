@@ -25,6 +25,7 @@ type Tx struct {
 	beside   int // what the store counts beyond size
 	onSaved  []func()
 	confirm  bool
+	deferred bool
 	aborted  bool
 	reason   string    // if aborted
 	err      error     // a record could not be read or kept
@@ -48,6 +49,12 @@ func (tx *Tx) Session() *Session { return tx.s }
 
 // OnSaved has fn called once the step is on disk.
 func (tx *Tx) OnSaved(fn func()) { tx.onSaved = append(tx.onSaved, fn) }
+
+// Defer lets the step's records wait for the next write that has anything else to save, at a source.
+func (tx *Tx) Defer() {
+	_, intake := tx.s.end.(Overlapper)
+	tx.deferred = !intake
+}
 
 // Attach has fn called, with the session locked, if the step takes effect. It is for an End that
 // saves size more bytes of its own along with the step, so the step's pass is confirmed.
