@@ -22,7 +22,7 @@ const (
 var (
 	ErrEmpty    = errors.New("the message is empty: write something first")
 	ErrTooLong  = fmt.Errorf("a message holds up to %d bytes: send this one in parts", MaxText)
-	ErrTooLarge = errors.New("a document may be up to 500 MB: split it, and send the parts")
+	ErrTooLarge = errors.New("a document may be up to 16 GiB, which is all that one conversation takes")
 	ErrBadName  = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
 	// ErrFull means that the source has written all that one conversation takes.
 	ErrFull = device.ErrFull

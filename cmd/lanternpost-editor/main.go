@@ -24,6 +24,7 @@ type commands struct {
 	Run          runCmd          `cmd:"" default:"withargs" help:"Serve the inbox to your browser, and the API to your scripts. This is the default."`
 	EnrolmentKey enrolmentKeyCmd `cmd:"" help:"Make this folder the one that enrols editors, and print the public key for the masthead."`
 	Remove       removeCmd       `cmd:"" help:"Remove an editor's key with no help from the desks, and write the key list for an authority's operator."`
+	Open         openCmd         `cmd:"" help:"Open a bundle, an export or a sealed document into a new folder, and check it. Run it on a machine with no network."`
 	RecoveryKey  recoveryKeyCmd  `cmd:"" help:"Make the recovery key, and print the public key for the masthead. Run it at the safe."`
 	Recover      recoverCmd      `cmd:"" help:"Answer an editor's request with the recovery key. Run it at the safe."`
 }

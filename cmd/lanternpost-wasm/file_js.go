@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"path"
 	"sync"
 	"syscall/js"
 
@@ -12,20 +13,24 @@ import (
 // windowSize is how much of a file is fetched at once, and all that is ever in memory.
 const windowSize = 256 << 10
 
-// A file is one that the source has chosen. It is read where it lies.
-type file struct {
-	blob js.Value
-	size int64
-
-	mu     sync.Mutex
-	window []byte
-	start  int64 // the window's offset
-	failed error // the first failure to read
+// window is the latest fetch. All files share it, since a bundle has thousands.
+var window struct {
+	sync.Mutex
+	of    *file
+	start int64
+	bytes []byte
 }
 
-func openDocument(blob js.Value) (*source.Document, error) {
-	f := &file{blob: blob, size: int64(blob.Get("size").Float())}
-	document, err := source.NewDocument(blob.Get("name").String(), f.size, f)
+// A file is one that the source has chosen. It is read where it lies.
+type file struct {
+	blob   js.Value
+	path   string
+	size   int64
+	failed error // a failure to read
+}
+
+func (f *file) inspect() (*source.Document, error) {
+	document, err := source.NewDocument(path.Base(f.path), f.size, f)
 	if err != nil {
 		return nil, err
 	}
@@ -34,19 +39,19 @@ func openDocument(blob js.Value) (*source.Document, error) {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	window.Lock()
+	defer window.Unlock()
 	for n < len(p) {
 		at := offset + int64(n)
 		if at < 0 || at >= f.size {
 			return n, io.EOF
 		}
-		if at < f.start || at >= f.start+int64(len(f.window)) {
+		if window.of != f || at < window.start || at >= window.start+int64(len(window.bytes)) {
 			if err := f.fetch(at - at%windowSize); err != nil {
 				return n, err
 			}
 		}
-		n += copy(p[n:], f.window[at-f.start:])
+		n += copy(p[n:], window.bytes[at-window.start:])
 	}
 	return n, nil
 }
@@ -62,12 +67,13 @@ func (f *file) fetch(start int64) error {
 		f.failed = err
 		return err
 	}
-	if f.window == nil {
-		f.window = make([]byte, windowSize)
+	if window.bytes == nil {
+		window.bytes = make([]byte, windowSize)
 	}
-	f.window = f.window[:size]
-	f.start = start
-	js.CopyBytesToGo(f.window, js.Global().Get("Uint8Array").New(buffer))
+	window.bytes = window.bytes[:size]
+	window.of = f
+	window.start = start
+	js.CopyBytesToGo(window.bytes, js.Global().Get("Uint8Array").New(buffer))
 	return nil
 }
 

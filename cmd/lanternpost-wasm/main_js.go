@@ -3,11 +3,13 @@
 //
 //	network, link, servedBy, languages   the network file, and what the page knows of itself
 //	mount()                              readies the disk, and tells whether it keeps nothing
+//	room()                               tells how many more bytes the browser says that it will store
 //	stretchApart(codename, salt)         runs this program again in another worker, with
 //	job                                  a promise of those two, in place of all the rest
 package main
 
 import (
+	"cmp"
 	"context"
 	"log"
 	"net/url"
@@ -125,18 +127,42 @@ func (p *page) answer(showing context.Context, request js.Value) string {
 	return ""
 }
 
-// readForm takes pairs of a name and either a string or a File.
+// readForm takes fields that have a name, and either a string, or a File and its path.
 func readForm(fields js.Value) screens.Form {
 	form := screens.Form{Values: url.Values{}}
+	var files []*file
+	var size int64
 	for _, field := range elements(fields) {
-		name := field.Index(0).String()
 		value := field.Index(1)
 		if value.Type() == js.TypeString {
-			form.Add(name, value.String())
+			form.Add(field.Index(0).String(), value.String())
 			continue
 		}
-		document, err := openDocument(value)
-		form.Attach(value.Get("name").String(), document, err)
+		f := &file{blob: value, path: field.Index(2).String(), size: int64(value.Get("size").Float())}
+		if f.size > lanternpost.MaxDocument {
+			form.Attach(f.path, nil, lanternpost.ErrTooLarge)
+		} else if form.Wants(f.path) {
+			files = append(files, f)
+			size += f.size
+		}
+	}
+	if len(files) > 0 { // before the search, which may take minutes
+		form.Err = cmp.Or(source.CheckAmount(len(files), size), checkRoom(size))
+	}
+	for _, f := range files {
+		if form.Err != nil {
+			break
+		}
+		document, err := f.inspect()
+		form.Attach(f.path, document, err)
 	}
 	return form
+}
+
+func checkRoom(size int64) error {
+	room, err := browser.Await(js.Global().Get("host").Call("room"))
+	if err == nil && float64(size) > room.Float() {
+		return source.ErrBrowserFull
+	}
+	return err
 }

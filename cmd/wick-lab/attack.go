@@ -20,7 +20,7 @@ type labAttackCmd struct {
 
 	Pacing  string `help:"For the pinging attacks: the pacing of the 24 sources under test, default or constant."`
 	Mbit    []int  `help:"For the pinging attacks: the links' speeds down. The default is 2,20,100, side by side."`
-	Minutes int    `help:"How long patient and beat go on. The defaults are 60 and 5."`
+	Minutes int    `help:"How long upload, patient and beat go on. The defaults are 1, 60 and 5."`
 }
 
 func (c *labAttackCmd) Run(ctx context.Context) error {

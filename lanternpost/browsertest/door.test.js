@@ -159,6 +159,9 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await draft.fill("هذه هي الملفات، ومعها report.pdf.");
     await press(page, "Send");
     await page.getByText("Dana Example").waitFor();
+    await audit("bundle");
+    await press(page, "Decide on each file");
+    await page.getByRole("heading", { name: "report.pdf" }).waitFor();
     await audit("review");
     await press(page, "Do not send it");
     for (const name of ["notes.txt", "video.mp4"]) {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import path from "node:path";
 import test from "node:test";
@@ -107,7 +107,7 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     const [download] = await Promise.all([page.waitForEvent("download"), part.getByRole("link", { name: link }).click()]);
     await download.saveAs(file(download.suggestedFilename()));
     assert(!readFileSync(await download.path()).includes("Peña"), "it is not sealed");
-    const command = await part.locator(".command").innerText();
+    const command = await part.locator(".command").last().innerText();
     shell(command.replace("KEYFILE", "documents.key"));
     return file(command.match(/-o '?([^' ]+)/)[1]);
   }
@@ -166,6 +166,10 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     await ines.getByText("Export, sealed").click();
     const zip = readFileSync(await save(ines, ines.locator("details", { hasText: "Export, sealed" }), "Export"));
     for (const part of ["conversation.txt", tip, "Can you send them?", sealed]) assert(zip.includes(part));
+    const open = await ines.getByText("lanternpost-editor open").innerText();
+    stage.run(...open.replace("KEYFILE", "documents.key").split(" "));
+    const [opened] = readdirSync(file("FOLDER/documents"));
+    assert.equal(readFileSync(file(`FOLDER/documents/${opened}`), "utf8"), ledger);
     await stage.audit(ines, "editors-sealed");
   });
 

@@ -98,6 +98,7 @@ async function onePressApprovesOneThing(stage) {
   const pdf = (author) => `%PDF-1.4 /Author(${author})`;
   await page.locator("#file").setInputFiles([file("Notes from J.Smith payroll", pdf("Ada")), file("backup.tar.gz", pdf("Bo")), file("c.pdf", pdf("Cy"))]);
   await press(page, "Send");
+  await press(page, "Decide on each file");
   assert.equal(await page.locator("#name").inputValue(), "document-1");
   await page.locator("#name").fill("my own name");
   await press(page, "Español");

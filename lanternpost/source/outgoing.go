@@ -77,6 +77,9 @@ func (c *Client) checkOutgoing(text string) error {
 
 // checkDocument also holds back the file in which a source has noted its codename, if that is near the start and not compressed.
 func (c *Client) checkDocument(d *Document, name string) error {
+	if d.packed != nil {
+		return cmp.Or(c.checkOutgoing(name), c.checkBundle(d))
+	}
 	const searched = 64 << 10
 	start := make([]byte, min(d.Size, searched))
 	n, _ := d.content.ReadAt(start, 0) // sending it meets any failure again

@@ -9,6 +9,10 @@ func (l *Language) Size(n int64) string {
 		return l.Count("{n} byte", "{n} bytes", int(n))
 	case n < 999_500:
 		return l.Say("{n} kB", (n+500)/1000)
+	case n >= 999_950_000:
+		hundredths := (n + 5_000_000) / 10_000_000
+		// Translators: use your language's decimal sign.
+		return l.Say("{whole}.{tenth}{hundredth} GB", hundredths/100, hundredths/10%10, hundredths%10)
 	}
 	tenths := (n + 50_000) / 100_000
 	// Translators: use your language's decimal sign.

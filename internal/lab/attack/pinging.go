@@ -51,7 +51,7 @@ var pingingAttacks = []Attack{
 type Town struct {
 	Pacing  string // of the sources under test: one of [Pacings]
 	Mbit    []int  // the links' speeds down; each has a town of its own, and they run side by side
-	Minutes int    // for patient and beat
+	Minutes int    // for upload, patient and beat
 }
 
 // Pacings are those that can be put under test.
@@ -212,17 +212,21 @@ func (p *pursuit) upload() []Finding {
 	p.town.ping(p.spy)
 	speeds := make([]float64, len(p.all))
 	var uploads sync.WaitGroup
+	minutes := max(p.Minutes, 1)
 	for i, q := range p.all {
 		size := 5000 << 10
 		if i >= subjects+fastSources || i < subjects && Pacings[p.Pacing] == wick.Constant {
 			size = 100 << 10 // which takes a constant source about as long
+		}
+		if i < subjects {
+			size *= minutes
 		}
 		uploads.Go(func() {
 			time.Sleep(20*time.Second + rand.N(120*time.Second))
 			stream := must.Get(q.session.OpenStream(p.ctx, wick.Bulk))(p.t)
 			must.Get(stream.Write(make([]byte, size)))(p.t)
 			began := time.Now()
-			ctx, giveUp := context.WithTimeout(p.ctx, 4*time.Minute) // on the slowest link
+			ctx, giveUp := context.WithTimeout(p.ctx, time.Duration(4*minutes)*time.Minute) // on the slowest link
 			defer giveUp()
 			if stream.WaitSaved(ctx) != nil {
 				size = int(q.session.Status().Streams[0].Saved)
@@ -232,7 +236,7 @@ func (p *pursuit) upload() []Finding {
 		})
 	}
 	uploads.Wait()
-	time.Sleep(12 * time.Second)
+	time.Sleep(12*time.Second + time.Duration(minutes-1)*time.Minute) // a longer upload is compared with a longer rest
 	p.listen(nil)
 
 	sent := func(source int) (from, to float64) {

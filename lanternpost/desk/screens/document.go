@@ -7,9 +7,11 @@ import (
 	"io"
 	"mime"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/bundle"
 )
 
 // ownName is a name that no other document has, or a command meant for one would open another. It is safe
@@ -17,6 +19,9 @@ import (
 func ownName(id lanternpost.ID, position int, name string) string {
 	return fmt.Sprintf("%x-%d-%s", id[:8], position, fitName(fileName(name)))
 }
+
+// isBundle goes by the source's word. Only opening a document shows what it is.
+func isBundle(name string) bool { return strings.HasSuffix(name, bundle.Suffix) }
 
 // sealedName adds to the name of a document that is sealed.
 func sealedName(name string, sealed bool) string {
@@ -54,7 +59,7 @@ func (w watchedWriter) Write(p []byte) (int, error) {
 }
 
 func (s *Screens) download(v *visit) error {
-	ctx, w, stop := whileMoving(v.unhurried, v.w, longestStall) // 500 MB takes longer than patience
+	ctx, w, stop := whileMoving(v.unhurried, v.w, longestStall) // a large one takes longer than patience
 	defer stop()
 	doc, content, err := s.store.Document(ctx, v.Part)
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 const (
 	// maxStored bounds one conversation's documents, each counted as at least
 	// minStored, so that neither large nor empty ones are free to a flooder.
-	maxStored = 16 << 30
+	maxStored = format.MaxSealed
 	minStored = 1 << 20
 
 	// minSpooled is the least that is worth a record, unless it ends the document. Wick

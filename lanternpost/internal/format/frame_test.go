@@ -16,7 +16,7 @@ var (
 		Hello{Version: 9, Revocations: 300},
 		Entry{ID: 1, Kind: Message, Refers: 7, Body: []byte("hello")},
 		Entry{ID: LegacyID(Reply, 2, []byte("earlier")), Kind: Reply, Number: 2, Time: noon, Body: []byte("earlier")},
-		Entry{ID: 2, Kind: Document, Number: 7, File: &File{Size: MaxDocument, Hash: [32]byte{9}}, Body: []byte("minutes.pdf")},
+		Entry{ID: 2, Kind: Document, Number: 7, File: &File{Size: 500 << 20, Hash: [32]byte{9}}, Body: []byte("minutes.pdf")},
 		Entry{ID: 3, Kind: Document, File: &File{Size: MaxSealed, Sealed: true, Original: [32]byte{5}}, Body: []byte("a")},
 		Entry{ID: 4, Kind: Document, Time: noon, File: &File{Fate: Fate{Verdict: Damaged, Deleted: true, Cancelled: true}}},
 		Entry{ID: 5, Kind: 99, Format: 7},

@@ -2,6 +2,7 @@ package page
 
 import (
 	"io"
+	"mime"
 	"mime/multipart"
 	"net/http"
 	"net/url"
@@ -32,6 +33,8 @@ func (s *Server) readMessageForm(r *http.Request) screens.Form {
 		return screens.Form{Err: errCutShort}
 	}
 	defer io.Copy(io.Discard, r.Body) // or the browser would show a broken connection, and not the reason
+	stager := s.client.NewStager()
+	defer stager.Close()
 	f := screens.Form{Values: url.Values{}}
 	for f.Err == nil {
 		part, err := parts.NextPart()
@@ -41,13 +44,13 @@ func (s *Server) readMessageForm(r *http.Request) screens.Form {
 		case err != nil:
 			f.Err = errCutShort
 		default:
-			f.Err = s.readPart(&f, part)
+			f.Err = s.readPart(&f, stager, part)
 		}
 	}
 	return f
 }
 
-func (s *Server) readPart(f *screens.Form, part *multipart.Part) error {
+func (s *Server) readPart(f *screens.Form, stager *source.Stager, part *multipart.Part) error {
 	if part.FileName() == "" {
 		value, err := io.ReadAll(io.LimitReader(part, maxForm))
 		if err != nil {
@@ -59,7 +62,18 @@ func (s *Server) readPart(f *screens.Form, part *multipart.Part) error {
 	if !s.client.Unlocked() {
 		return source.ErrLocked
 	}
-	document, err := s.client.Stage(part.FileName(), part)
-	f.Attach(part.FileName(), document, err)
+	if path := pathOf(part); f.Wants(path) {
+		document, err := stager.Stage(part.FileName(), part)
+		f.Attach(path, document, err)
+	}
 	return f.Err
+}
+
+// pathOf keeps the folders that FileName drops, if a folder was chosen.
+func pathOf(part *multipart.Part) string {
+	if part.FormName() != "folder" {
+		return part.FileName()
+	}
+	_, parameters, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")) // FormName has read it
+	return parameters["filename"]
 }

@@ -1,6 +1,7 @@
 package screens
 
 import (
+	"cmp"
 	"errors"
 	"net/url"
 	"slices"
@@ -21,17 +22,44 @@ type Form struct {
 	Err error
 
 	tooLarge []string // the names of files that were left out
+	hidden   []string // and of those in chosen folders
+	size     int64
+}
+
+// Wants reports whether a chosen file is to be opened and attached. Its path begins with the chosen folder, if there is one.
+func (f *Form) Wants(path string) bool {
+	hidden := source.Hidden(path)
+	if hidden != "" && !slices.Contains(f.hidden, hidden) {
+		f.hidden = append(f.hidden, hidden)
+	}
+	return hidden == "" && f.Err == nil
 }
 
 // Attach adds the outcome of opening a chosen file. One that is too large does not keep the others back.
-func (f *Form) Attach(name string, d *source.Document, err error) {
+func (f *Form) Attach(path string, d *source.Document, err error) {
 	switch {
 	case errors.Is(err, lanternpost.ErrTooLarge):
-		f.tooLarge = append(f.tooLarge, name)
+		f.tooLarge = append(f.tooLarge, path)
 	case err != nil:
 		f.Err = err
 	default:
+		d.Path = path
 		f.Documents = append(f.Documents, d)
+		f.size += d.Size
+		f.Err = cmp.Or(f.Err, source.CheckAmount(len(f.Documents), f.size))
+	}
+}
+
+// bundle makes one document of several files, or of a folder.
+func (f *Form) bundle() {
+	inFolder := len(f.hidden) > 0 || len(f.Documents) == 1 && f.Documents[0].Path != f.Documents[0].Name
+	if f.Err != nil || len(f.Documents) < 2 && !inFolder {
+		return
+	}
+	var whole *source.Document
+	whole, f.Err = source.NewBundle(f.Documents, f.hidden)
+	if f.Err == nil {
+		f.Documents = []*source.Document{whole}
 	}
 }
 
@@ -39,7 +67,7 @@ func (f *Form) leftOut() error {
 	if len(f.tooLarge) == 0 {
 		return nil
 	}
-	return words.New("Left out: {files}. A document may be up to 500 MB. Split it, and send the parts.", strings.Join(f.tooLarge, ", "))
+	return words.New("Left out: {files}. One conversation takes up to 16 GB of documents in all.", strings.Join(f.tooLarge, ", "))
 }
 
 // ticked returns how a box stands now. A form says nothing of one that is clear, so it lists those that it offered.
@@ -53,12 +81,15 @@ func (s *Screens) keepTyped(f Form) {
 	s.change(func(st *state) {
 		st.Constant = f.ticked("constant", st.Constant)
 		st.NoHistory = f.ticked("no-history", st.NoHistory)
+		if st.underReview(f) != nil {
+			st.Review.OwnNames = f.ticked("own-names", st.Review.OwnNames)
+		}
 		if f.Has("address") {
 			st.Address = f.Get("address")
 		}
 		if f.Has("text") && stored {
 			st.Draft = f.Get("text")
-			st.Unchosen = f.Get("file") != "" // a button that must act at once brings only the names
+			st.Unchosen = f.Get("file")+f.Get("folder") != "" // a button that must act at once brings only the names
 		}
 	})
 }

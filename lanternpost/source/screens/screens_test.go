@@ -74,6 +74,10 @@ func (v visitor) choose(text string, names ...string) string {
 	return v.settle(v.Do(v.t.Context(), "send", f))
 }
 
+func (v visitor) chooseEach(text string, names ...string) string {
+	return v.press("split", "document", documentOn(v.choose(text, names...)))
+}
+
 func documentOn(page string) string {
 	return regexp.MustCompile(`name="document" value="(\w+)"`).FindStringSubmatch(page)[1]
 }
@@ -91,7 +95,7 @@ func TestFromTheLinkToTheNewsroom(t *testing.T) {
 
 	// The language is no part of what is sent, not even of a proposed name.
 	v.want(v.press("show", "language", "ar"), `dir="rtl"`)
-	first := v.choose("with both", "a.txt", "b.txt")
+	first := v.chooseEach("with both", "a.txt", "b.txt")
 	v.want(first, `value="document-1.txt"`)
 	v.press("document", "document", documentOn(first), "name", "one")
 	second := v.press("document", "document", documentOn(first), "name", "pressed twice")
@@ -100,7 +104,7 @@ func TestFromTheLinkToTheNewsroom(t *testing.T) {
 	v.press("show", "language", "en")
 
 	// A message may speak of a document that was held back, so it is held back too.
-	next := v.press("discard", "document", documentOn(v.choose("about c", "c.txt", "d.txt")))
+	next := v.press("discard", "document", documentOn(v.chooseEach("about c", "c.txt", "d.txt")))
 	v.want(next, "Document 2 of 2", "The document was not sent", "d.txt")
 	v.want(v.press("document", "document", documentOn(next), "name", "three"), "about c</textarea>")
 

@@ -26,8 +26,21 @@ function equip(given) {
   return {
     ...given,
     mount: () => disk.mount().then(() => disk.keepsNothing),
+    room: () => (disk.keepsNothing ? Promise.resolve(roomInMemory) : roomInStorage()),
     stretchApart,
   };
+}
+
+// A browser that keeps nothing holds a document's copy in memory, and ends a tab that takes too much.
+const roomInMemory = 500 << 20;
+
+/**
+ * A browser may give less than it says. The copy then fails, before anything is sent.
+ * @returns {Promise<number>}
+ */
+async function roomInStorage() {
+  const { quota = Infinity, usage = 0 } = (await navigator.storage?.estimate?.().catch(() => null)) ?? {};
+  return quota - usage;
 }
 
 // stretchApart has page.js start another worker. If this one did so itself, Firefox would sometimes hang.

@@ -1,0 +1,259 @@
+// Package unpack opens a bundle, an export or a sealed document into a new folder, and checks it. It needs no network.
+//
+// The file may be a trap. The package promises to make only plain files and folders, all inside that folder; to write
+// no more of their bytes than the file itself has; and to take no more room than it is given.
+package unpack
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"filippo.io/age"
+
+	"example.org/wick/lanternpost/bundle"
+)
+
+// Test for these with [errors.Is].
+var (
+	ErrRoom      = errors.New("it needs more room than it may take")
+	ErrMalformed = errors.New("it is damaged, or was not made by Lanternpost")
+	ErrNoKey     = errors.New("it is sealed, and to none of the keys that were given")
+)
+
+// Options say how to open a file.
+type Options struct {
+	Keys []age.Identity
+	// Room is the most bytes of the disk to take. See [FreeRoom].
+	Room int64
+}
+
+// A Report says what is in the folder.
+type Report struct {
+	Files int
+	Bytes int64
+	// Unopened has an error for each of an export's documents that is in the folder only as it came.
+	Unopened []error
+}
+
+// Open makes folder, which must not exist, from a file. After an error there is no folder.
+func Open(ctx context.Context, file, folder string, options Options) (Report, error) {
+	in, err := os.Open(file)
+	if err != nil {
+		return Report{}, err
+	}
+	defer in.Close()
+	info, err := in.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return Report{}, errors.New("it is not a file: give the one that you downloaded")
+	}
+	folder = filepath.Clean(folder)
+	if _, err := os.Lstat(folder); err == nil {
+		return Report{}, fmt.Errorf("%s exists already: name a new folder", folder)
+	}
+	if info.Size() > options.Room {
+		return Report{}, ErrRoom
+	}
+	// Under this name, what a crash leaves is not taken for the whole.
+	unfinished, err := os.MkdirTemp(filepath.Dir(folder), "unfinished-")
+	if err != nil {
+		return Report{}, err
+	}
+	defer os.RemoveAll(unfinished)
+	root, err := os.OpenRoot(unfinished)
+	if err != nil {
+		return Report{}, err
+	}
+	o := &opener{ctx: ctx, root: root, keys: options.Keys, room: options.Room - info.Size()}
+	err = o.open(io.NewSectionReader(in, 0, info.Size()), filepath.Base(file))
+	if err := errors.Join(err, root.Close()); err != nil {
+		return Report{}, err
+	}
+	return o.Report, os.Rename(unfinished, folder)
+}
+
+type opener struct {
+	Report
+	ctx  context.Context
+	root *os.Root
+	keys []age.Identity
+	room int64 // for names: the bytes have theirs
+}
+
+const (
+	ageStart = "age-encryption.org/"
+	// An export begins with this entry, whose name is at this offset.
+	exportStart  = "conversation.txt"
+	exportOffset = 30
+	// maxListing is many times the list of the most documents that a conversation can have.
+	maxListing = 32 << 20
+	// nameCost is what a file or a folder counts for besides its bytes. On ext4 there is one inode to so many.
+	nameCost = 16 << 10
+)
+
+func hasAt(r io.ReaderAt, offset int64, text string) bool {
+	found := make([]byte, len(text))
+	r.ReadAt(found, offset) // whatever reads it next meets any failure again
+	return string(found) == text
+}
+
+func (o *opener) open(r *io.SectionReader, name string) error {
+	sealed := hasAt(r, 0, ageStart)
+	if sealed {
+		plain, size, err := age.DecryptReaderAt(r, r.Size(), o.keys...)
+		if err != nil {
+			return o.explain(err)
+		}
+		r = io.NewSectionReader(plain, 0, size)
+	}
+	switch {
+	case hasAt(r, 0, "PK\x03\x04") && hasAt(r, exportOffset, exportStart):
+		return o.export(r)
+	case hasAt(r, 0, bundleStart):
+		return o.bundle(r, ".")
+	case !sealed:
+		return errors.New("it is not a bundle, an export or a sealed document")
+	}
+	name, _ = new(bundle.Namer).Place(strings.TrimSuffix(name, ".age")) // one is never too many
+	return o.create(name, r)
+}
+
+// explain is for an error in unsealing.
+func (o *opener) explain(err error) error {
+	if _, noMatch := errors.AsType[*age.NoIdentityMatchError](err); noMatch || len(o.keys) == 0 {
+		return ErrNoKey
+	}
+	return fmt.Errorf("it could not be unsealed, and may be damaged or cut short: %w", err)
+}
+
+func (o *opener) export(r *io.SectionReader) error {
+	listing := &metered{r, maxListing}
+	z, err := zip.NewReader(listing, r.Size())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	listing.left = 1 << 62
+	left := uint64(r.Size())
+	for _, f := range z.File {
+		if f.UncompressedSize64 > left || !f.Mode().IsRegular() || !filepath.IsLocal(f.Name) {
+			return fmt.Errorf("%w: %.100q is compressed, is a link, or leads out of the folder", ErrMalformed, f.Name)
+		}
+		left -= f.UncompressedSize64 // package zip gives no more than that
+	}
+	for _, f := range z.File {
+		if err := o.exported(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exported writes an entry of an export. A source's document that does not open must not keep the others back.
+func (o *opener) exported(f *zip.File) error {
+	name, _ := new(bundle.Namer).Place(f.Name) // one is never too many, and an export numbers its own
+	if err := o.spend(strings.Count(name, "/") + 1); err != nil {
+		return err
+	}
+	write := func(how func(string, io.Reader) error) error {
+		r, err := f.Open()
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		return how(name, r)
+	}
+	opened := openedName(name)
+	if _, err := o.root.Lstat(opened); err == nil {
+		return fmt.Errorf("%w: it has %q twice", ErrMalformed, opened)
+	}
+	before := *o
+	failure := write(o.document)
+	if failure == nil {
+		return nil
+	}
+	*o = before
+	o.Unopened = append(o.Unopened, fmt.Errorf("%s: %w", name, failure))
+	if err := o.root.RemoveAll(opened); err != nil {
+		return err
+	}
+	return write(o.create)
+}
+
+// openedName is that of the file, or for a bundle the folder, that a document becomes.
+func openedName(name string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(name, ".age"), bundle.Suffix)
+}
+
+// document unseals and unpacks one layer each. What is inside those is the source's own.
+func (o *opener) document(name string, r io.Reader) (err error) {
+	if strings.HasSuffix(name, ".age") {
+		r, err = age.Decrypt(r, o.keys...)
+	}
+	if err != nil {
+		return o.explain(err)
+	}
+	if strings.HasSuffix(strings.TrimSuffix(name, ".age"), bundle.Suffix) {
+		return o.bundle(r, openedName(name))
+	}
+	return o.create(openedName(name), r)
+}
+
+func (o *opener) spend(names int) error {
+	o.room -= int64(names) * nameCost
+	if o.room < 0 {
+		return ErrRoom
+	}
+	return nil
+}
+
+// create writes a new file, and counts it.
+func (o *opener) create(name string, r io.Reader) error {
+	size, err := o.write(name, r)
+	o.Files++
+	o.Bytes += size
+	return err
+}
+
+func (o *opener) write(name string, r io.Reader) (size int64, err error) {
+	if err := o.root.MkdirAll(path.Dir(name), 0o700); err != nil {
+		return 0, err
+	}
+	f, err := o.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	size, err = io.Copy(f, interruptible{o.ctx, r})
+	return size, errors.Join(err, f.Close())
+}
+
+type interruptible struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (i interruptible) Read(p []byte) (int, error) {
+	if err := i.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return i.r.Read(p)
+}
+
+// A metered reader gives only so many bytes.
+type metered struct {
+	r    io.ReaderAt
+	left int64
+}
+
+func (m *metered) ReadAt(p []byte, offset int64) (int, error) {
+	m.left -= int64(len(p))
+	if m.left < 0 {
+		return 0, errors.New("its list of files is too long")
+	}
+	return m.r.ReadAt(p, offset)
+}
