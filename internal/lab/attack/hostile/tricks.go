@@ -310,6 +310,6 @@ func offer(ctx context.Context, held *wick.Session) *wick.Stream {
 		time.Sleep(time.Second)
 		return nil
 	}
-	upload.Write(tipOffer(lanternpost.MaxDocument))
+	upload.Write(tipOffer(500 << 20))
 	return upload
 }
