@@ -74,7 +74,7 @@ func TestACoveringMessageFollowsItsDocumentsAndADeletionShowsAtOnce(t *testing.T
 	t.Parallel()
 	k := newTalker(t)
 	k.rig.Stop(0)
-	page := k.choose("these two", "a.txt", "b.txt")
+	page := k.chooseEach("these two", "a.txt", "b.txt")
 	for _, name := range []string{"one", "two"} {
 		page = k.press("document", "document", documentOn(page), "name", name)
 	}
