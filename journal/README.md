@@ -48,6 +48,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
 - [coming-back](coming-back.md): a lost site leaves in one edition and now returns in one step, and a source prepares its handshake while its gateway is away.
 - [sites](sites.md): spreading gateways and paths over sites, and why not one relay from each.
+- [fewer-packets](fewer-packets.md): a census; a step up in rate costs more than the supply that asks for it, and one answer does for two.
 - [refills](refills.md): after a lost site, quiet sources refill in place of cover while their surviving blocks can call for more.
 - [unseen-loss](unseen-loss.md): both ends send more when half of the listed relays are dead, within bounds that a crowd can bear.
 - [websocket](websocket.md): the whole link runs inside, and the gateway's one loop reads it, so every limit holds.
@@ -187,6 +188,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
 - [editors-calls](editors-calls.md): frames of our own would save 2% of the intake, and went; one line of the audit log now covers ten minutes.
 - [intake-costs](intake-costs.md): what an opening and a reply cost the intake; blocks left the heap, and its CPU was not halved.
+- [daybook](daybook.md): states and chunks share one value for each group, and a session has four keys for seven; the start is a third shorter, and the CPU was not halved.
 - [starved-desks](starved-desks.md): new work waits for work that has begun, and a node that is only behind keeps its shards; what still stops `big-cell`.
 - [smaller](smaller.md): what went to make the code smaller, and what it cost.
 

@@ -170,6 +170,7 @@ func (c *child) screen() *View {
 	v.ID = idOf(shown.ID)
 	v.Gone = shown.Connection.Gone
 	v.Restored = strings.Contains(shown.Connection.Advice, "when the newsroom was restored")
+	v.Warnings = shown.Readers.Warnings
 	for _, s := range shown.Items {
 		item := Item{Tok: tokenOf(s.Text), Sum: sum(s.Text), Mine: s.Mine, Doc: s.Name != "", State: stateOf(s)}
 		if item.Doc {
@@ -187,6 +188,12 @@ func (c *child) screen() *View {
 			v.Gap = "lost"
 		case s.Key == "gap":
 			v.Gap = "unavailable"
+		case s.Doubted != "":
+			v.Items = append(v.Items, Item{Tok: tokenOf(s.Doubted), Sum: sum(s.Doubted), Former: true})
+		case s.Notice && s.Tone == source.Bad:
+			v.Alarms = append(v.Alarms, s.Text)
+		case s.Notice && strings.Contains(s.Text, "a key that you do not have"):
+			v.Alarms = append(v.Alarms, s.Text)
 		case s.Notice:
 			v.Restored = v.Restored || strings.Contains(s.Text, "restored from a backup")
 		case !s.Deleted || s.Cancelled && item.Tok != "A": // one that is deleted comes back as "A document"
@@ -233,22 +240,21 @@ func lightScreen(c *lanternpost.Conversation) *View {
 	status := c.Status(context.Background())
 	v := &View{Tone: "ok", ID: idOf(status.ID), Over: status.Err != nil, Restored: !status.Restored.IsZero()}
 	for _, e := range history {
-		item := Item{Tok: tokenOf(string(e.Text)), Sum: sum(string(e.Text)), Mine: e.Kind == lanternpost.FromSource}
-		switch {
-		case e.Replaced:
+		text := string(e.Text) + string(e.Doubted)
+		item := Item{Tok: tokenOf(text), Sum: sum(text), Mine: e.Kind == lanternpost.FromSource, Former: e.Doubted != nil}
+		if e.Replaced && e.Standing.Missing() {
 			continue
-		case !item.Mine:
-		case e.Delivery == wick.DeliverySaved:
-			item.State = saved
-		case e.Delivery == wick.DeliveryFailed:
-			item.State = perhaps
-			if e.Kept {
+		}
+		item.State = lightState(e)
+		switch {
+		case !item.Mine || item.State == saved:
+		case item.State == waiting:
+			v.Tone = "wait"
+		default:
+			v.Tone = "bad"
+			if e.Kept && e.Standing.Missing() {
 				item.Resend = strconv.Itoa(e.Position)
 			}
-			v.Tone = "bad"
-		default:
-			item.State = waiting
-			v.Tone = "wait"
 		}
 		v.Items = append(v.Items, item)
 	}
@@ -256,4 +262,21 @@ func lightScreen(c *lanternpost.Conversation) *View {
 		v.Tone = "bad"
 	}
 	return v
+}
+
+// lightState is stateOf, for an entry that no screen has put into words.
+func lightState(e lanternpost.Entry) string {
+	switch {
+	case e.Standing == lanternpost.Forgotten:
+		return gone
+	case e.Kind != lanternpost.FromSource:
+		return ""
+	case e.Standing == lanternpost.Undelivered:
+		return notDelivered
+	case e.Delivery == wick.DeliverySaved:
+		return saved
+	case e.Delivery == wick.DeliveryFailed:
+		return perhaps
+	}
+	return waiting
 }

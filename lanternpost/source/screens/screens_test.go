@@ -241,7 +241,7 @@ func TestSecondThoughtsHold(t *testing.T) {
 	}
 
 	// Another is held back too late.
-	late := documentOn(v.choose("a draft", "b.txt", "c.txt"))
+	late := documentOn(v.chooseEach("a draft", "b.txt", "c.txt"))
 	v.press("document", "document", late, "name", "b.txt")
 	v.want(v.press("discard", "document", late), "already on its way")
 
