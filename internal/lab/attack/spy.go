@@ -66,7 +66,7 @@ func newSpy(t testnet.T, options testnet.Options) *spy {
 	options.Authorities = 3
 	options.Hold = 450 * time.Millisecond
 	options.Loss = 0.1
-	s.service = testservice.New(t, options, intake.Config{Handle: func(*wick.Tx) error { return nil }, Answer: sendDocument})
+	s.service = testservice.New(t, options, intake.Config{Handle: makeRoom, Answer: sendDocument})
 	t.Cleanup(end)
 	s.service.Hooks = node.Hooks{Read: s.read, Out: func(next node.Sink) node.Sink {
 		return func(p *node.Packet) {
@@ -78,6 +78,17 @@ func newSpy(t testnet.T, options testnet.Options) *spy {
 	s.service.Start()
 	s.gateways = s.service.Net.Tiers[directory.GatewayTier]
 	return s
+}
+
+// makeRoom reads only as much as keeps a long upload from filling its window.
+func makeRoom(tx *wick.Tx) error {
+	const kept = 5 << 20
+	for _, st := range tx.Status().Streams {
+		if held := st.Received - st.Released; held > kept {
+			return tx.Release(st.ID, int(held))
+		}
+	}
+	return nil
 }
 
 // sendDocument uses a bulk stream, since the lies that follow are on an interactive one.

@@ -1,0 +1,47 @@
+# Bundles
+
+At 085e5acd, 300 small files took 300 reviews, and their export 301 decryptions. A folder was refused, and so was anything over 500 MB.
+
+## One document, or many
+
+| | for | against |
+| --- | --- | --- |
+| a document for each file, and a sealed list | Editors get the first files early. A session that ends costs at most four. | Each counts as 1 MiB and needs a receipt. Servers see every size, which can identify a known set of files. Cancelling, restores and the screens must all learn of groups. |
+| one archive, cut into documents of 500 MB | A session that ends costs only the volumes under way. | The same work on groups, and an editor must gather the volumes. |
+| **one archive as one document, with the limit raised** | One bar, receipt, cancellation and signature, with no new state at either end. Resuming is the code that the fault checks already cover. | Nothing can be read until all is there. A session that ends costs all of it. |
+
+We built only the third. Its cost is in the known issues. The mend is for a sending that refers to a cut-off one to go on from what was saved, which would serve plain documents too.
+
+Sizes were already 64 bits on the wire. A spooled part's key has eight hexadecimal digits, and nine above 4 GiB, so one key can begin another. Only a document's last window is removed by single keys, and no two such keys lie within one.
+No document over 2 GB has been sent. A bucket deletes one object at a time, so 16 GiB will outlast several of the archive's one-minute requests; each goes on from the last.
+
+## Tar, not zip
+
+Zip opens by a double click on more machines. But its list is at its end, so a bundle inside an export could be opened only through a temporary copy. Tar streams through all four layers, and its size is known beforehand, which the review needs.
+Its price is about 1 kB for each file, and 1 kB more if the path is not ASCII: 300 files of 60 bytes came to 342 kB. It has no checksums of contents, so `SHA256SUMS` comes last, and `tar` and `sha256sum` are enough without our command.
+
+## The opener expands nothing
+
+Our bundles and exports are not compressed. So the rule against bombs needs no ratio: a zip whose entries add up to more than itself is refused, and so is a tar entry with holes. What is left is names, since 15 MB of deep paths could make 300,000 folders.
+Each counts as 16 KiB, which is ext4's ratio of inodes, against half of the free room.
+
+Names are changed and not refused, by the same code at both ends. `a:b.txt`, or `A.txt` beside `a.txt`, are everyday files on Linux, and a refusal after six hours of upload would help nobody. A rule that names must already be tidy would also have depended on Unicode's version.
+A leading dot is changed too, or a source could bring a `.git/config` that a shell's prompt would run.
+
+In an export, one bad document must not keep the others back, or a source could make its conversation impossible to open.
+
+## What a source does not see
+
+A folder has files that its owner has never been shown. `.DS_Store` lists its neighbours, `Thumbs.db` has deleted pictures, and Word's `~$` files have the user's name. They are left out, and listed.
+
+Keeping names is a flag in the terminal, and not a second question. A script that answers `yes` once too often would otherwise give them away. A script's `/send a b` still asks twice, as the manual of 085e5acd says.
+
+Three things were held for each file, and would have grown with a bundle: a descriptor in the terminal, a staged copy's descriptor in the program's page, and a window of 256 KiB in the web's. Files are now opened when read, and the other two are shared.
+
+## The runs
+
+LARGE
+
+## What a longer upload shows
+
+ATTACK
