@@ -153,7 +153,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     const chosen = (name, ...content) => ({ name, mimeType: "application/octet-stream", buffer: Buffer.concat(content) });
     await page.locator("#file").setInputFiles([
       chosen("report.pdf", Buffer.from("%PDF-1.4\n<</Author (Dana Example)>>")),
-      chosen("notes.txt", Buffer.from("what I saw")),
+      chosen("thoughts.txt", Buffer.from("what I saw")),
       chosen("video.mp4", randomBytes(20_000_000)), // far more than can go before it is cancelled
     ]);
     await draft.fill("هذه هي الملفات، ومعها report.pdf.");
@@ -164,7 +164,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await page.getByRole("heading", { name: "report.pdf" }).waitFor();
     await audit("review");
     await press(page, "Do not send it");
-    for (const name of ["notes.txt", "video.mp4"]) {
+    for (const name of ["thoughts.txt", "video.mp4"]) {
       await page.getByRole("heading", { name }).waitFor();
       await press(page, "Send it as it is");
     }

@@ -6,6 +6,7 @@ package unpack
 
 import (
 	"archive/zip"
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -110,7 +111,7 @@ func (o *opener) open(r *io.SectionReader, name string) error {
 		if err != nil {
 			return o.explain(err)
 		}
-		r = io.NewSectionReader(plain, 0, size)
+		r = io.NewSectionReader(&readAhead{whole: io.NewSectionReader(plain, 0, size), next: -1}, 0, size)
 	}
 	switch {
 	case hasAt(r, 0, "PK\x03\x04") && hasAt(r, exportOffset, exportStart):
@@ -242,6 +243,22 @@ func (i interruptible) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	return i.r.Read(p)
+}
+
+// A readAhead makes few large reads of many small ones that follow each other. Age takes a whole chunk's memory for each.
+type readAhead struct {
+	whole  *io.SectionReader
+	next   int64
+	buffer *bufio.Reader
+}
+
+func (a *readAhead) ReadAt(p []byte, offset int64) (int, error) {
+	if offset != a.next {
+		a.buffer = bufio.NewReaderSize(io.NewSectionReader(a.whole, offset, a.whole.Size()-offset), 256<<10)
+	}
+	n, err := io.ReadFull(a.buffer, p)
+	a.next = offset + int64(n)
+	return n, err
 }
 
 // A metered reader gives only so many bytes.
