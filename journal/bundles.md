@@ -40,8 +40,29 @@ Three things were held for each file, and would have grown with a bundle: a desc
 
 ## The runs
 
-LARGE
+`make leak`, once: 300 files and one of 2,000,000,000 bytes, sealed, at the faster speed, with no loss and holds of 20 ms, to one desk with a folder. It shared three cores with other tests throughout.
+The source's program and the desk were each killed twice. The download and the export both matched byte for byte, and the conversation had one document.
+
+| | |
+| --- | --- |
+| the review; the first bytes; the receipt | after 82 s, 105 s and 21 min 28 s |
+| the source's memory at 0.33, 0.67, 1.00 and 1.33 GB | 139, 233, 197 and 195 MiB. Its peak was 286, and the stretching of a codename alone gives 273. |
+| the desk's | 171, 197, 200 and 204 MiB |
+| downloading the bundle, and opening it | 45 s and 39 s |
+| the same for the export | 43 s and 213 s |
+
+The last was slow partly because zip reads a few kilobytes at a time, and age takes a whole chunk's memory for each read. With a buffer between them, an export of 150 MB took 0.8 s of CPU, where it had taken 1.6.
 
 ## What a longer upload shows
 
-ATTACK
+[pinging](pinging.md#slower-uploads-and-smaller-pieces) has uploads of 5 MB, which take a minute, on a link of 20 Mbit/s. By the quickest echoes the service named 3.3 of 24 among 200 addresses, with a rank of 0.91, and by the mean delay 0.3, with 0.76.
+Those ranks put the source 1.9 and 1.0 standard deviations above the others, and the best of 199 others is at about 2.7. If the noise stays independent, that distance grows with the root of the time.
+
+| minutes, at the default pacing | 1, measured | 2 | 10 | 60 |
+| --- | --- | --- | --- | --- |
+| by the quickest echoes | 1.9 | 2.7 | 6.0 | 15 |
+| by the mean delay | 1.0 | 1.4 | 3.2 | 7.7 |
+
+So the review warns from two minutes on, at any pacing, and says to assume that hours are enough. No upload of hours has been pinged, and a real path's noise drifts, which would help the source.
+
+`wick-lab attack upload --minutes N` now sends N times as much. Its first run never ended: the hostile service read nothing, so every upload stopped at its window.
