@@ -66,3 +66,5 @@ Those ranks put the source 1.9 and 1.0 standard deviations above the others, and
 So the review warns from two minutes on, at any pacing, and says to assume that hours are enough. No upload of hours has been pinged, and a real path's noise drifts, which would help the source.
 
 `wick-lab attack upload --minutes N` now sends N times as much. Its first run never ended: the hostile service read nothing, so every upload stopped at its window.
+The second had uploads of four minutes at 20 Mbit/s, on three cores that also ran browsers. By the mean delay it named 1 of 24, with a rank of 0.95: 2.3 deviations, where the table's rule gives 2.0.
+By the quickest echoes it named 2, with 0.87, which is no better than in one minute. So the table's first row is not borne out. The run's control failed, since its fast sources got no more than 86 KiB/s, and it should be repeated on a quiet machine.
