@@ -1,6 +1,9 @@
 package lanternpost
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// revealingWords of a codename leave 39 bits, which are within a rich guesser's reach.
@@ -21,6 +24,10 @@ func (c Codename) RevealedBy(text string) bool {
 	}
 	if letters != "" && strings.NewReplacer(removals...).Replace(letters) == "" {
 		return true
+	}
+	words = slices.DeleteFunc(words, func(word string) bool { return !strings.Contains(letters, word) })
+	if len(words) < revealingWords {
+		return false
 	}
 	lastSeen := map[string]int{}
 	for at := range len(letters) {

@@ -5,13 +5,10 @@ package source
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,13 +22,32 @@ var errNoFiles = words.New("There is no file there to send. Hidden files and lin
 
 // NewBundle makes one document of several, under neutral names. skipped has the paths that were left out of their folders.
 // Closing it closes them.
-func NewBundle(files []*Document, skipped []string) (*Document, error) {
+func NewBundle(chosen []*Document, skipped []string) (*Document, error) {
+	var files []*Document
+	for _, file := range chosen {
+		if !file.isSettings() {
+			files = append(files, file)
+			continue
+		}
+		skipped = append(skipped, file.Path)
+		file.Close()
+	}
 	if len(files) == 0 {
 		return nil, errNoFiles
 	}
 	// The order in which a disk lists them would tell of the disk.
 	files = slices.SortedStableFunc(slices.Values(files), func(a, b *Document) int { return strings.Compare(a.Path, b.Path) })
 	return Document{ID: rand.Text(), Files: files, Skipped: skipped}.packedAs(neutralPaths(files))
+}
+
+// isSettings reports whether a file is a conversation's own. Its copy would tie this device to the bundle, even without the codename.
+func (d *Document) isSettings() bool {
+	mark := make([]byte, len(settingsMark))
+	if d.Name == settingsFile {
+		d.content.ReadAt(mark, 1) // sending it meets any failure again
+		d.rest()
+	}
+	return string(mark) == settingsMark
 }
 
 // WithOwnNames returns the same bundle, with the names that its files and folders have on this computer.
@@ -92,105 +108,28 @@ type member struct {
 func (m member) Read(p []byte) (int, error) {
 	n, err := m.r.Read(p)
 	if err != nil && err != io.EOF {
-		err = words.New("{file} has changed since it was checked, or cannot be read, so nothing was sent. When it is ready, choose the files again.", m.path)
+		err = changed(m.path)
 	}
 	return n, err
 }
 
+func changed(path string) error {
+	return words.New("{file} has changed since it was checked, or cannot be read, so nothing was sent. When it is ready, choose the files again.", path)
+}
+
 // checkBundle is checkDocument for each of a bundle's files.
-func (c *Client) checkBundle(d *Document) error {
+func (c *Client) checkBundle(ctx context.Context, d *Document) error {
 	for i, file := range d.Files {
-		err := c.checkDocument(file, d.SentAs(i))
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		err := c.checkDocument(ctx, file, d.SentAs(i))
 		file.rest()
 		if err != nil {
 			return words.New("Nothing was sent, because {file} has words of your codename in it, or in its name. Choose the files again without it.", file.Path)
 		}
 	}
 	return nil
-}
-
-// Hidden returns the file or folder that hides a path within a chosen folder, or nothing. The source
-// has not seen such files, and they often hold a user's name, or small copies of other pictures.
-func Hidden(within string) string {
-	names := strings.Split(within, "/")
-	for i, name := range names {
-		bySystem := slices.Contains([]string{"thumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}, strings.ToLower(name)) // not translated
-		if i > 0 && (bySystem || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")) {
-			return path.Join(names[:i+1]...)
-		}
-	}
-	return ""
-}
-
-// OpenBundle inspects files, and whole folders, where they lie. Within a folder it leaves out what is [Hidden], and
-// whatever is not a plain file: a link may lead anywhere.
-func OpenBundle(ctx context.Context, chosen []string) (*Document, error) {
-	var found listing
-	for _, top := range chosen {
-		if err := found.add(top); err != nil {
-			return nil, err
-		}
-	}
-	var files []*Document
-	for i, place := range found.places {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		file, err := OpenDocument(place)
-		if err != nil {
-			return nil, err
-		}
-		file.rest()
-		file.Path = found.paths[i]
-		files = append(files, file)
-	}
-	return NewBundle(files, found.skipped)
-}
-
-// A listing is made before any file is read, so that too much is refused at once.
-type listing struct {
-	places  []string // on this computer
-	paths   []string // of the same files, from what was chosen
-	skipped []string
-	size    int64
-}
-
-func (l *listing) add(chosen string) error {
-	whole, _ := filepath.Abs(chosen) // if that fails, so does the next
-	top, err := filepath.EvalSymlinks(whole)
-	if err != nil {
-		return notFound(chosen)
-	}
-	return filepath.WalkDir(top, func(place string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return errors.Join(cannotRead(place), err)
-		}
-		below, _ := filepath.Rel(top, place) // it is below
-		within := strings.TrimPrefix(filepath.ToSlash(filepath.Join(filepath.Base(whole), below)), "/")
-		hidden := Hidden(within) != ""
-		switch {
-		case hidden && entry.IsDir():
-			l.skipped = append(l.skipped, within)
-			return fs.SkipDir
-		case entry.IsDir():
-			return nil
-		case hidden || !entry.Type().IsRegular():
-			l.skipped = append(l.skipped, within)
-			return nil
-		}
-		return l.addFile(place, within, entry)
-	})
-}
-
-func (l *listing) addFile(place, within string, entry fs.DirEntry) error {
-	info, err := entry.Info()
-	if err != nil {
-		return errors.Join(cannotRead(place), err)
-	}
-	l.places = append(l.places, place)
-	l.paths = append(l.paths, within)
-	l.size += info.Size()
-	return CheckAmount(len(l.places), l.size)
 }
 
 // CheckAmount says whether so many files, of that size in all, are more than one bundle takes.
@@ -207,6 +146,7 @@ func CheckAmount(files int, size int64) error {
 // A localFile is opened when it is read, since a bundle has more files than a program may have open.
 type localFile struct {
 	path string
+	info fs.FileInfo // as it was chosen
 
 	mu   sync.Mutex
 	open *os.File
@@ -215,6 +155,9 @@ type localFile struct {
 func (f *localFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.open == nil && !f.same() { // opening a pipe would wait for ever
+		return 0, ErrChanged
+	}
 	if f.open == nil {
 		f.open, err = os.Open(f.path)
 	}
@@ -222,6 +165,12 @@ func (f *localFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		return 0, err
 	}
 	return f.open.ReadAt(p, offset)
+}
+
+// same looks under the name, where an editor may have saved a new file.
+func (f *localFile) same() bool {
+	now, err := os.Stat(f.path)
+	return err == nil && now.Mode().IsRegular() && os.SameFile(f.info, now) && now.Size() == f.info.Size() && now.ModTime().Equal(f.info.ModTime())
 }
 
 func (f *localFile) Close() (err error) {

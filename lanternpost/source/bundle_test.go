@@ -57,7 +57,7 @@ func TestWhatABundleRefuses(t *testing.T) {
 	noted := must.Get(open(map[string]string{"a": "1", "note": string(codename)}))(t)
 	named := must.Get(open(map[string]string{string(codename) + "/a": "1"}))(t)
 	for d, goes := range map[*Document]bool{noted: false, named: true, must.Get(named.WithOwnNames())(t): false} {
-		if err := c.checkDocument(d, d.Name); (err == nil) != goes {
+		if err := c.checkDocument(t.Context(), d, d.Name); (err == nil) != goes {
 			t.Errorf("%s gave %v", d.SentAs(0), err)
 		}
 	}

@@ -380,7 +380,7 @@ func TestAFileThatHasChangedSinceItsCheckIsNotRead(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "report.txt")
 		write(path, before)
-		d := must.Get(OpenDocument(path))(t)
+		d := must.Get(OpenDocument(t.Context(), path))(t)
 		change(path)
 		if _, err := io.ReadAll(d.reader(func() {})); (err == ErrChanged) == (name == "nothing") {
 			t.Errorf("%s: got %v", name, err)

@@ -76,9 +76,9 @@ func (c *Client) checkOutgoing(text string) error {
 }
 
 // checkDocument also holds back the file in which a source has noted its codename, if that is near the start and not compressed.
-func (c *Client) checkDocument(d *Document, name string) error {
+func (c *Client) checkDocument(ctx context.Context, d *Document, name string) error {
 	if d.packed != nil {
-		return cmp.Or(c.checkOutgoing(name), c.checkBundle(d))
+		return cmp.Or(c.checkOutgoing(name), c.checkBundle(ctx, d))
 	}
 	const searched = 64 << 10
 	start := make([]byte, min(d.Size, searched))

@@ -113,9 +113,12 @@ func (o *opener) open(r *io.SectionReader, name string) error {
 		}
 		r = io.NewSectionReader(&readAhead{whole: io.NewSectionReader(plain, 0, size), next: -1}, 0, size)
 	}
+	entries, err := listExport(r)
 	switch {
-	case hasAt(r, 0, "PK\x03\x04") && hasAt(r, exportOffset, exportStart):
-		return o.export(r)
+	case err != nil:
+		return err
+	case entries != nil:
+		return o.export(entries, uint64(r.Size()))
 	case hasAt(r, 0, bundleStart):
 		return o.bundle(r, ".")
 	case !sealed:
@@ -133,21 +136,32 @@ func (o *opener) explain(err error) error {
 	return fmt.Errorf("it could not be unsealed, and may be damaged or cut short: %w", err)
 }
 
-func (o *opener) export(r *io.SectionReader) error {
+// listExport returns nothing for any other file, such as a source's own archive of a chat.
+func listExport(r *io.SectionReader) ([]*zip.File, error) {
+	if !hasAt(r, 0, "PK\x03\x04") || !hasAt(r, exportOffset, exportStart) {
+		return nil, nil
+	}
 	listing := &metered{r, maxListing}
 	z, err := zip.NewReader(listing, r.Size())
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	listing.left = 1 << 62
-	left := uint64(r.Size())
-	for _, f := range z.File {
+	if len(z.File) < 2 || z.File[0].Name != exportStart || z.File[1].Name != "conversation.json" {
+		return nil, nil
+	}
+	return z.File, nil
+}
+
+// export writes entries that may have so many bytes in all.
+func (o *opener) export(entries []*zip.File, left uint64) error {
+	for _, f := range entries {
 		if f.UncompressedSize64 > left || !f.Mode().IsRegular() || !filepath.IsLocal(f.Name) {
 			return fmt.Errorf("%w: %.100q is compressed, is a link, or leads out of the folder", ErrMalformed, f.Name)
 		}
 		left -= f.UncompressedSize64 // package zip gives no more than that
 	}
-	for _, f := range z.File {
+	for _, f := range entries {
 		if err := o.exported(f); err != nil {
 			return err
 		}

@@ -65,6 +65,7 @@ func export(t testing.TB, method uint16, documents map[string][]byte) []byte {
 	var b bytes.Buffer
 	z := zip.NewWriter(&b)
 	must.Get(z.Create("conversation.txt"))(t)
+	must.Get(z.Create("conversation.json"))(t)
 	for _, name := range slices.Sorted(maps.Keys(documents)) {
 		must.Get(z.CreateHeader(&zip.FileHeader{Name: name, Method: method}))(t).Write(documents[name])
 	}
@@ -169,13 +170,25 @@ func TestAnExportOpensButForWhatIsWrong(t *testing.T) {
 	maps.Copy(documents, wrong)
 	made, report, err := try(t, seal(t, key, export(t, zip.Store, documents)))
 	must.Succeed(t, err)
-	want := map[string]string{"conversation.txt": "", "documents/1-a.pdf": "sealed", "documents/2-b.txt": "plain", "documents/6-1-file/files/c/d.age": "c/d.age"}
+	want := map[string]string{"conversation.txt": "", "conversation.json": "", "documents/1-a.pdf": "sealed", "documents/2-b.txt": "plain", "documents/6-1-file/files/c/d.age": "c/d.age"}
 	want["documents/6-1-file/SHA256SUMS"] = fmt.Sprintf("%x  files/c/d.age\n", sha256.Sum256([]byte("c/d.age")))
 	for name, content := range wrong {
 		want[name] = string(content)
 	}
 	if !maps.Equal(made, want) || len(report.Unopened) != 3 || !errors.Is(report.Unopened[2], ErrNoKey) {
 		t.Errorf("it made %q: %+v", slices.Sorted(maps.Keys(made)), report)
+	}
+}
+
+func TestASourcesOwnArchiveOfAChatStaysPacked(t *testing.T) {
+	for _, chat := range []string{"hello", strings.Repeat("hello", 1000)} {
+		var b bytes.Buffer
+		z := zip.NewWriter(&b)
+		io.WriteString(must.Get(z.Create("conversation.txt"))(t), chat)
+		must.Succeed(t, z.Close())
+		if made, _, err := try(t, seal(t, key, b.Bytes())); !maps.Equal(made, map[string]string{"in": b.String()}) {
+			t.Errorf("it made %q: %v", made, err)
+		}
 	}
 }
 

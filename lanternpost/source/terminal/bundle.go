@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"example.org/wick/lanternpost/source"
@@ -24,26 +23,32 @@ func standsForMany(path string) bool {
 }
 
 // expand reads * and ? as a shell does. A pattern that matches nothing stays, and is then not found.
-func expand(paths []string) (all []string) {
+func expand(paths []string) (all, skipped []string) {
 	for _, path := range paths {
 		var matches []string
 		if _, err := os.Stat(path); err != nil {
 			matches, _ = filepath.Glob(strings.ReplaceAll(path, "[", "[[]"))
 		}
-		matches = slices.DeleteFunc(matches, func(match string) bool { return hiddenMatch(path, match) })
-		if len(matches) == 0 {
-			matches = []string{path}
+		before := len(all)
+		for _, match := range matches {
+			if hiddenMatch(path, match) {
+				skipped = append(skipped, match)
+			} else {
+				all = append(all, match)
+			}
 		}
-		all = append(all, matches...)
+		if len(all) == before {
+			all = append(all, path)
+		}
 	}
-	return all
+	return all, skipped
 }
 
 // hiddenMatch reports whether a wildcard has stood for a hidden name, or for a link.
 func hiddenMatch(pattern, match string) bool {
 	for strings.ContainsAny(pattern, "*?") && pattern != filepath.Dir(pattern) {
 		info, err := os.Lstat(match)
-		hidden := err != nil || info.Mode()&os.ModeSymlink != 0 || source.Hidden("./"+filepath.Base(match)) != ""
+		hidden := err != nil || source.LeftOut(info)
 		if hidden && strings.ContainsAny(filepath.Base(pattern), "*?") {
 			return true
 		}
@@ -58,7 +63,8 @@ func (t *terminal) sendBundle(ctx context.Context, view *source.View, paths []st
 		return words.New("Type /bundle, a space, and the names of the folders or files. Put quotation marks around a name with spaces.")
 	}
 	t.say(t.Say("Searching the files for hidden details…"))
-	d, err := source.OpenBundle(ctx, expand(paths))
+	paths, skipped := expand(paths)
+	d, err := source.OpenBundle(ctx, paths)
 	if err == nil && ownNames {
 		d, err = d.WithOwnNames()
 	}
@@ -66,6 +72,7 @@ func (t *terminal) sendBundle(ctx context.Context, view *source.View, paths []st
 		return err
 	}
 	defer d.Close()
+	d.Skipped = append(d.Skipped, skipped...)
 	t.listBundle(d)
 	t.endReview(d.AllUnseen(), view.Forecast(t.Language, d))
 	question := t.Say("Send them as they are, with their own names and those of their folders?")
