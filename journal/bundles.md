@@ -68,3 +68,24 @@ So the review warns from two minutes on, at any pacing, and says to assume that 
 `wick-lab attack upload --minutes N` now sends N times as much. Its first run never ended: the hostile service read nothing, so every upload stopped at its window.
 The second had uploads of four minutes at 20 Mbit/s, on three cores that also ran browsers. By the mean delay it named 1 of 24, with a rank of 0.95: 2.3 deviations, where the table's rule gives 2.0.
 By the quickest echoes it named 2, with 0.87, which is no better than in one minute. So the table's first row is not borne out. The run's control failed, since its fast sources got no more than 86 KiB/s, and it should be repeated on a quiet machine.
+
+## A second look
+
+Bundles were then used through the real programs, on the demo's network with 10% loss a hop, and the code was read again. These were found and mended.
+
+| fault | mend |
+| --- | --- |
+| Packing left every file open, since the check for changes opened it again after it was closed. With a limit of 1,024 descriptors, 2,000 files were refused, and one was blamed for having changed. | It is closed after the check. |
+| `memo.txt~`, `#memo.txt#` and Word's `~WRL0001.tmp` were sent. They hold a text as it was before its owner took the names out, and file managers hide some of them. | They are left out. In the terminal, so is whatever Windows or macOS marks as hidden; that part is only compiled, and has not been run. |
+| A `--dir` inside the chosen folder was sent. It is encrypted, but its salt ties the device to the bundle, with no codename needed. | Its files are known by their names, and `settings` by its mark. That serves the pages too, and copies of the folder. |
+| `2023/bills` and `2024/bills` became one folder, and a warning could not say which `bills/a.pdf` it meant. A file that was chosen twice went twice. | The second is `bills (2)`, since the names above were not chosen. A file goes once. |
+| A pattern passed over links and hidden files without a word. | The review lists them. |
+| Two bundles of as many files have one name, and `/cancel` always stopped the later. | A person is asked about each. Numbering them would stop a second sending from replacing a lost one. |
+| A file that became a pipe after the review held the program, and one signal did not end it. A link that appeared between the listing and the search was followed. | Each is looked at again. |
+| `../leak`, from a folder that was reached by a link, listed another folder than the system means by it. | Links are resolved first. |
+| A signal took 13 s to stop the search of a 4 GiB file, and 12 s to stop the look for the codename in 1,500 files of 66 kB. | Both stop in 0.1 s. Each figure is one run on a busy machine. |
+| The opener took a source's sealed zip for an export if it began with `conversation.txt`, and unpacked it or called it damaged. | An export's second entry must match too. A source can still imitate one on purpose: nothing signs an export. |
+
+Nothing was wrong with empty files; with long, deep, clashing, Windows or non-UTF-8 names; with a codename noted in UTF-16; with a kill on the way, after which the originals were moved; or with a script that answers once for each file.
+The opener refused all of 150 truncations and 150 flipped bits of a real export. Nine files made with clashing paths and terminal escapes put nothing outside the folder, and no escape on the screen.
+The pages, and a newsroom that does not seal, were read but not tried in this way.
