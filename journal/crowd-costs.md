@@ -71,3 +71,11 @@ A hundredth of `crowd` on five threads, with 5,000 links at each gateway, seed 1
 
 Neither shows the full size. A gateway then has three times the links, and whether a restart stays within its 512 MiB is not known: 128 of the 243 are a fixed allowance. Readers yielded to sources there, as they would not at a real gateway's door.
 And no run was long enough for the sessions' own hourly keys.
+
+## The quarter again
+
+At 825bcc39, seed 3302, on the first quarter's kind of machine. All 240,000 readers were open when the warm-up ended, none ended, everything arrived, and no promise was broken.
+**It missed its p99, with 2.90 s, and its readers fell 3.55 s behind.** The p99 was 1.8 to 2.3 s in each ten seconds but those of the surge and the deaths, where it was 3.5. The desk's own was 1.35 s.
+
+Sources and readers took 11.3 cores, and the network 10.0: relays 5.41, gateways 2.83 and the intake 1.62. A quarter of 30 is 7.5. So the whole would take 40 cores, less three times the relays' and gateways' fixed cost, which was not measured.
+Gateways took 2.2 cores at rest, and 5.2 in the ten seconds after the relays failed. In the warm-up readers were up to 13 s behind, and the intake dropped 1.19 million packets for overload, against 320 afterwards. We did not find out at which queue.
