@@ -71,3 +71,8 @@ Between the two, reads learned to give way, those places became 1,024, and the l
 In the second, something waited for the disk for 50 to 70% of the time, and the desks called themselves overloaded on 0.9 cores each. 100,000 sources sync their folders on the desks' disk.
 A fifth of `big-cell` on seven cores had a desk's wait of 5.4 s at p99 on a shared disk, and 1.0 s with every disk in memory. There the sources' lag of 4 s in the surge set the replies' p99 of 5 s.
 So **these runs measure the lab's machine more than the cell.** By proportion from the fifth, the surge needs about 38 Xeon cores, and a survivor's live heap is near 1 GB. Whether it stays under 2 GiB is not known.
+
+## On separate machines
+
+That leaves a question which one machine cannot answer: does the cell carry 100,000 sessions through the surge and the death, when the sources have their own processors and disks?
+Eleven machines are the fewest that do: four for the sources, three for the hops, three desks, and a small one for the editors.
