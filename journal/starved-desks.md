@@ -75,4 +75,7 @@ So **these runs measure the lab's machine more than the cell.** By proportion fr
 ## On separate machines
 
 That leaves a question which one machine cannot answer: does the cell carry 100,000 sessions through the surge and the death, when the sources have their own processors and disks?
-Eleven machines are the fewest that do: four for the sources, three for the hops, three desks, and a small one for the editors.
+We first took eleven: four for the sources, three for the hops, three desks of eight cores, and a small one for the editors. Such desks have 90,000 seats by default, so `admit` was set to 200,000.
+
+**That was too few** (08634743, seed 3301, not judged). Each machine's traffic passes one thread of a tunnel. On the hops' machines that was full from 30,000 packets a second, and dropped a fifth of all.
+Links timed out and were dialled again, and the gateways and sources spent themselves on handshakes and first aid. The hops need twelve small machines.
