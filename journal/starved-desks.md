@@ -70,7 +70,7 @@ Between the two, reads learned to give way, those places became 1,024, and the l
 
 In the second, something waited for the disk for 50 to 70% of the time, and the desks called themselves overloaded on 0.9 cores each. 100,000 sources sync their folders on the desks' disk.
 A fifth of `big-cell` on seven cores had a desk's wait of 5.4 s at p99 on a shared disk, and 1.0 s with every disk in memory. There the sources' lag of 4 s in the surge set the replies' p99 of 5 s.
-So **these runs measure the lab's machine more than the cell.** By proportion from the fifth, the surge needs about 38 Xeon cores, and a survivor's live heap is near 1 GB. Whether it stays under 2 GiB is not known.
+So **these runs measure the lab's machine more than the cell.**
 
 ## On separate machines
 
@@ -79,3 +79,18 @@ We first took eleven: four for the sources, three for the hops, three desks of e
 
 **That was too few** (08634743, seed 3301, not judged). Each machine's traffic passes one thread of a tunnel. On the hops' machines that was full from 30,000 packets a second, and dropped a fifth of all.
 Links timed out and were dialled again, and the gateways and sources spent themselves on handshakes and first aid. The hops need twelve small machines.
+
+On 24 machines the tunnels kept up: twelve of four cores for the hops, and eight of five for the sources. All were EPYCs with IFMA. Every promise held, everything arrived, and both runs exit 3.
+The desks were profiled for 10 s of the surge. The runs differ in their seeds too, and in the first it was the leader that died.
+
+| | seed | p99 | worst 10 s | slowest | the collector's part of the surge | a survivor's MiB | the returning desk's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 825bcc39, unmapping the spool while catching up | 3302 | **3.15** | **3.71** | 8.0 | 41% | 1,675 | **2,262** |
+| 2c526a9f with that, and garbage of 55% of a large heap for 33% | 3303 | **2.47** | 2.79 | 6.9 | 29% | 1,975 | **2,556** |
+| the limits | | 2.4 | 3.5 | 15 | | 2,048 | 2,048 |
+
+Outside the surge the p99 is 1.8 to 2.2 s, and the network takes under 10 cores. In it each survivor takes five, of which loading the dead desk's sessions is 6%. More garbage would no longer fit, so the next step is to make less:
+marshalling and unmarshalling etcd's entries are a fifth of it, and `stream`'s copies of pieces 6%.
+
+The returning desk's peak is [etcd's mapping of its file](long-day.md#the-peak-is-etcds-file), since the spool had reached 1.7 and 1.9 GB. That is also close to its default cap. The desk is sent a whole copy, and used to have both mapped at once: 2,883 MiB with a spool of 1.5 GB.
+We found no safe way to unmap while etcd opens a file. Why 600,000 keys take so much was not looked into; history that compaction has yet to reach is the suspect.
