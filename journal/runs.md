@@ -408,3 +408,25 @@ In `big-cell` the sources took 19.6 cores and made 68 million blocks, and the de
 
 These replace three earlier rows. On machine B, in turn, `worst-minute` had a p99 of 1.92, 8.56 and 1.91 s at d0dd0ee (the second on a starved host), and 4.86, 4.62 and 5.04 at 6dc7c98.
 At 93b3e7d, on VMs, a real power cut of a whole cell of 10,000 sessions kept the slowest reply for 6.8 s.
+
+# With sealed messages
+
+32 threads of a shared EPYC without IFMA, one run each. Times are in seconds. The last column is the seconds for which the host kept the processors waiting.
+The first three ran in turn on one machine. 085e5acd is the release before sealing.
+
+| commit | scenario | seed | p50 | p99 | slowest | network's cores | intake, relays, gateways | sources' cores | exit | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 085e5acd | `newsday` | 3103 | 0.889 | 1.92 | 6.39 | 5.77 | 2.11, 2.80, 0.74 | 6.29 | 0 | 9 |
+| efeade1a | `newsday` | 3103 | 0.951 | **2.01** | 9.05 | 5.59 | 1.88, 2.83, 0.76 | 5.74 | 3 | 39 |
+| efeade1a | `blackout` | 3103 | | **7.85** | 17.4 | | | | 3 | 22 |
+| 92911b6a | `blackout` | 7403 | 0.914 | **8.43** | 11.8 | 5.78 | 1.92, 2.55, 1.19 | 5.76 | 3 | 62 |
+| 05bd4c4b | `newsday` | 3301 | 0.952 | **2.07** | 6.06 | 5.65 | 2.04, 2.77, 0.72 | 5.65 | 3 | 11 |
+| 825bcc39 | a quarter of `crowd` | 3302 | 0.923 | **2.90** | 5.48 | 10.0 | 1.62, 5.41, 2.83 | 11.3 | 3 | 108 |
+| 43637806 | `newsday` | 3303 | 0.899 | 1.92 | 5.98 | 5.77 | 2.06, 2.85, 0.74 | 5.63 | 0 | 60 |
+
+Bold figures miss their limits. At 05bd4c4b the desk took 0.056 s to confirm a reply at the median, and 0.50 s at p99; at 43637806, 0.051 and 0.17.
+
+The quarter of `crowd` ran with `--scale 0.25 --set network.intake=3 --set drain=40s`. All 240,000 readers were open at the start, none ended, and nothing was undelivered.
+It also missed the limit on the readers' lag, with **3.55 s**. The p99 of each ten seconds was 1.8 to 2.3 s, but 3.5 in the surge, where an intake node and a gateway die.
+The desk's p99 was 1.35 s and an opening's 6.18. The largest intake node took 1,350 MiB and the largest gateway 277.
+The network's 10.0 cores are over a quarter of the whole scenario's 30. The intake shed 1.19 million packets, all but 320 of them outside the measured time.
