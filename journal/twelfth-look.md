@@ -37,11 +37,12 @@ Four bugs were planted together, and `hostile` caught three: any signer believed
 | record 9002 `sealed` | Three messages were sealed to one editor, whom a colleague then shut out, with no warning. Only the safe could open them. | The page warns. The safe is still needed. |
 | record 9003 `sealing` | **A leak.** Replies to a voided conversation stayed plain for ever. | Mended. The seed then held. |
 | record 8104 `full` | A source whose conversation was deleted was refused three times as a newcomer, though a seat was free. By reading, that was being kept for its own return. | Mended. The seed then held. |
+| record 9020 `cells-sealed` | A program lists from its own index. So a conversation was still listed for an editor 0.3 s after they were shut out, and again just after a start. | **Not mended,** and the judge is unchanged. |
 | record 9006 `upgrade-sealing` | Three returns that began during the upgrade each took about 78 s, a minute beyond its end. | Not looked into. No promise gives a bound. |
 
 ## Where the record was wrong
 
-Each of these failed a run, and the record was then changed. **Nobody else has read those changes.**
+Each of these failed a run, and the record was then changed. **Someone else has read the last as code, and the others only as these rows.**
 
 | seed | the record's mistake | now |
 | --- | --- | --- |
@@ -67,14 +68,14 @@ Two to four runs shared four cores, which were often all busy. *Packed* is that 
 | 01a75832 | record 8104 `full`, 8113 `sick`, 8121 `restore`, 8122 `salvage` | |
 | c5526bf9 | check 924; packed, record 8130 `restore` and check 846 | |
 | while the sealed shapes were being written | record 9001 `hostile`, 9003 `sealing`, 9005 `cells-sealed` | 9001 to 9004 and 9006, as above. The records of 9004 `sealed-restore` and 9006 `upgrade-sealing` hold under the corrected judge. |
-| 0abb21ee to 5a6f80ab | record 8112 `cells-chores`, 8140 `sites`, 9011 `sealed`; check 921, 1016, 2027; packed, check 2029 | |
+| 0abb21ee to 5a6f80ab | record 8112 `cells-chores`, 8140 `sites`, 9011 `sealed`, 9013 `sealed-restore`; check 921, 1016, 2027; packed, check 2029 | |
 
 ## The second reading
 
 | test | as strict? | |
 | --- | --- | --- |
 | the store's fault tests, which now save lazily | Yes. | |
-| the device's simulation, with its hooks for sealing; the order before a voiding | Yes. | The excuse that its sealed form gained for seed 232 was not read. |
+| the device's simulation, with its hooks for sealing; the order before a voiding | Yes. | Its sealed form now excuses a missing audience, but only one that a device kept from a deleted conversation. |
 | `TestNoNewcomerIsPutOffForEver` | It is still exact. | One wait grew from 10 s to 40, which is the mend for 8104. |
 | `TestAStockThatTheViewHasThinnedKeepsNoReserve`, `TestWhatComesAfterTheSharesCanBeSharedToo` | Stricter. | |
 | `TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey` | Yes. | It now recovers first, as a salvage does. |
