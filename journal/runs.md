@@ -376,6 +376,24 @@ The network takes 0.72, **0.79** and 0.69 of its old cores, where the target on 
 
 An earlier run (e71ba26) stood still for ten seconds after the surge. [One sync of the whole shelf](shelf.md) is the suspect, and has gone.
 
+## `newsday`, after permanent names
+
+The code before and after permanent names was run in turn, on 32 threads of a shared EPYC, with seeds 62001 to 62003.
+
+| | 085e5acd | 20339b2f | limit |
+| --- | --- | --- | --- |
+| reply wait, p99 | **6.8**, 1.90, 1.90 s | **2.06**, 1.91, 1.89 s | 1.95 |
+| the slowest reply | **18.1**, 5.9, 5.7 s | 5.9, 5.7, 5.8 s | 15 |
+| the network's cores | **7.40**, 5.66, 5.76 | 6.36, **6.66**, 6.32 | 6.5 |
+| of which the intake's | 2.77, 1.98, 2.07 | 2.37, 2.50, 2.36 | |
+| an intake node's memory | 1,276, 1,166, 1,145 MiB | 1,252, 1,258, 1,297 MiB | 1,536 |
+| seconds for which the host kept its processors waiting | 560, 9, 9 | 141, 281, 21 | |
+| exit | 3, 0, 0 | 3, 3, 3 | |
+
+Only the last pair had a quiet host. There the wait is the same, and **the network takes a tenth more cores.**
+All three newer runs also missed the limit of 6 blocks a message, by a count that took in the warm-up's welcomes. The lab now leaves those out.
+On a host that keeps its processors waiting for a tenth of the time or more, the warm-up leaves a backlog, and [two such runs never recovered](#before-and-after-the-work-on-a-lost-site).
+
 ## Before and after the work on a lost site
 
 32 threads of a shared EPYC without IFMA, one run each. No promise was broken. The last column is the seconds for which the host kept the processors waiting: above a few hundred, a run shows the host as much as the code.
