@@ -69,8 +69,11 @@ Two to four runs shared four cores, which were often all busy. *Packed* is that 
 | c5526bf9 | check 924; packed, record 8130 `restore` and check 846 | |
 | while the sealed shapes were being written | record 9001 `hostile`, 9003 `sealing`, 9005 `cells-sealed` | 9001 to 9004 and 9006, as above. The records of 9004 `sealed-restore` and 9006 `upgrade-sealing` hold under the corrected judge. |
 | 0abb21ee to 5a6f80ab | record 8112 `cells-chores`, 8140 `sites`, 9011 `sealed`, 9013 `sealed-restore`; check 921, 1016, 2027; packed, check 2029 | |
-| 2c526a9f | record 9021 `hostile` | record 9020 `cells-sealed` |
+| 2c526a9f | record 9021 `hostile`, 9022 `sealing` | record 9020 `cells-sealed` |
 | 43637806 | check 906 | |
+| 3ea1856f | check 932 | record 8141 `cells-upgrade-restore` |
+
+In 8141 a conversation was deleted, and its codename began again and withheld its history. A backup of level 4 then brought the first conversation back, with its history. That breaks P44, as [secrets.md](../docs/secrets.md#what-deleting-does-not-reach) says it can. The judge is unchanged.
 
 Not run: the record's `cells`, `chores`, `cells-upgrade` and `upgrade-restore`, and most of the check's trials. Nothing here tries bundles, teams, or damage to a daybook's sheet before a salvage.
 
