@@ -85,7 +85,7 @@ func TestErrorsNameTheirLine(t *testing.T) {
 		{set: `network.sites=3 network.site_round_trips=["1s"]`, want: `--set network.site_round_trips=["1s"]: network.site_round_trips must list 3`},
 		{set: `network.sites=2 network.site_round_trips=[30]`, want: `--set network.site_round_trips=[30]: network.site_round_trips must list 1`},
 		{set: "network.key_lifetime=1ms", want: "--set network.key_lifetime=1ms: network.key_lifetime cannot be run"},
-		{set: "upload.0.bytes.max=1e9", want: "--set upload.0.bytes.max=1e9: upload.0.bytes.max must be a number"},
+		{set: "upload.0.bytes.max=1e11", want: "--set upload.0.bytes.max=1e11: upload.0.bytes.max must be a number"},
 		{set: "duration=24h chat.0.per_s=1e6", want: "--set chat.0.per_s=1e6: chat.0.per_s makes about"},
 		{set: "duration=24h sessions.churn_per_s=1e6", want: "--set sessions.churn_per_s=1e6: sessions.churn_per_s makes about"},
 		{set: "sessions.room=16", want: "--set sessions.room=16: sessions.room is not a known key"},
