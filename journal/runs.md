@@ -441,6 +441,7 @@ The first three ran in turn on one machine. 085e5acd is the release before seali
 | 05bd4c4b | `newsday` | 3301 | 0.952 | **2.07** | 6.06 | 5.65 | 2.04, 2.77, 0.72 | 5.65 | 3 | 11 |
 | 825bcc39 | a quarter of `crowd` | 3302 | 0.923 | **2.90** | 5.48 | 10.0 | 1.62, 5.41, 2.83 | 11.3 | 3 | 108 |
 | 43637806 | `newsday` | 3303 | 0.899 | 1.92 | 5.98 | 5.77 | 2.06, 2.85, 0.74 | 5.63 | 0 | 60 |
+| e5eb9407 | `deep-stock` | 3304 | 0.840 | **2.13** | 3.66 | 5.92 | 2.07, 2.94, 0.80 | 6.08 | 3 | 6 |
 
 Bold figures miss their limits. At 05bd4c4b the desk took 0.056 s to confirm a reply at the median, and 0.50 s at p99; at 43637806, 0.051 and 0.17.
 
@@ -448,3 +449,6 @@ The quarter of `crowd` ran with `--scale 0.25 --set network.intake=3 --set drain
 It also missed the limit on the readers' lag, with **3.55 s**. The p99 of each ten seconds was 1.8 to 2.3 s, but 3.5 in the surge, where an intake node and a gateway die.
 The desk's p99 was 1.35 s and an opening's 6.18. The largest intake node took 1,350 MiB and the largest gateway 277.
 The network's 10.0 cores are over a quarter of the whole scenario's 30. The intake shed 1.19 million packets, all but 320 of them outside the measured time.
+
+`deep-stock` missed three limits: the p99 of 1.55 s, the p999 of 2.3 with **2.60**, and 900,000 reply packets with **907,902**.
+The p99 of each five seconds was 1.4 to 1.7 s outside the surge, and up to 2.5 in it. The desk's p99 was 1.11 s, and why is not known.
