@@ -436,12 +436,15 @@ The first three ran in turn on one machine. 085e5acd is the release before seali
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 085e5acd | `newsday` | 3103 | 0.889 | 1.92 | 6.39 | 5.77 | 2.11, 2.80, 0.74 | 6.29 | 0 | 9 |
 | efeade1a | `newsday` | 3103 | 0.951 | **2.01** | 9.05 | 5.59 | 1.88, 2.83, 0.76 | 5.74 | 3 | 39 |
-| efeade1a | `blackout` | 3103 | | **7.85** | 17.4 | | | | 3 | 22 |
+| efeade1a | `blackout` | 3103 | | **7.85** | **17.4** | | | | 3 | 22 |
 | 92911b6a | `blackout` | 7403 | 0.914 | **8.43** | 11.8 | 5.78 | 1.92, 2.55, 1.19 | 5.76 | 3 | 62 |
 | 05bd4c4b | `newsday` | 3301 | 0.952 | **2.07** | 6.06 | 5.65 | 2.04, 2.77, 0.72 | 5.65 | 3 | 11 |
 | 825bcc39 | a quarter of `crowd` | 3302 | 0.923 | **2.90** | 5.48 | 10.0 | 1.62, 5.41, 2.83 | 11.3 | 3 | 108 |
 | 43637806 | `newsday` | 3303 | 0.899 | 1.92 | 5.98 | 5.77 | 2.06, 2.85, 0.74 | 5.63 | 0 | 60 |
 | e5eb9407 | `deep-stock` | 3304 | 0.840 | **2.13** | 3.66 | 5.92 | 2.07, 2.94, 0.80 | 6.08 | 3 | 6 |
+| 1219e94b | `site-lost` | 3305 | 1.09 | 3.85 | 23.2 | 6.81 | 2.58, 3.26, 0.83 | 6.55 | 0 | 18 |
+| 1219e94b | `sick-leader` | 3306 | 0.895 | 1.96 | 5.97 | 5.54 | 1.97, 2.73, 0.72 | 5.55 | 0 | 38 |
+| 1219e94b | `blackout` | 3307 | 0.899 | **7.65** | 11.1 | 5.38 | 1.78, 2.43, 1.05 | 5.35 | 3 | 242 |
 
 Bold figures miss their limits. At 05bd4c4b the desk took 0.056 s to confirm a reply at the median, and 0.50 s at p99; at 43637806, 0.051 and 0.17.
 
@@ -452,3 +455,5 @@ The network's 10.0 cores are over a quarter of the whole scenario's 30. The inta
 
 `deep-stock` missed three limits: the p99 of 1.55 s, the p999 of 2.3 with **2.60**, and 900,000 reply packets with **907,902**.
 The p99 of each five seconds was 1.4 to 1.7 s outside the surge, and up to 2.5 in it. The desk's p99 was 1.11 s, and why is not known.
+
+The last three ran in turn on one machine. The p99 of the worst ten seconds was 5.48 s in `site-lost`, 2.53 in `sick-leader` and 9.12 in `blackout`, whose only miss is its p99 of 7.5.
