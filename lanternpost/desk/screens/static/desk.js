@@ -99,6 +99,8 @@ async function stayLive(every) {
   }
 }
 
+const sending = new Set(); // the forms that wait for an answer
+
 // compose looks after one box: the reply's or the note's. A draft is kept under
 // its form's action, so it can only come back in the box that it was typed in.
 function compose(form) {
@@ -116,24 +118,41 @@ function compose(form) {
   text.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
   });
+  // The editor may type on during a send. Text leaves the box only once it is saved.
+  let leaving = ""; // the start of the box that is on its way, unless it has been edited since
+  let given = ""; // what is to be sent next
+  text.addEventListener("input", () => {
+    if (!text.value.startsWith(leaving)) leaving = "";
+  });
+  async function sendGiven() {
+    const sent = given;
+    const body = new URLSearchParams(new FormData(form));
+    body.set(text.name, sent);
+    given = "";
+    leaving = text.value.startsWith(sent) ? sent : "";
+    await ask(form.action, { method: "POST", body });
+    text.setRangeText("", 0, leaving.length, "preserve");
+    id.value = crypto.randomUUID();
+    keep();
+    tell(unsent, "");
+    $(".scroll").scrollTop = 0;
+    if (new URLSearchParams(location.search).has("from")) history.replaceState(null, "", location.pathname); // the latest page has it
+    refresh().catch(() => {}); // stayLive reports it
+  }
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    if (text.readOnly) return;
-    text.readOnly = true;
+    text.focus(); // only now: by the time of the answer, the editor may be typing in the other box
+    given = text.value.slice(leaving.length);
+    if (sending.has(form)) return;
+    sending.add(form);
     try {
-      await ask(form.action, { method: "POST", body: new URLSearchParams(new FormData(form)) });
-      text.value = "";
-      id.value = crypto.randomUUID();
-      keep();
-      tell(unsent, "");
-      $(".scroll").scrollTop = 0;
-      if (new URLSearchParams(location.search).has("from")) location.assign(location.pathname); // the latest page has it
-      refresh().catch(() => {}); // stayLive reports it
+      do await sendGiven();
+      while (given.trim());
     } catch (error) {
       tell(unsent, error.message);
     }
-    text.readOnly = false;
-    text.focus();
+    leaving = "";
+    sending.delete(form);
   });
 }
 
@@ -142,7 +161,7 @@ async function announceDraft(form) {
   const text = form.querySelector("textarea");
   const address = form.action.replace(/send$/, "answering");
   for (;;) {
-    const answering = text.value && !text.readOnly && !document.hidden;
+    const answering = text.value && !sending.has(form) && !document.hidden;
     if (answering) await ask(address, { method: "POST" }).catch(() => {}); // stayLive reports it
     await pause(answering ? 3000 : 250);
   }
