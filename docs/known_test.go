@@ -7,8 +7,8 @@ import (
 )
 
 var (
-	mark     = regexp.MustCompile(`(?m)^\s*if known\.(?:Bug|Sometimes)\(t, (\d+)\)`)
-	issueRow = regexp.MustCompile(`(?m)^\| 0*(\d+) \|`)
+	mark     = regexp.MustCompile(`(?m)^\s*if known\.(?:Bug|Sometimes)\(t, "(\w+)"`)
+	issueRow = regexp.MustCompile(`(?m)^\| (K?\d+) \|`)
 )
 
 func TestEveryMarkedBugIsAKnownIssue(t *testing.T) {

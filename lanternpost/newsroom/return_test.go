@@ -269,7 +269,7 @@ func TestAConversationWhoseSessionHasYieldedIsWholeAndCanBeReturnedTo(t *testing
 // A full line begins 900,000 conversations a day, and nothing is deleted by default. This counts only their heads.
 func TestAMonthOfAFullLineFitsTheDefaultSpool(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 418) {
+	if known.Bug(t, "418", "in the spool for good") {
 		return
 	}
 	const month = 30 * 900_000

@@ -302,7 +302,7 @@ func TestATaleForOneGatewayEndsWhenTheAuthoritiesAreBack(t *testing.T) {
 }
 
 func TestOneAuthorityCannotTellAGatewayATaleWhileAnotherIsAway(t *testing.T) {
-	if known.Bug(t, 530) {
+	if known.Bug(t, "530", "one gateway published") {
 		return
 	}
 	s := newSpread(t)

@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestMain(m *testing.M) {
@@ -42,13 +43,14 @@ func TestShortForms(t *testing.T) {
 }
 
 func TestAServiceAndALastLayerRelayCannotNameASourcesGateway(t *testing.T) {
-	if known.Bug(t, 506) {
+	if known.Bug(t, "506", "where luck gives") {
 		return
 	}
 	v := &vigil{Setting: Setting{Short: true, Seed: 1}}
 	found := v.nameGateway(t.Context(), "a minute's hoard", 60)
-	if v.err != nil || found.Success > 3*found.Chance {
-		t.Errorf("%s: %.2f, where luck gives %.2f (%v)", found.What, found.Success, found.Chance, v.err)
+	must.Succeed(t, v.err)
+	if found.Success > 3*found.Chance {
+		t.Errorf("%s: %.2f, where luck gives %.2f", found.What, found.Success, found.Chance)
 	}
 }
 

@@ -21,20 +21,20 @@ func mountInFull(t *testing.T, name string) *Result {
 
 // It takes a large machine for most of an hour. No shorter attack has left anything.
 func TestThreeDesksOutlastAHalfHoursAttackAndOnePurgeClearsIt(t *testing.T) {
-	if known.Sometimes(t, 465) {
+	if known.Sometimes(t, "465", "the line did not hold") {
 		return
 	}
 	result := mountInFull(t, "half-hour")
 	if !result.Held() {
 		var table strings.Builder
 		result.Print(&table)
-		t.Error("\n" + table.String())
+		t.Error("the line did not hold:\n" + table.String())
 	}
 }
 
 // 2 GiB is the bound of the check, and of the shorter attacks.
 func TestASmallDeskKeepsWithinItsMemoryUnderAHalfHoursAttack(t *testing.T) {
-	if known.Sometimes(t, 321) {
+	if known.Sometimes(t, "321", "the desk took") {
 		return
 	}
 	for _, f := range mountInFull(t, "half-hour-small").Findings {

@@ -13,7 +13,7 @@ import (
 
 // It needs root, and takes six minutes.
 func TestPingingFindsNoDefaultSourceOnASlowLink(t *testing.T) {
-	if known.Sometimes(t, 505) {
+	if known.Sometimes(t, "505", "where luck gives") {
 		return
 	}
 	if os.Geteuid() != 0 {

@@ -11,7 +11,7 @@ import (
 
 // With no majority of the authorities, or if they drop only some packets, dead relays stay in the view.
 func TestAReplyResumesThoughMostListedRelaysAreDead(t *testing.T) {
-	if known.Bug(t, 403) {
+	if known.Bug(t, "403", "the reply has not come") {
 		return
 	}
 	for seed := range uint64(5) {
@@ -26,7 +26,7 @@ func TestAReplyResumesThoughMostListedRelaysAreDead(t *testing.T) {
 
 // Nothing passes the source's gateways for ten minutes, while the relays work and no view shows it. The intake has spent all that it may.
 func TestAReplyResumesWithinTwentyRoundTripsOfALongOutageBeyondTheRelays(t *testing.T) {
-	if known.Bug(t, 930) {
+	if known.Bug(t, "930", "the reply has not come") {
 		return
 	}
 	for seed := range uint64(40) {
@@ -42,7 +42,7 @@ func TestAReplyResumesWithinTwentyRoundTripsOfALongOutageBeyondTheRelays(t *test
 
 // The last layer cannot reach this node, so its loops never show that the outage has ended. With no lookout this passes.
 func TestALongReplyFollowsAShortOutageThoughNoLoopComesBack(t *testing.T) {
-	if known.Bug(t, 984) {
+	if known.Bug(t, "984", "the reply has not come") {
 		return
 	}
 	for seed := range uint64(40) {

@@ -1,20 +1,21 @@
-// Package known marks the tests of bugs that are still open. Such a test runs, and is expected to fail.
+// Package known marks the tests of bugs that are still open. Such a test runs, and is expected to fail in one way.
 //
 //	func TestWhatShouldHold(t *testing.T) {
-//		if known.Bug(t, 123) {
+//		if known.Bug(t, "123", "the reply has not come") {
 //			return
 //		}
 //		...
 //
-// The rest of the test runs in a process of its own, so it may also panic. The numbers are those of docs/known-issues.md.
+// The rest of the test runs in a process of its own. Every message that it prints must have those words, so it logs
+// nothing else. Another failure, a panic, a data race or a timeout fails it. The names are those of docs/known-issues.md.
 package known
 
 import (
-	"bytes"
 	"flag"
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -22,33 +23,36 @@ import (
 // inside names the test for which this process was started.
 const inside = "WICK_KNOWN_BUG"
 
+// messageStart is what the testing package puts before each message, its own report of a data race included.
+var messageStart = regexp.MustCompile(`(?m)^ +\S+\.go:\d+: `)
+
 // Bug marks a test that shows its bug on every run, and fails it once it no longer does.
 // It reports whether the test has been run and judged, and so should return.
-func Bug(t *testing.T, number int) (judged bool) {
+func Bug(t *testing.T, bug, failure string) (judged bool) {
 	t.Helper()
 	if os.Getenv(inside) == t.Name() {
 		return false
 	}
-	if passes(t, number) {
-		t.Errorf("known bug %03d no longer shows: take the mark off, and the bug out of docs/known-issues.md", number)
+	if passes(t, bug, failure) {
+		t.Errorf("known bug %s no longer shows: take the mark off, and the bug out of the known issues", bug)
 	}
 	return true
 }
 
 // Sometimes is Bug for a test that shows its bug only on some runs.
-func Sometimes(t *testing.T, number int) (judged bool) {
+func Sometimes(t *testing.T, bug, failure string) (judged bool) {
 	t.Helper()
 	if os.Getenv(inside) == t.Name() {
 		return false
 	}
-	if passes(t, number) {
-		t.Logf("known bug %03d did not show in this run", number)
+	if passes(t, bug, failure) {
+		t.Logf("known bug %s did not show in this run", bug)
 	}
 	return true
 }
 
-// passes runs the test in another process.
-func passes(t *testing.T, number int) bool {
+// passes runs the test in another process, and ends it if it fails in any way but the expected one.
+func passes(t *testing.T, bug, failure string) bool {
 	t.Helper()
 	var levels []string
 	for level := range strings.SplitSeq(t.Name(), "/") {
@@ -57,14 +61,23 @@ func passes(t *testing.T, number int) bool {
 	limit := flag.Lookup("test.timeout").Value.String()
 	again := exec.Command(os.Args[0], "-test.v", "-test.timeout", limit, "-test.run", strings.Join(levels, "/"))
 	again.Env = append(os.Environ(), inside+"="+t.Name())
-	said, err := again.CombinedOutput()
+	output, err := again.CombinedOutput()
+	said := string(output)
 	switch {
-	case !bytes.Contains(said, []byte("=== RUN   "+t.Name()+"\n")):
-		t.Fatalf("the test of known bug %03d did not start: %v\n%s", number, err, said)
-	case bytes.Contains(said, []byte("--- SKIP: "+t.Name()+" ")):
-		t.Skipf("the test of known bug %03d cannot run here:\n%s", number, said)
-	case err != nil:
-		t.Logf("known bug %03d shows, as expected:\n%s", number, said)
+	case err == nil && strings.Contains(said, "--- PASS: "+t.Name()+" "):
+		return true
+	case err == nil && strings.Contains(said, "--- SKIP: "+t.Name()+" "):
+		t.Skipf("the test of known bug %s cannot run here:\n%s", bug, said)
+	case again.ProcessState.ExitCode() != 1 || !saysOnly(said, failure): // a panic or a timeout exits with 2
+		t.Fatalf("the test of known bug %s should fail with %q alone, but: %v\n%s", bug, failure, err, said)
 	}
-	return err == nil
+	t.Logf("known bug %s shows, as expected:\n%s", bug, said)
+	return false
+}
+
+// saysOnly reports whether a test's output has messages, and each has the words of the failure.
+func saysOnly(output, failure string) bool {
+	messages := messageStart.Split(output, -1)[1:]
+	other := func(message string) bool { return !strings.Contains(message, failure) }
+	return failure != "" && len(messages) > 0 && !slices.ContainsFunc(messages, other)
 }

@@ -9,15 +9,22 @@ import (
 
 // TestMarked does nothing, unless TestVerdicts has started it.
 func TestMarked(t *testing.T) {
-	mark, body, _ := strings.Cut(os.Getenv("WICK_KNOWN_CASE"), " ")
-	if mark == "always" && Bug(t, 1) || mark == "sometimes" && Sometimes(t, 1) {
+	const failure = "as it should"
+	mark, steps, _ := strings.Cut(os.Getenv("WICK_KNOWN_CASE"), " ")
+	if mark == "always" && Bug(t, "001", failure) || mark == "sometimes" && Sometimes(t, "001", failure) {
 		return
 	}
-	switch body {
-	case "fails":
-		t.Error("as it should")
-	case "panics":
-		panic("as it should")
+	for step := range strings.FieldsSeq(steps) {
+		switch step {
+		case "fails":
+			t.Error(failure)
+		case "strays":
+			t.Error("the port is taken")
+		case "mutely":
+			t.Fail()
+		case "panics":
+			panic(failure)
+		}
 	}
 }
 
@@ -27,9 +34,15 @@ func TestVerdicts(t *testing.T) {
 		passes     bool
 	}{
 		{"always fails", "known bug 001 shows", true},
-		{"always panics", "known bug 001 shows", true},
+		{"always fails fails", "known bug 001 shows", true},
+		{"always panics", "should fail with", false},
+		{"always fails panics", "should fail with", false},
+		{"always strays", "should fail with", false},
+		{"always fails strays", "should fail with", false},
+		{"always mutely", "should fail with", false},
 		{"always passes", "take the mark off", false},
 		{"sometimes fails", "known bug 001 shows", true},
+		{"sometimes strays", "should fail with", false},
 		{"sometimes passes", "did not show", true},
 	} {
 		run := exec.Command(os.Args[0], "-test.v", "-test.run", "^TestMarked$")

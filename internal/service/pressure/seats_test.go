@@ -216,7 +216,7 @@ func TestAClaimBeyondTheLimitEndsNoSession(t *testing.T) {
 }
 
 func TestOneStrangerCannotKeepNewcomersOutOfASmallService(t *testing.T) {
-	if known.Bug(t, 321) {
+	if known.Bug(t, "321", "newcomers were refused") {
 		return
 	}
 	w := newWorld(Config{Seats: 3000, Memory: 512 << 20})

@@ -52,7 +52,7 @@ func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
 }
 
 func TestAFloodOfRepliesHoldsUpNoPullAtAll(t *testing.T) {
-	if known.Sometimes(t, 504) {
+	if known.Sometimes(t, "504", "a pull is late") {
 		return
 	}
 	before, during, _ := watchAFlood(t)
