@@ -19,16 +19,11 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/client/proxy/proxytest"
+	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 )
-
-func closedPort(t *testing.T) string {
-	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
-	ln.Close()
-	return ln.Addr().String()
-}
 
 // editNetwork gives cfg a copy of its network, to be changed.
 func editNetwork(cfg *wick.Config) *wick.Network {
@@ -62,7 +57,7 @@ func TestEachKindOfTroubleIsNamed(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Relays: 1}, intake.Config{}) // its intake node never starts
 	refuse := func(cfg *wick.Config) {
 		for i := range editNetwork(cfg).Gateways {
-			cfg.Network.Gateways[i].Address = closedPort(t)
+			cfg.Network.Gateways[i].Address = loopback.Address()
 		}
 	}
 	cases := []struct {
@@ -76,7 +71,7 @@ func TestEachKindOfTroubleIsNamed(t *testing.T) {
 		{"refused port", s.Address, refuse, wick.ErrPortRefused},
 		{"expired certificate", s.Address, certifiedUntil(t, time.Now().Add(-time.Hour)), wick.ErrCertificateDate},
 		{"untrusted certificate", s.Address, certifiedUntil(t, time.Now().Add(time.Hour)), wick.ErrCertificate},
-		{"no proxy there", s.Address, func(cfg *wick.Config) { cfg.Proxy = closedPort(t) }, wick.ErrProxy},
+		{"no proxy there", s.Address, func(cfg *wick.Config) { cfg.Proxy = loopback.Address() }, wick.ErrProxy},
 		{"proxy with no way out", s.Address, func(cfg *wick.Config) {
 			refuse(cfg)
 			cfg.Proxy = proxytest.Start(t).URL

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/internal/rigs/loopback"
 )
 
 // roles lists what a process can be, in the order in which a host starts them.
@@ -22,7 +23,7 @@ type Host struct {
 }
 
 // thisMachine is the list of hosts for a run that stays on loopback.
-func thisMachine() []Host { return []Host{{Name: loopback()}} }
+func thisMachine() []Host { return []Host{{Name: loopback.NewHost()}} }
 
 // bind is the address that the host's processes listen on: every one that it
 // has, unless it is named by a loopback address.

@@ -2,11 +2,10 @@
 // that must tell the truth when people come and go, and when something fails.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import path from "node:path";
 import test from "node:test";
+import { ownAddress } from "./loopback.js";
 import { Stage, stop, totp } from "./stage.js";
 import { until } from "./web.js";
 
@@ -16,42 +15,34 @@ const follow = (page, name) => page.getByRole("link", { name }).first().click();
 const see = (page, text) => page.getByText(text).first().waitFor();
 const passphrase = "a long passphrase for a test";
 
-async function freePort() {
-  const probe = createServer().listen(0, "127.0.0.1");
-  await once(probe, "listening");
-  const { port } = probe.address();
-  await once(probe.close(), "close");
-  return port;
-}
-
 class Newsroom extends Stage {
   file = (name) => path.join(this.dir, name);
 
   // The bucket keeps its objects in a file, so that it can be stopped.
   async startBucket() {
-    const flags = ["-backend=bolt", "-bolt.db=bucket.db", "-autobucket", `-host=127.0.0.1:${this.bucketPort}`];
+    const flags = ["-backend=bolt", "-bolt.db=bucket.db", "-autobucket", `-host=${this.bucketAddress}`];
     this.bucket = spawn(this.file("gofakes3"), flags, { cwd: this.dir, stdio: "ignore" });
     this.children.push(this.bucket);
-    await until("the bucket", () => fetch(`http://127.0.0.1:${this.bucketPort}/`).catch(() => null));
+    await until("the bucket", () => fetch(`http://${this.bucketAddress}/`).catch(() => null));
   }
 
   async openNewsroom(network) {
     execFileSync("go", ["build", "-o", this.file("gofakes3"), "github.com/johannesboyne/gofakes3/cmd/gofakes3"], { cwd: new URL(".", import.meta.url) });
-    this.bucketPort = await freePort();
+    this.bucketAddress = ownAddress();
     await this.startBucket();
     this.lab = await this.start("wick-lab", ["up", "--dir=net", "--intake=3", ...network], /address +(wick1\w+)\n/);
     this.address = this.lab.match[1];
     writeFileSync(this.file("credentials"), "access\nsecret\n");
     this.urls = [];
     for (const i of [0, 1, 2]) {
-      const listen = `127.0.0.1:${await freePort()}`;
+      const listen = ownAddress();
       this.urls.push(`https://${listen}`);
       writeFileSync(this.file(`desk${i}.toml`), `intake = "net/intake-${i}.toml"
         listen = "${listen}"
         certificate = "desk.pem"
         certificate_key = "desk.key"
         [bucket]
-        url = "http://127.0.0.1:${this.bucketPort}/tips"
+        url = "http://${this.bucketAddress}/tips"
         region = "here"
         credentials = "credentials"\n`);
     }

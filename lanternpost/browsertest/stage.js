@@ -5,12 +5,12 @@ import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import http from "node:http";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
+import { ownAddress } from "./loopback.js";
 
 const bin = fileURLToPath(new URL("../../bin/", import.meta.url));
 
@@ -48,10 +48,7 @@ export class Stage {
     this.address = this.lab.match[1];
 
     const more = await prepare();
-    const probe = createServer().listen(0, "127.0.0.1");
-    await once(probe, "listening");
-    writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "127.0.0.1:${probe.address().port}"\n${more}`);
-    await once(probe.close(), "close");
+    writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "${ownAddress()}"\n${more}`);
     await this.start("lanternpost-desk", ["run", "desk.toml"], /the desk is open/);
   }
 
@@ -120,7 +117,7 @@ export class Stage {
     const page = await context.newPage();
     page.on("pageerror", (error) => this.complaints.push(error.message));
     page.on("console", (line) => /Content.Security.Policy/.test(line.text()) && this.complaints.push(line.text()));
-    page.on("request", (request) => request.url().startsWith("http://127.0.0.1:") || this.complaints.push(request.url()));
+    page.on("request", (request) => /^http:\/\/127(\.\d+){3}:/.test(request.url()) || this.complaints.push(request.url()));
     return page;
   }
 

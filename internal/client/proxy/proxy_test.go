@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/client/proxy/proxytest"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -63,8 +64,7 @@ func answering(t *testing.T, status int) string {
 func TestEachFailureIsNamedAndNoneConnectsDirectly(t *testing.T) {
 	gateway := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer gateway.Close()
-	closed := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
-	closed.Close()
+	closed := must.Get(net.ResolveTCPAddr("tcp", loopback.Address()))(t)
 	web := httptest.NewUnstartedServer(nil)
 	web.Config.ReadTimeout = 1 // or it would wait for the end of a line
 	web.Start()
@@ -75,12 +75,12 @@ func TestEachFailureIsNamedAndNoneConnectsDirectly(t *testing.T) {
 		to          net.Addr
 		want        error
 	}{
-		{"no proxy there", closed.Addr().String(), gateway.Addr(), link.ErrProxyUnusable},
+		{"no proxy there", closed.String(), gateway.Addr(), link.ErrProxyUnusable},
 		{"not SOCKS", web.Listener.Addr().String(), gateway.Addr(), link.ErrProxyUnusable},
-		{"no HTTP proxy there", "http://" + closed.Addr().String(), gateway.Addr(), link.ErrProxyUnusable},
+		{"no HTTP proxy there", "http://" + closed.String(), gateway.Addr(), link.ErrProxyUnusable},
 		{"an HTTP proxy wants a password", answering(t, http.StatusProxyAuthRequired), gateway.Addr(), link.ErrProxyUnusable},
 		{"an HTTP proxy forbids it", answering(t, http.StatusForbidden), gateway.Addr(), link.ErrProxyNoPassage},
-		{"no gateway there", proxytest.Start(t).URL, closed.Addr(), link.ErrProxyNoPassage},
+		{"no gateway there", proxytest.Start(t).URL, closed, link.ErrProxyNoPassage},
 	} {
 		route := must.Get(Choose(c.proxy))(t)
 		_, err := route.Dialer(nil)(t.Context(), "tcp", c.to.String())

@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/loopback"
 )
 
 const goodFile = `identity = "identity.key"
@@ -67,12 +68,7 @@ func TestMetricsStayOnLoopback(t *testing.T) {
 	if got := loopbackByDefault(":9470"); got != "127.0.0.1:9470" {
 		t.Errorf("a bare port listens on %s", got)
 	}
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	ln.Close()
-	cfg := Config{Identity: filepath.Join(t.TempDir(), "identity.key"), Metrics: ln.Addr().String()}
+	cfg := Config{Identity: filepath.Join(t.TempDir(), "identity.key"), Metrics: loopback.Address()}
 	SaveIdentity(cfg.Identity, link.NewIdentity())
 	n, err := Open(cfg, Hooks{})
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -24,6 +23,7 @@ import (
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/lanternpost"
 )
 
@@ -154,12 +154,7 @@ func (d *demo) signMasthead() error {
 
 // startDesk starts the desk, and sets up an account on it as an invited editor would. It returns that sign-in too.
 func (d *demo) startDesk(passphrase, secret string) (desk, token string, err error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", "", err
-	}
-	free.Close()
-	config := fmt.Sprintf("intake = 'intake-0.toml'\nlisten = '%s'\ndocuments = 'documents'\nkeep_days = 90\n", free.Addr())
+	config := fmt.Sprintf("intake = 'intake-0.toml'\nlisten = '%s'\ndocuments = 'documents'\nkeep_days = 90\n", loopback.Address())
 	if err := os.WriteFile(d.path("desk.toml"), []byte(config), 0o600); err != nil {
 		return "", "", err
 	}

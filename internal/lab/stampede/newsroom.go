@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/loopback"
 )
 
 // stopLimit is how long a program has to stop before it is killed.
@@ -74,12 +74,12 @@ func startNewsroom(p *child.Group, dir string) (*newsroom, error) {
 func (room *newsroom) startDesk(p *child.Group, dir string, i int) error {
 	nodeFile := filepath.Join(dir, fmt.Sprintf("intake-%d.toml", i))
 	deskFile := filepath.Join(dir, fmt.Sprintf("desk-%d.toml", i))
-	node, readErr := os.ReadFile(nodeFile)
-	metrics, metricsErr := freeAddress()
-	listen, listenErr := freeAddress()
-	if err := errors.Join(readErr, metricsErr, listenErr); err != nil {
+	node, err := os.ReadFile(nodeFile)
+	if err != nil {
 		return err
 	}
+	metrics := loopback.Address()
+	listen := loopback.Address()
 	node = regexp.MustCompile(`(?m)^metrics =.*$`).ReplaceAll(node, nil)
 	node = fmt.Appendf(node, "metrics = %q\n", metrics)
 	settings := fmt.Appendf(nil, "intake = %q\nlisten = %q\n[bucket]\nurl = %q\nregion = 'here'\ncredentials = 'credentials'\n",
@@ -88,7 +88,7 @@ func (room *newsroom) startDesk(p *child.Group, dir string, i int) error {
 		return err
 	}
 	cmd := program("lanternpost-desk", "run", deskFile)
-	err := p.Start(cmd, func(line string) {
+	err = p.Start(cmd, func(line string) {
 		routine := strings.Contains(line, `"level":"INFO"`) || strings.Contains(line, "not serving yet")
 		if !routine && p.Err() == nil {
 			fmt.Printf("        node %d: %s\n", i, line)
@@ -98,14 +98,6 @@ func (room *newsroom) startDesk(p *child.Group, dir string, i int) error {
 		room.desks = append(room.desks, desk{cmd.Pid(), metrics})
 	}
 	return err
-}
-
-func freeAddress() (string, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	return l.Addr().String(), l.Close()
 }
 
 // number returns the number that follows a name at the start of a line, or zero.

@@ -25,6 +25,7 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/netfile"
+	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/rootkey"
 )
@@ -180,7 +181,7 @@ func New(dir string, o Options) (*Net, error) {
 	n := &Net{NetworkFile: filepath.Join(dir, netplan.NetworkFile), options: o, dir: dir}
 	n.SetLoss(o.Loss)
 	n.plan.Network = directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour)}
-	n.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	n.host = loopback.NewHost()
 
 	relays := cmp.Or(o.Relays, 2)
 	for tier, size := range []int{relays, relays, relays, cmp.Or(o.Gateways, 2), o.Intakes * max(o.Cells, 1)} {

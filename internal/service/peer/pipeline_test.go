@@ -16,6 +16,7 @@ import (
 	"time"
 	"weak"
 
+	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store/storetest"
 )
@@ -66,11 +67,10 @@ func TestAPipelineFailsWithItsNodeAndOpensAgain(t *testing.T) {
 	t.Parallel()
 	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
 	defer client.Close()
-	address := "127.0.0.1:0"
+	address := loopback.Address()
 	silent := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
 	for i, handler := range []http.Handler{echoing(), silent, echoing()} {
 		l := must.Get(net.Listen("tcp", address))(t)
-		address = l.Addr().String()
 		server := NewServer(handler, slog.New(slog.DiscardHandler))
 		go server.Serve(client.Secure(l))
 		_, err := echo.Ask(t.Context(), client.Pipelined(address), nil)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
@@ -25,7 +26,7 @@ var (
 	testKey     = storetest.Key
 	patient     = storetest.Patient
 	eventually  = storetest.Eventually
-	freeAddress = storetest.FreeAddress
+	freeAddress = loopback.Address
 )
 
 // create lays out a cluster of n nodes.

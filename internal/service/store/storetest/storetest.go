@@ -3,9 +3,7 @@ package storetest
 
 import (
 	"context"
-	"fmt"
 	"net"
-	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,23 +30,6 @@ func Patient(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-var portsGiven atomic.Int32
-
-// FreeAddress returns an address that stays free while its node is down. Its host is a loopback address
-// of this process's own, since the tests of several packages run side by side.
-func FreeAddress() string {
-	pid := os.Getpid()
-	host := net.IPv4(127, byte(1+pid>>16), byte(pid>>8), byte(pid))
-	for {
-		address := fmt.Sprint(host, ":", 2000+portsGiven.Add(1))
-		// Something may listen on that port of every address.
-		if l, err := net.Listen("tcp", address); err == nil {
-			l.Close()
-			return address
-		}
-	}
 }
 
 // A Cutter isolates a node through its hooks.
