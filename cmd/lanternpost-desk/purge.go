@@ -63,7 +63,8 @@ func printSurvey(out io.Writer, slices []desk.Leavings) error {
 	_, err := fmt.Fprint(out, `
 Idle sessions began no conversation. Nothing was sent in empty ones. No editor has opened the unread.
 "purge --since TIME" deletes the idle, the empty and the spam, and with --unread the unread too.
-It never deletes what is kept: all that an editor has read, labelled, assigned or written in.
+It never deletes what is kept: all that an editor has read, labelled, assigned or written in,
+and all that was sent to a team. To clear a flood there, have its members mark that as spam first.
 `)
 	return err
 }

@@ -179,3 +179,25 @@ func TestAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
 		t.Errorf("the purge gives %v, and its caller's wait %v", err, ctx.Err())
 	}
 }
+
+func TestAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	c.seal(false, map[uint16][]string{0: {"ada", "bo"}, 1: {"bo"}})
+	purge := Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}, Unread: true}
+	s := c.Begin()
+	empty := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t)
+	testnet.Eventually(t, "the source has the teams", func() bool { return s.ChooseTeam(t.Context(), 1) == nil })
+	_, api := c.tip(s, "for Bo")
+	bo.await("/", "Inbox <span>1</span>", true)
+
+	ada.want(200, "POST", "/api/purge", purge, `"conversations":0`)
+	ada.want(200, "POST", "/api/survey", purge.Window, `"kept":1`)
+	if err := c.Rooms[0].Discard(t.Context(), &empty.Summary, time.Time{}); err != newsroom.ErrChanged {
+		t.Errorf("a purge that looked before the tip came gives %v", err)
+	}
+	bo.want(204, "PATCH", api, map[string]any{"spam": true})
+	bo.await("/?view=spam", s.ID.String(), true)
+	ada.want(200, "POST", "/api/purge", purge, `"conversations":1`)
+}

@@ -78,6 +78,9 @@ func (c *checked) Read(p []byte) (n int, err error) {
 
 // DeleteDocument implements [screens.Store].
 func (p *Program) DeleteDocument(ctx context.Context, part screens.Part) error {
+	if err := p.checkSource(ctx, part.Target); err != nil {
+		return err
+	}
 	defer p.refresh(ctx, part.ID)
 	return p.desks.DeleteDocument(ctx, part)
 }

@@ -172,6 +172,20 @@ func (c *conversation) filed(k *keyring, b batch, positions []int) {
 	}
 }
 
+// checkSource refuses a target that names another source's fingerprint. A desk cannot, since it knows none.
+func (p *Program) checkSource(ctx context.Context, t screens.Target) error {
+	if t.Fingerprint == (lanternpost.ID{}) {
+		return nil
+	}
+	if _, err := p.reader(ctx); err != nil {
+		return err
+	}
+	if err := p.catchUp(ctx, t.ID); err != nil {
+		return err
+	}
+	return p.with(t.ID, func(c *conversation) error { return c.check(t) })
+}
+
 // Shown implements [screens.Store].
 func (p *Program) Shown(ctx context.Context, s screens.Shown) error {
 	defer p.refresh(ctx, s.ID)
@@ -180,11 +194,17 @@ func (p *Program) Shown(ctx context.Context, s screens.Shown) error {
 
 // Answering implements [screens.Store].
 func (p *Program) Answering(ctx context.Context, t screens.Target) error {
+	if err := p.checkSource(ctx, t); err != nil {
+		return err
+	}
 	return p.desks.Answering(ctx, t)
 }
 
 // Change makes a restriction first, and then the rest.
 func (p *Program) Change(ctx context.Context, c screens.Change) error {
+	if err := p.checkSource(ctx, c.Target); err != nil {
+		return err
+	}
 	defer p.refresh(ctx, c.ID)
 	if c.Editors == nil {
 		return p.desks.Change(ctx, c)
@@ -219,6 +239,9 @@ func (p *Program) changeRest(ctx context.Context, c screens.Change) error {
 
 // Delete implements [screens.Store].
 func (p *Program) Delete(ctx context.Context, t screens.Target) error {
+	if err := p.checkSource(ctx, t); err != nil {
+		return err
+	}
 	defer p.refresh(ctx, t.ID)
 	return p.desks.Delete(ctx, t)
 }

@@ -53,6 +53,13 @@ func (f Filing) WorkedOn() bool {
 	return !f.Spam && (f.Written || f.Assignee != "" || f.Editors != "")
 }
 
+// Kept reports that no purge may take a conversation: editors have taken it up, or it has something for a team,
+// whose members alone could tell it from a flood. They give it up by marking it as spam.
+func (f Filing) Kept() bool { return !f.Spam && (f.TakenUp || f.Arrived && f.forATeam()) }
+
+// forATeam reports that a team's number is not zero, which is all editors'.
+func (f Filing) forATeam() bool { return strings.Trim(string(f.Teams), "\x00") != "" }
+
 // Filing returns how the conversation is filed.
 func (s *Summary) Filing() Filing {
 	var readers []string

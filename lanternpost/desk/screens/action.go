@@ -2,6 +2,7 @@ package screens
 
 import (
 	"math"
+	"net/http"
 	"strconv"
 	"strings"
 
@@ -69,9 +70,12 @@ func (s *Screens) bulkForm(v *visit) error {
 	if err != nil {
 		return err
 	}
-	picks, err := s.selected(v, q)
+	picks, partial, err := s.selected(v, q)
 	if err != nil {
 		return err
+	}
+	if len(picks) == 0 && partial {
+		return Problem{http.StatusServiceUnavailable, "Nothing was done. " + partialWords + ". Try again."}
 	}
 	if len(picks) == 0 {
 		return BadInput("Nothing was selected. Go back, and tick some conversations. “All that match” spares those that editors are working on.")
@@ -79,25 +83,29 @@ func (s *Screens) bulkForm(v *visit) error {
 	name := form.Get("do")
 	argument := form.Get("argument")
 	if name == "delete" {
-		return s.deleteForm(v, q, picks)
+		return s.deleteForm(v, q, picks, partial)
 	}
 	if name == "assign" {
 		argument = v.editor.ID
 	}
-	return s.act(v, q, Bulk{Act{name, argument}, picks})
+	return s.act(v, q, Bulk{Act{name, argument}, picks}, partial)
 }
 
 // act returns the editor to a page of the inbox, which says what came of it.
-func (s *Screens) act(v *visit, q Query, b Bulk) error {
+func (s *Screens) act(v *visit, q Query, b Bulk, partial bool) error {
 	t, err := s.store.Bulk(v.ctx, b)
 	if err != nil {
 		return err
 	}
-	return v.redirect(q.address(t.fields(b.Do)))
+	said := t.fields(b.Do)
+	if partial {
+		said.Set("partial", "1")
+	}
+	return v.redirect(q.address(said))
 }
 
 // deleteForm asks an administrator to confirm, and then deletes those of the picks that have not changed.
-func (s *Screens) deleteForm(v *visit, q Query, picks []Pick) error {
+func (s *Screens) deleteForm(v *visit, q Query, picks []Pick, partial bool) error {
 	form := v.r.PostForm
 	if !v.editor.Admin {
 		return ErrNotAdmin
@@ -110,14 +118,14 @@ func (s *Screens) deleteForm(v *visit, q Query, picks []Pick) error {
 		return s.render(v, "delete", page{Title: "Delete", Data: struct {
 			Query
 			Picks          []Pick
-			All            bool
+			All, Partial   bool
 			Back, Nickname string
-		}{q, picks, form.Has("all"), back, s.nickname(v, picks)}})
+		}{q, picks, form.Has("all"), partial, back, s.nickname(v, picks)}})
 	}
 	for i := range picks {
 		picks[i].Grounds.Spare = form.Has("spare") || form.Has("all")
 	}
-	return s.act(v, q, Bulk{Act{Do: "delete"}, picks})
+	return s.act(v, q, Bulk{Act{Do: "delete"}, picks}, partial)
 }
 
 // nickname returns that of the only pick. In the editors' program it does not follow from the ID.
@@ -133,7 +141,8 @@ func (s *Screens) nickname(v *visit, picks []Pick) string {
 }
 
 // selected returns the conversations that were ticked, or all that matched when the page was drawn.
-func (s *Screens) selected(v *visit, q Query) (picks []Pick, err error) {
+// They are partial if more may match.
+func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err error) {
 	form := v.r.PostForm
 	if form.Has("all") {
 		q.After = form.Get("drawn")
@@ -148,16 +157,16 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, err error) {
 			p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
 			picks = append(picks, p)
 		}
-		return picks, err
+		return picks, all.Incomplete || all.Next != "", err
 	}
 	picks = make([]Pick, min(len(form["id"]), MaxBulk))
 	for i := range picks {
 		picks[i], err = parsePick(form["id"][i])
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return picks, nil
+	return picks, form.Has("partial"), nil
 }
 
 // inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.

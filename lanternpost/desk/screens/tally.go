@@ -1,6 +1,7 @@
 package screens
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -15,6 +16,8 @@ var missWords = map[Miss]string{
 	MissFull:    "no room for another label",
 	MissUnknown: "no answer came, so that may or may not be done",
 }
+
+const partialWords = "The list was incomplete, so more may match than this has reached"
 
 // Reasons puts the misses into words.
 func (t Tally) Reasons() string {
@@ -51,6 +54,9 @@ func reportOf(form url.Values) (r report) {
 	}
 	if reasons := t.Reasons(); reasons != "" {
 		r.Missed = reasons + ". Look again."
+	}
+	if form.Has("partial") {
+		r.Missed = partialWords + ". " + cmp.Or(r.Missed, "Look again.")
 	}
 	r.Done = fmt.Sprintf("%s: %s.", Count(t.Done, "conversation"), done)
 	return r

@@ -30,7 +30,7 @@ func (s *Step) stillHas(g filing.Grounds) bool {
 type Deletion struct {
 	// IdleSince spares one that either side has added to since.
 	IdleSince time.Time `json:",omitzero"`
-	// Regard is as whoever discards the conversation saw it. With it, one that is not idle gives [filing.ErrChanged] too.
+	// Regard is as whoever discards the conversation saw it. With it, one that is not idle, or is [filing.Filing.Kept], gives [filing.ErrChanged] too.
 	Regard  *Regard        `json:",omitempty"`
 	Grounds filing.Grounds `json:",omitzero"`
 }
@@ -48,7 +48,7 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 		return err
 	}
 	idle := d.IdleSince.IsZero() || s.Active.Before(d.IdleSince)
-	disregarded := d.Regard != nil && (!idle || *d.Regard != RegardOf(&s.Summary))
+	disregarded := d.Regard != nil && (!idle || *d.Regard != RegardOf(&s.Summary) || s.Filing().Kept())
 	if s.hasOutgrown(a.Shown) || disregarded || !s.stillHas(d.Grounds) {
 		return filing.ErrChanged
 	}

@@ -1,0 +1,31 @@
+package editor
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/internal/rig"
+)
+
+func (l *laptop) sees(s *rig.Source) *screens.Conversation {
+	return must.Get(l.program.Look(l.context(), screens.Looking{Target: screens.Target{ID: s.ID}}))(l.t)
+}
+
+func TestAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "the ledger")
+	must.Get(s.Upload(t.Context(), "", "memo", strings.NewReader("a memo")))(t)
+	act := func(status int, fingerprint lanternpost.ID) {
+		t.Helper()
+		query := "?fingerprint=" + fingerprint.String()
+		mara.call(status, "POST", path(s)+"/answering"+query, nil)
+		mara.call(status, "PATCH", path(s)+query, object{"spam": true})
+		mara.call(status, "DELETE", path(s)+"/documents/1"+query, nil)
+		mara.call(status, "DELETE", path(s)+query+"&version="+mara.sees(s).Version().String(), nil)
+	}
+	act(409, lanternpost.ID{1})
+	act(204, mara.sees(s).Fingerprint)
+}
