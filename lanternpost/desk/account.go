@@ -89,6 +89,10 @@ type account struct {
 	// Failures counts the tries since then that had one factor right. Enough of them have it Locked, until that time.
 	Failures int       `json:",omitempty"`
 	Locked   time.Time `json:",omitzero"`
+
+	// These come from the key list, and are set only in a roster. keyless says that it cannot answer what it is shown.
+	teams   []uint16
+	keyless bool
 }
 
 // Keys are not encrypted, so an account's does not hold its name.

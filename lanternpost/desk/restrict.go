@@ -2,7 +2,7 @@ package desk
 
 // A restricted conversation does not exist for anyone else, administrators included. Requests for one
 // conversation are checked by its owner, since greet makes them all as the editor (newsroom.As). Lists
-// and counts all go through one test (screens.View.Has). That leaves the audit
+// and counts all go through one test (filing.Filing.OpenTo). That leaves the audit
 // log, which this file edits for its reader.
 
 import (
@@ -61,11 +61,9 @@ type admission struct {
 const maxAdmission = 10_000
 
 // admits returns a test of whether there is a card, and an editor may see its conversation.
-func (d *Desk) admits(editor string) func(*newsroom.Card) bool {
-	closed := d.room.ClosedTo(editor)
-	return func(card *newsroom.Card) bool {
-		return card != nil && card.Filing().Admits(editor) && card.Filing().Teams.Admit(closed)
-	}
+func (d *Desk) admits(ctx context.Context, editor string) func(*newsroom.Card) bool {
+	members, _ := d.room.Members(ctx) // a node that cannot read its cell closes every team
+	return func(card *newsroom.Card) bool { return card != nil && card.Filing().OpenTo(editor, members[editor]) }
 }
 
 var admitsMethod = intake.Method[admission, []lanternpost.ID]("desk.admits")
@@ -74,7 +72,7 @@ func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []l
 	if err := d.cells.CheckMajority(ctx); err != nil {
 		return nil, err // the catalogue may be out of date
 	}
-	admits := d.admits(question.Editor)
+	admits := d.admits(ctx, question.Editor)
 	for _, id := range question.IDs {
 		if admits(d.catalogue.Card(id)) {
 			admitted = append(admitted, id)

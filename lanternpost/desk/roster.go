@@ -11,6 +11,7 @@ import (
 	"maps"
 
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -61,12 +62,22 @@ func (d *Desk) roster(ctx context.Context) (roster, error) {
 		}
 	}
 	maps.Copy(all, current)
+	if err != nil {
+		return all, err
+	}
+	members, err := d.room.Members(ctx)
+	for name, a := range all {
+		teams, enrolled := members[a.ID()]
+		a.teams = teams
+		a.keyless = enrolled && len(teams) == 0 || name == conversation.Salvaged && d.room.Sealed() // no signed audience names that one
+		all[name] = a
+	}
 	return all, err
 }
 
 // shown has none of the account's secrets.
 func (a account) shown() screens.Person {
-	return screens.Person{ID: a.ID(), Name: a.Name, Removed: !a.held()}
+	return screens.Person{ID: a.ID(), Name: a.Name, Removed: !a.held(), Teams: a.teams}
 }
 
 // shown returns what any editor may know of the others.

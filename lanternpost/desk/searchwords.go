@@ -11,12 +11,13 @@ import (
 // confidants returns the editors who are in every audience that an editor is in, or nil if that editor is in none.
 func confidants(editor string, audiences map[audience]int) (editors []string) {
 	for a := range audiences {
+		named := a.summary().Editors
 		switch {
-		case !a.Has(editor):
+		case !slices.Contains(named, editor):
 		case editors == nil:
-			editors = slices.Collect(a.All())
+			editors = named
 		default:
-			editors = slices.DeleteFunc(editors, func(other string) bool { return !a.Has(other) })
+			editors = slices.DeleteFunc(editors, func(other string) bool { return !slices.Contains(named, other) })
 		}
 	}
 	return editors

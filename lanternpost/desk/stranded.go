@@ -1,36 +1,88 @@
 package desk
 
-// A conversation is stranded if every editor to whom it is restricted has been removed. Its source would write to
-// nobody. So administrators are told how many there are, and can hand them over to an editor, but are shown nothing of them.
+// A conversation is stranded if it admits no editor who could read it. Its source would write to nobody. So
+// administrators are told how many there are, and can hand them over to an editor, but are shown nothing of them.
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/internal/readers"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 // strandedCount is their key among a listing's counts.
 const strandedCount = "stranded"
 
-// An audience is the editors to whom some conversations are restricted.
-type audience = newsroom.Names
+// An audience is who may see some conversations: the editors to whom they are restricted, and their teams. An example is "ana,ben/3".
+type audience string
 
 var (
-	audiencesMethod = intake.Method[fanout.None, map[audience]int]("desk.audiences/1")
-	strandedMethod  = intake.Method[audience, []newsroom.Summary]("desk.stranded/1")
+	audiencesMethod = intake.Method[fanout.None, map[audience]int]("desk.audiences/2")
+	strandedMethod  = intake.Method[audience, []newsroom.Summary]("desk.stranded/2")
 )
 
-func (r roster) strands(a audience) bool {
-	return a != "" && !slices.ContainsFunc(slices.Collect(a.All()), r.has)
+// audienceOf is empty for a conversation that is open to all editors.
+func audienceOf(f newsroom.Filing) audience {
+	a := strings.Join(slices.Collect(f.Editors.All()), ",")
+	if teams := f.Teams.Numbers(); !slices.Contains(teams, readers.AllEditors) {
+		for _, team := range teams {
+			a += fmt.Sprint("/", team)
+		}
+	}
+	return audience(a)
 }
 
-// audiences counts the restricted conversations of each audience, in the cells that answer.
+// summary returns that of a conversation with this audience.
+func (a audience) summary() (s newsroom.Summary) {
+	parts := strings.Split(string(a), "/")
+	s.Editors = strings.FieldsFunc(parts[0], func(r rune) bool { return r == ',' })
+	for _, part := range parts[1:] {
+		team, _ := strconv.ParseUint(part, 10, 16) // no conversation has an audience that is malformed
+		s.Teams = append(s.Teams, uint16(team))
+	}
+	return s
+}
+
+// String says whose the conversations were.
+func (a audience) String() string {
+	s := a.summary()
+	names := screens.NamesOf(s.Editors)
+	for _, team := range s.Teams {
+		names = append(names, fmt.Sprint("team ", team))
+	}
+	return strings.Join(names, ", ")
+}
+
+// readersOf returns the editors whom a conversation admits, but for those who have no key to it.
+func (r roster) readersOf(s newsroom.Summary) (ids []string) {
+	for _, a := range r {
+		if a.held() && !a.keyless && s.OpenTo(a.ID(), a.teams) {
+			ids = append(ids, a.ID())
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (r roster) strands(a audience) bool { return a != "" && len(r.readersOf(a.summary())) == 0 }
+
+// heirs returns who may take over from an audience. The source's choice of team holds while that has a member.
+func (r roster) heirs(a audience) []string {
+	if members := r.readersOf(newsroom.Summary{Teams: a.summary().Teams}); len(members) > 0 {
+		return members
+	}
+	return r.readersOf(newsroom.Summary{})
+}
+
+// audiences counts the conversations of each audience, in the cells that answer.
 func (d *Desk) audiences(ctx context.Context) (map[audience]int, fanout.Silence) {
 	cells, silent := fanout.Gather(ctx, d.cells, d.cells.All(), audiencesMethod, fanout.None{}, fanout.Patience)
 	all := map[audience]int{}
@@ -51,9 +103,7 @@ func (d *Desk) audiencesHere(ctx context.Context, _ fanout.None) (map[audience]i
 	}
 	counts := map[audience]int{}
 	for filing, count := range d.catalogue.Tally() {
-		if filing.Editors != "" {
-			counts[filing.Editors] += count
-		}
+		counts[audienceOf(filing)] += count
 	}
 	return counts, nil
 }
@@ -64,7 +114,7 @@ func (d *Desk) strandedHere(ctx context.Context, a audience) (found []newsroom.S
 	if err != nil || !r.strands(a) {
 		return nil, err
 	}
-	cards, whole := d.catalogue.Filed(newsroom.Top, func(f newsroom.Filing) bool { return f.Editors == a })
+	cards, whole := d.catalogue.Filed(newsroom.Top, func(f newsroom.Filing) bool { return audienceOf(f) == a })
 	if !whole {
 		return nil, screens.ErrNoNews
 	}
@@ -73,7 +123,7 @@ func (d *Desk) strandedHere(ctx context.Context, a audience) (found []newsroom.S
 		if err != nil {
 			return nil, err
 		}
-		if s != nil && s.Filing().Editors == a {
+		if s != nil && audienceOf(s.Filing()) == a {
 			found = append(found, *s)
 		}
 		if len(found) == screens.MaxBulk {
@@ -83,16 +133,10 @@ func (d *Desk) strandedHere(ctx context.Context, a audience) (found []newsroom.S
 	return found, nil
 }
 
-func audienceOf(editors []string) audience {
-	return (&newsroom.Summary{Editors: editors}).Filing().Editors
-}
-
-func keyOf(a audience) string { return strings.Join(slices.Collect(a.All()), ",") }
-
 func (r roster) strandings(audiences map[audience]int) (all []screens.Stranding) {
 	for _, a := range slices.Sorted(maps.Keys(audiences)) {
 		if r.strands(a) {
-			all = append(all, screens.Stranding{Key: keyOf(a), Names: strings.Join(screens.NamesOf(slices.Collect(a.All())), ", "), Count: audiences[a]})
+			all = append(all, screens.Stranding{Key: string(a), Names: a.String(), Count: audiences[a], Heirs: r.heirs(a)})
 		}
 	}
 	return all
@@ -100,12 +144,16 @@ func (r roster) strandings(audiences map[audience]int) (all []screens.Stranding)
 
 // reassign restricts the stranded conversations of an audience to one editor instead.
 func (d *Desk) reassign(v *visit, h screens.HandOver) (t screens.Tally, err error) {
-	heirs, err := d.chosen(v, h.Heir)
-	if err != nil {
+	r, err := d.roster(v.ctx)
+	switch {
+	case err != nil:
 		return t, err
+	case !r.has(h.Heir):
+		return t, errNoEditor
+	case !slices.Contains(r.heirs(audience(h.Key)), h.Heir):
+		return t, screens.BadInput("That editor has no key in the team that the source chose. Choose one of its members.")
 	}
-	former := strings.Split(h.Key, ",")
-	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), strandedMethod, audienceOf(former), screens.Patience/2)
+	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), strandedMethod, audience(h.Key), screens.Patience/2)
 	if len(silent) > 0 {
 		return t, silent
 	}
@@ -117,7 +165,5 @@ func (d *Desk) reassign(v *visit, h screens.HandOver) (t screens.Tally, err erro
 	if err := d.record(v, "handed over from removed editors", screens.NameOf(h.Heir), idsOf(picks)...); err != nil {
 		return t, err
 	}
-	return v.onEach(picks, func(ctx context.Context, p screens.Pick) error {
-		return d.room.Change(newsroom.As(ctx, former[0]), p.ID, newsroom.Change{Editors: &heirs})
-	})
+	return v.onEach(picks, func(ctx context.Context, p screens.Pick) error { return d.room.HandOver(ctx, p.ID, p.Version, h.Heir) })
 }

@@ -192,6 +192,7 @@ func TestALostLaptop(t *testing.T) {
 	// Then he leaves.
 	must.Succeed(t, mara.program.ChangeAccount(mara.context(), screens.AccountChange{Do: "remove", Of: "omar"}))
 	must.Get(mara.program.HandOver(mara.context(), screens.HandOver{Key: "omar", Heir: "mara"}))(t)
+	must.Succeed(t, mara.handOver("/1", "mara"))
 	mara.lists("", "", "", "the latest", "the latest")
 	if report := mara.recover(false); len(report.Given) != 0 || len(report.Withheld) != 2 {
 		t.Errorf("unasked, the safe reports %+v", report)

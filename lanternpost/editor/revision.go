@@ -66,11 +66,11 @@ func (r *revision) teamsOf(key sealing.Identity) []uint16 {
 	return slices.Clone(listed.Teams)
 }
 
-// add enrols an editor in some teams.
+// add enrols an editor in some teams, and in those that their account had when its last key was removed.
 func (r *revision) add(editor sealing.Person, teams []uint16) {
 	r.personnel.Editors = slices.DeleteFunc(r.personnel.Editors, func(e sealing.Person) bool { return e.Identity == editor.Identity })
 	r.personnel.Editors = append(r.personnel.Editors, editor)
-	r.setTeams(editor.Identity, teams)
+	r.setTeams(editor.Identity, slices.Concat(teams, r.endAbsence(editor.Account)))
 }
 
 // setTeam makes a team or changes its members. With none it ends the team, whose number is never used again.
@@ -85,6 +85,7 @@ func (r *revision) setTeam(name string, members []sealing.Person) {
 		r.list.Teams = append(r.list.Teams, team)
 	}
 	number := r.list.Teams[i].Number
+	r.dismissAbsent(r.list.Teams[i])
 	for _, editor := range r.present() {
 		teams := slices.DeleteFunc(r.teamsOf(editor.Identity), func(t uint16) bool { return t == number })
 		if slices.Contains(members, editor) {
@@ -97,13 +98,11 @@ func (r *revision) setTeam(name string, members []sealing.Person) {
 	}
 }
 
-// remove makes an editor former, and ends the teams that had no other member: sources must not be offered those.
+// remove makes an editor former, and takes off the list the teams that had no other member: sources must not be offered those.
 func (r *revision) remove(editor sealing.Person) {
 	teams := r.teamsOf(editor.Identity)
 	r.setTeams(editor.Identity, nil)
-	r.list.Teams = slices.DeleteFunc(r.list.Teams, func(t sealing.Team) bool {
-		return t.Number != 0 && slices.Contains(teams, t.Number) && len(r.members(t.Number)) == 0
-	})
+	r.beginAbsence(editor.Account, teams)
 }
 
 func (r *revision) members(team uint16) []sealing.Person {

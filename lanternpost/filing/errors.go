@@ -25,7 +25,7 @@ var (
 	// ErrIDTaken refuses a message whose ID another text has.
 	ErrIDTaken = errors.New("another message in this conversation has that id: send this one under a new id")
 	// ErrShutOut refuses an assignee whom the conversation does not admit.
-	ErrShutOut = errors.New("the conversation is restricted to other editors: add this one to them first")
+	ErrShutOut = errors.New("the conversation is restricted to other editors: add this one to them first, or to the team that its source chose")
 	// ErrDamaged means that a document was not received whole, or has been altered since.
 	ErrDamaged = errors.New("the document is incomplete or does not match its hash: ask the source to send it again")
 

@@ -63,8 +63,8 @@ type Summary struct {
 	Keyed bool `json:",omitempty"`
 	// Introduction is kept until the source has sent a sealed message.
 	Introduction Introduction `json:",omitzero"`
-	// Teams are those that the source's entries, or an Audience, were sealed to. Only their members may see the
-	// conversation. That is no restriction: see [Summary.TeamsAdmit].
+	// Teams are those that the source's entries were sealed to, or that it was handed over to. Only their members may
+	// see the conversation. That is no restriction: see [Summary.OpenTo].
 	Teams []uint16 `json:",omitempty"`
 }
 
@@ -77,7 +77,7 @@ type Introduction struct {
 // Restricted reports that only some editors may see the conversation.
 func (s *Summary) Restricted() bool { return len(s.Editors) > 0 }
 
-// Admits reports whether an editor may see the conversation.
+// Admits reports whether no restriction keeps an editor out. [Summary.OpenTo] also goes by the conversation's team.
 func (s *Summary) Admits(editor string) bool {
 	return !s.Restricted() || slices.Contains(s.Editors, editor)
 }

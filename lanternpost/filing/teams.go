@@ -3,6 +3,8 @@ package filing
 import (
 	"encoding/binary"
 	"slices"
+
+	"example.org/wick/lanternpost/internal/readers"
 )
 
 // Teams is a list of teams' numbers, in a form that can be compared.
@@ -16,17 +18,26 @@ func teamsOf(numbers []uint16) Teams {
 	return Teams(b)
 }
 
-// Admit reports whether a conversation of these teams may be seen by an editor to whom some teams are closed.
-func (teams Teams) Admit(closed []uint16) bool {
-	for rest := []byte(teams); len(rest) > 0; rest = rest[2:] {
-		if !slices.Contains(closed, binary.BigEndian.Uint16(rest)) {
-			return true
-		}
+// Numbers returns the list.
+func (teams Teams) Numbers() (numbers []uint16) {
+	for number := range slices.Chunk([]byte(teams), 2) {
+		numbers = append(numbers, binary.BigEndian.Uint16(number))
 	}
-	return teams == ""
+	return numbers
 }
 
-// TeamsAdmit is [Teams.Admit].
-func (s *Summary) TeamsAdmit(closed []uint16) bool {
-	return len(closed) == 0 || teamsOf(s.Teams).Admit(closed)
+// OpenTo reports whether an account, whose key is in some teams, may see the conversation.
+// Every account is one of all editors, who have a conversation until its source has sealed something to a team.
+func (s *Summary) OpenTo(account string, teams []uint16) bool {
+	r := readers.Readers[string]{Teams: s.Teams, EveryMember: !s.Restricted(), Named: s.Editors}
+	if len(s.Teams) == 0 {
+		r.Teams = []uint16{readers.AllEditors}
+	}
+	return r.Admits(account, append([]uint16{readers.AllEditors}, teams...))
+}
+
+// OpenTo is [Summary.OpenTo].
+func (f Filing) OpenTo(account string, teams []uint16) bool {
+	s := Summary{Teams: f.Teams.Numbers(), Editors: slices.Collect(f.Editors.All())}
+	return s.OpenTo(account, teams)
 }

@@ -80,7 +80,7 @@ func (c cursor) String() string {
 
 type changesQuestion struct {
 	Editor string
-	Closed []uint16 `json:",omitempty"`
+	Closed conversation.Closed `json:",omitempty"`
 	Cursor cellCursor
 }
 
@@ -108,7 +108,7 @@ func (n *Newsroom) changesHere(ctx context.Context, q changesQuestion) (changesP
 		return changesPage{}, err
 	}
 	page, woken, whole := n.catalogue.changes(q.Cursor, func(f Filing) bool {
-		return (q.Editor == "" || f.Admits(q.Editor)) && f.Teams.Admit(q.Closed)
+		return q.Editor == "" || f.OpenTo(q.Editor, q.Closed.Leaves(f.Teams.Numbers()))
 	})
 	if !whole {
 		return page, errUnsure
@@ -140,7 +140,7 @@ func (n *Newsroom) Changes(ctx context.Context, from string) (filing.Changes, er
 
 // gatherChanges asks every cell once, and moves the cursor on.
 func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor) (all filing.Changes, woken <-chan struct{}) {
-	closed := n.ClosedTo(editorOf(ctx))
+	closed := n.closedTo(ctx)
 	if !slices.Equal(closed, c.Closed) {
 		*c = cursor{Closed: closed}
 	}

@@ -288,6 +288,16 @@ func TestOnlyATeamSeesItsConversations(t *testing.T) {
 		t.Errorf("another team's editor gets %v, and the head is %+v", err, c.head())
 	}
 	office.Publish(map[uint16][]string{0: {"ana"}})
+	if _, err := room.Look(ana.Context(), c.id); !errors.Is(err, newsroom.ErrNotFound) {
+		t.Errorf("once the team has ended, another editor gets %v", err)
+	}
+	found := must.Get(room.Look(t.Context(), c.id))(t).Version()
+	if err := room.HandOver(t.Context(), c.id, newsroom.Version{Mark: 1}, "ana"); err != newsroom.ErrChanged {
+		t.Errorf("a hand-over of another version gives %v", err)
+	}
+	for range 2 {
+		must.Succeed(t, room.HandOver(t.Context(), c.id, found, "ana"))
+	}
 	anas.await(room, c.id) // for the safe
 	same(t, ana.Read(c.id), "no_key: ")
 }

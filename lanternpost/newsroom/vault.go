@@ -46,14 +46,6 @@ func (n *Newsroom) sealing() *lanternpost.Sealing {
 	return m.Sealing
 }
 
-// ClosedTo returns the teams whose conversations an editor may not see: see [filing.Teams.Admit]. The result is shared.
-func (n *Newsroom) ClosedTo(editor string) []uint16 {
-	if editor == "" {
-		return nil
-	}
-	return n.keys.Teams().ClosedTo(editor)
-}
-
 // KeyStore implements [filing.Vault].
 func (n *Newsroom) KeyStore(ctx context.Context) (filing.KeyStore, error) { return n.keys.Read(ctx) }
 

@@ -165,8 +165,8 @@ func TestACellThatWasDownFetchesTheKeys(t *testing.T) {
 	r.Restart(1)
 	testnet.Eventually(t, "both cells have the same", func() bool { return reflect.DeepEqual(keyStore(t, r.Rooms[1]), keyStore(t, r.Rooms[0])) })
 	wraps := keyStore(t, r.Rooms[1]).Wraps
-	if closed := r.Rooms[1].ClosedTo("ana"); len(wraps) != 3 || !slices.Equal(closed, []uint16{1}) {
-		t.Errorf("it has %d wraps, and closes %v", len(wraps), closed)
+	if members := must.Get(r.Rooms[1].Members(t.Context()))(t); len(wraps) != 3 || !reflect.DeepEqual(members, map[string][]uint16{"ana": {0}, "ben": {0, 1}}) {
+		t.Errorf("it has %d wraps, and the members %v", len(wraps), members)
 	}
 }
 

@@ -37,7 +37,7 @@ func makeVectors(t *testing.T) vectors {
 	o := newOffice(t)
 	o.Converted = epoch
 	v := vectors{Source: source.seed, Editor: bo.seed, Recovery: safe.seed, Fingerprint: source.Identity().Fingerprint()}
-	people := Personnel{[]Person{{"bo", "Bo", bo.Identity()}}, []TeamKey{{0, o.List.Teams[0].Key, []Fingerprint{bo.Identity().Fingerprint()}}}}
+	people := Personnel{Editors: []Person{{"bo", "Bo", bo.Identity()}}, Keys: []TeamKey{{0, o.List.Teams[0].Key, []Fingerprint{bo.Identity().Fingerprint()}}}}
 	v.Personnel = people.Marshal()
 	o.List.Personnel = sha256.Sum256(v.Personnel)
 	v.List = must.Get(o.List.Marshal())(t)

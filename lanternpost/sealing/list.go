@@ -172,6 +172,10 @@ func readListed(r reader, teams []Team) (e Listed) {
 type Personnel struct {
 	Editors []Person  `json:"editors"` // every one there has been
 	Keys    []TeamKey `json:"keys"`    // every one that each team has had, oldest first
+	// Absent has the teams of each account whose key was removed. Its next key joins them.
+	Absent map[string][]uint16 `json:"absent,omitempty"`
+	// Dormant has the names of the teams whose members are all absent. Those are not in the list.
+	Dormant map[uint16]string `json:"dormant,omitempty"`
 }
 
 // A Person is one enrolment of an editor. An account has several if its laptop was replaced.

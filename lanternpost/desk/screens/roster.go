@@ -61,20 +61,33 @@ func (r Roster) Has(id string) bool {
 	return known && !p.Removed && p.ID == id
 }
 
-// Filing leaves out an assignee who has been removed.
+// TeamsOf returns the teams of an editor's key.
+func (r Roster) TeamsOf(id string) []uint16 {
+	if !r.Has(id) {
+		return nil
+	}
+	return r[NameOf(id)].Teams
+}
+
+// Admits reports whether an editor has not been removed, and may see a conversation.
+func (r Roster) Admits(s filing.Summary, id string) bool {
+	return r.Has(id) && s.OpenTo(id, r.TeamsOf(id))
+}
+
+// Filing leaves out an assignee who has been removed, or has left the team.
 func (r Roster) Filing(f filing.Filing) filing.Filing {
-	if !r.Has(f.Assignee) {
+	if !r.Has(f.Assignee) || !f.OpenTo(f.Assignee, r.TeamsOf(f.Assignee)) {
 		f.Assignee = ""
 	}
 	return f
 }
 
-// Summary leaves out the editors who have been removed. It is for a conversation that some other editor may see.
+// Summary leaves out the editors who have been removed, or have left the team. It is for a conversation that some other editor may see.
 func (r Roster) Summary(s filing.Summary) filing.Summary {
-	if !r.Has(s.Assignee) {
+	if !r.Admits(s, s.Assignee) {
 		s.Assignee = ""
 	}
-	if remaining := slices.DeleteFunc(slices.Clone(s.Editors), func(id string) bool { return !r.Has(id) }); len(remaining) > 0 {
+	if remaining := slices.DeleteFunc(slices.Clone(s.Editors), func(id string) bool { return !r.Admits(s, id) }); len(remaining) > 0 {
 		s.Editors = remaining
 	}
 	return s

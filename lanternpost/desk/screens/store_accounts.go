@@ -1,6 +1,7 @@
 package screens
 
 import (
+	"slices"
 	"time"
 
 	"example.org/wick/lanternpost"
@@ -17,6 +18,8 @@ type Person struct {
 	LastLogin          time.Time `json:",omitzero"`
 	// Version is what a form names of the account that its page showed.
 	Version string `json:",omitempty"`
+	// Teams are those that the account's key is in.
+	Teams []uint16 `json:",omitempty"`
 }
 
 // A Roster has everyone, by name.
@@ -51,11 +54,16 @@ type AccountChange struct {
 	Version string // the account's, if it is known
 }
 
-// A Stranding is some conversations whose editors have all been removed.
+// A Stranding is some conversations that no editor can read.
 type Stranding struct {
 	Key, Names string
 	Count      int
+	// Heirs are the IDs of the editors who may take them over.
+	Heirs []string
 }
+
+// MayGoTo reports whether an editor is among the Heirs.
+func (s Stranding) MayGoTo(id string) bool { return slices.Contains(s.Heirs, id) }
 
 // A HandOver restricts the conversations of a [Stranding]'s Key to one editor instead.
 type HandOver struct{ Key, Heir string }

@@ -24,7 +24,7 @@ type Asker struct {
 	ID     lanternpost.ID
 	Editor string         `json:",omitempty"` // empty for the newsroom itself
 	Shown  filing.Version `json:",omitzero"`
-	Closed []uint16       `json:",omitempty"` // the teams whose conversations the editor may not see
+	Closed []uint16       `json:",omitempty"` // see [Closed]
 }
 
 // Check fails unless the box has the conversation, and the editor may see it.
@@ -32,7 +32,7 @@ func (h *Head) Check(a Asker) error {
 	switch {
 	case h.Stage == Absent, h.Stage == Claiming, h.ID != a.ID:
 		return ErrAbsent
-	case a.Editor != "" && !h.Admits(a.Editor), !h.TeamsAdmit(a.Closed):
+	case a.Editor != "" && !h.admits(a):
 		return ErrRestricted
 	case h.Stage == Deleting:
 		return filing.ErrNotFound

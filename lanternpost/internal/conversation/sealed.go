@@ -9,6 +9,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/readers"
 )
 
 const (
@@ -57,7 +58,9 @@ func (s *Step) noteSealed(e format.Entry) {
 	}
 	team := format.Team(e.Body)
 	switch {
-	case len(s.Teams) > 0 || team == 0:
+	case len(s.Teams) > 0 && team == readers.AllEditors: // a device that has lost track, or a malformed body
+		return
+	case len(s.Teams) > 0 || team == readers.AllEditors:
 	case s.PlainEnd > 0 || s.Converted || s.Restricted() && s.Admits(Salvaged):
 		s.addTeam(0) // the editors who had it keep it
 	case s.Restricted(): // that does not bind the team that the source has now chosen, and might keep all of it out
@@ -74,13 +77,19 @@ func (s *Step) addTeam(team uint16) {
 	}
 }
 
+// narrowTo keeps to a team a conversation that all editors have. No audience entry lets a team in: see [Step.HandOver].
+func (s *Step) narrowTo(team uint16) {
+	if team == readers.AllEditors || len(s.Teams) > 0 && !slices.Contains(s.Teams, readers.AllEditors) {
+		return
+	}
+	s.Teams = []uint16{team}
+}
+
 // noteAudience follows the filing of an audience entry, which must be the open page's last.
 func (s *Step) noteAudience(position int, editors *[]string) {
 	run := s.open.Runs[len(s.open.Runs)-1]
-	if len(s.Teams) > 0 { // the safe may have handed the conversation to another
-		s.addTeam(format.Team(run.Texts[0]))
-	}
 	if editors != nil {
+		s.narrowTo(format.Team(run.Texts[0]))
 		s.setRestriction(*editors)
 		s.outdate()
 	}

@@ -51,6 +51,9 @@ type Store struct {
 
 	reading sync.Mutex // so that latest never goes back
 	latest  atomic.Pointer[snapshot]
+	loaded  atomic.Bool // latest has been read from the cell
+
+	membership atomic.Pointer[membership]
 }
 
 // A snapshot is the cell's copy at one time. It is never changed.
@@ -119,6 +122,7 @@ func (s *Store) read(ctx context.Context) (*snapshot, error) {
 		all[e.Key] = e.Value
 	}
 	s.latest.Store(snapshotOf(all, changed.Version))
+	s.loaded.Store(true)
 	return s.latest.Load(), nil
 }
 

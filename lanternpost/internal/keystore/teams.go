@@ -1,44 +1,23 @@
 package keystore
 
 import (
-	"slices"
+	"context"
 
 	"example.org/wick/lanternpost/sealing"
 )
 
-// Teams says which accounts a list has in which teams. The zero value is that of no list.
+// Teams is a list with its personnel. The zero value is that of no list.
 type Teams struct {
 	List      *sealing.List
 	Personnel *sealing.Personnel
-
-	staffed []uint16            // all that have a member, but for team 0
-	closed  map[string][]uint16 // by account, those of them that it is not in
 }
 
 func teamsOf(l list) *Teams {
-	t := &Teams{closed: map[string][]uint16{}}
-	var err error
-	t.List, t.Personnel, err = parse(l)
+	keys, personnel, err := parse(l)
 	if err != nil {
 		return new(Teams)
 	}
-	joined := map[string][]uint16{}
-	for _, editor := range t.List.Editors {
-		if person, known := t.Personnel.Person(editor.Fingerprint); known {
-			joined[person.Account] = append(joined[person.Account], editor.Teams...)
-			t.staffed = append(t.staffed, editor.Teams...)
-		}
-	}
-	slices.Sort(t.staffed)
-	t.staffed = without(slices.Compact(t.staffed), 0)
-	for account, teams := range joined {
-		t.closed[account] = without(t.staffed, teams...)
-	}
-	return t
-}
-
-func without(teams []uint16, unwanted ...uint16) []uint16 {
-	return slices.DeleteFunc(slices.Clone(teams), func(team uint16) bool { return slices.Contains(unwanted, team) })
+	return &Teams{keys, personnel}
 }
 
 func parse(l list) (*sealing.List, *sealing.Personnel, error) {
@@ -50,13 +29,51 @@ func parse(l list) (*sealing.List, *sealing.Personnel, error) {
 	return keys, personnel, err
 }
 
-// ClosedTo returns the teams whose conversations an account may not see. The result is shared. A team that has
-// gone, or has no member, is closed to nobody, since some editor must take its conversations to the safe.
-func (t *Teams) ClosedTo(account string) []uint16 {
-	if closed, enrolled := t.closed[account]; enrolled {
-		return closed
+func (t *Teams) has(key sealing.KeyID) bool { return t.List != nil && t.List.HasKey(key) }
+
+func (t Teams) members() map[string][]uint16 {
+	if t.Personnel == nil {
+		return nil
 	}
-	return t.staffed
+	members := map[string][]uint16{}
+	for _, person := range t.Personnel.Editors {
+		listed, _ := t.List.Editor(person.Identity.Fingerprint())
+		members[person.Account] = append(members[person.Account], listed.Teams...)
+	}
+	return members
 }
 
-func (t *Teams) has(key sealing.KeyID) bool { return t.List != nil && t.List.HasKey(key) }
+// A membership is what [Store.Members] last worked out, and from what.
+type membership struct {
+	saved        *snapshot
+	root, serial uint64 // of the view's list
+	members      map[string][]uint16
+}
+
+// Members returns the teams of each account that has ever been enrolled. One whose key is removed has none. The result is shared.
+//
+// It goes by the view's list if that is later than the cell's, as in a cell that is cut off from the others, or was restored.
+func (s *Store) Members(ctx context.Context) (map[string][]uint16, error) {
+	card := s.node.Card()
+	if card.Delegate != [32]byte{} && !s.loaded.Load() {
+		if err := s.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	saved := s.latest.Load()
+	if m := s.membership.Load(); m != nil && m.saved == saved && m.root == card.Serial && m.serial == card.DelegatedSerial {
+		return m.members, nil
+	}
+	teams := *saved.teams
+	savedSerial, _, _ := s.node.ReadDelegated(saved.signed) // zero if another key signed it
+	if card.DelegatedSerial > savedSerial {
+		published, err := sealing.ParseList(card.Delegated)
+		if err != nil {
+			return nil, err
+		}
+		teams.List = published
+	}
+	m := &membership{saved, card.Serial, card.DelegatedSerial, teams.members()}
+	s.membership.Store(m)
+	return m.members, nil
+}

@@ -1,0 +1,52 @@
+package newsroom
+
+import (
+	"context"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
+)
+
+// Members returns the teams of each account that has ever been enrolled, for [Filing.OpenTo]. An account whose key
+// is removed has none. The result is shared.
+func (n *Newsroom) Members(ctx context.Context) (map[string][]uint16, error) {
+	return n.keys.Members(ctx)
+}
+
+// closedTo returns the teams that the context's editor is not known to be in.
+func (n *Newsroom) closedTo(ctx context.Context) conversation.Closed {
+	editor := editorOf(ctx)
+	if editor == "" {
+		return nil
+	}
+	members, _ := n.Members(ctx) // a node that cannot read its cell closes every team
+	return conversation.AllBut(members[editor])
+}
+
+// HandOver restricts a conversation that nobody can read to an heir, even one outside its team. It gives no keys.
+// It gives [ErrChanged] unless the conversation still has the version in which it was found so.
+func (n *Newsroom) HandOver(ctx context.Context, id lanternpost.ID, found Version, heir string) error {
+	request := about(As(ctx, heir), n, id, none{})
+	request.Shown = found
+	_, err := n.reach(ctx, id, callHandOver.to(ctx, n, request))
+	return err
+}
+
+// checkAssignee refuses an assignee outside the conversation's team. The owner checks the restriction.
+func (n *Newsroom) checkAssignee(ctx context.Context, id lanternpost.ID, assignee *string) error {
+	if assignee == nil || *assignee == "" || !n.Sealed() {
+		return nil
+	}
+	members, err := n.Members(ctx)
+	if err != nil {
+		return err
+	}
+	_, h, err := n.headFor(ctx, id)
+	if err != nil {
+		return err
+	}
+	if team := (Summary{Teams: h.Teams}); !team.OpenTo(*assignee, members[*assignee]) {
+		return ErrShutOut
+	}
+	return nil
+}
