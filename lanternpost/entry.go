@@ -39,8 +39,8 @@ var (
 	ErrTooLate = device.ErrTooLate
 	// ErrNoCopy means that a document can be sent again only from its original.
 	ErrNoCopy = device.ErrNoCopy
-	// ErrChooseTeam means that the newsroom offers a choice of teams, and that the history which came back does not
-	// say what the source chose. Call [Conversation.ChooseTeam] first.
+	// ErrChooseTeam means that this device cannot tell whom the source chose, or that the conversation's readers are
+	// not those who were chosen here. Call [Conversation.ChooseTeam] first.
 	ErrChooseTeam = device.ErrChooseTeam
 	// ErrTeamFixed means that something has been written to another team.
 	ErrTeamFixed = device.ErrTeamFixed

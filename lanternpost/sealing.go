@@ -28,7 +28,7 @@ type Readers struct {
 	// Team is the conversation's. It has no Name if it is gone. Fixed says that [Conversation.ChooseTeam] can no longer change it.
 	Team  Team
 	Fixed bool
-	// Undecided says that writing would give [ErrChooseTeam].
+	// Undecided says that writing would give [ErrChooseTeam]. If the team is Fixed too, that is the only answer.
 	Undecided bool
 	// Restricted says that editors have kept the conversation to some of that team.
 	Restricted bool
@@ -61,7 +61,7 @@ func readersOf(d *device.Device, trust *sealing.Trust) *Readers {
 		thread = d.Sealing.Thread
 	}
 	r := &Readers{Team: Team{Number: thread.Team}, Fixed: thread.Fixed, Missing: thread.AudienceMissing()}
-	r.Undecided = d.Undecided && !thread.Fixed && len(trust.Teams()) > 1
+	r.Undecided = d.AsksForTeam(trust)
 	r.HandedOver = thread.Audience.HandedOver
 	thread.Fixed = true // as the next message will make it
 	r.Restricted = thread.Restricted()
@@ -81,6 +81,8 @@ type reading struct {
 	keys  device.Keys
 	trust *sealing.Trust // nil if the newsroom does not seal
 	err   error
+
+	documents map[uint16][]string // as in [Sealing]
 }
 
 // lastReading spares each step the parsing, and is shared by the conversations of a process.
@@ -99,6 +101,7 @@ func readCard(address wick.Address, card wick.Card) *reading {
 		r.keys.Recovery = m.Sealing.Recovery
 		r.keys.Converted = m.Sealing.Converted
 		r.trust = r.keys.Trust()
+		r.documents = m.Sealing.Documents
 	}
 	lastReading.Store(r)
 	return r
@@ -120,6 +123,7 @@ func (c *Conversation) dress(d *device.Device, card wick.Card, linked bool) *sea
 	}
 	keys, trust := r.at(card.Began, d)
 	d.Believe(keys, trust, c.thread().Anchor)
+	d.KnowDocumentKeys(r.documents)
 	if current && linked && (trust.InDate() || c.waitedForList()) {
 		d.MaySeal(c.thread())
 	}

@@ -91,3 +91,55 @@ test("a source chooses who reads, and is told when they have left", { timeout: 4
   await laptop.audit("former");
   assert.deepEqual(stage.complaints, []);
 });
+
+test("only sending chooses who reads", { timeout: 480_000 }, async (t) => {
+  const stage = new WebStage();
+  t.after(() => stage.close());
+  const { robin, ines } = await openSealed(stage);
+  await robin("keys/team", { name: "Inés <b>Harbours</b>", members: [] });
+  const site = await stage.publish("site");
+  const tick = (visitor) => visitor.page.$eval(".teams label:last-of-type", (label) => label.click());
+
+  // The first team is made while the page is open.
+  const laptop = await (await Browser.launch(stage, "chromium")).open(site.link);
+  const codename = await laptop.begin(() => {});
+  await laptop.see("Sealed to all the editors.");
+  await robin("keys/team", { name: "Courts", members: ["ines"] });
+  await laptop.see("until you have chosen");
+  await laptop.fill("#text", "The second message.");
+  await laptop.press("Send");
+  await laptop.see("Nothing was sent.");
+  assert.deepEqual(await laptop.all(".teams input:checked"), []);
+
+  // Enter on a team does nothing, and a team that has ended takes nothing.
+  await tick(laptop);
+  await laptop.page.focus(".teams input:checked");
+  await laptop.page.keyboard.press("Enter");
+  await robin("keys/team", { name: "Courts", members: [] });
+  await laptop.see("Sealed to all the editors.");
+  await robin("keys/team", { name: "Harbours", members: ["ines"] });
+  await laptop.see("until you have chosen");
+  await laptop.press("Send");
+  await laptop.see("no such team");
+  await laptop.press("Send");
+  await laptop.see("Nothing was sent.");
+
+  // Another device settles the team, and what is ticked here does not go with Reconnect.
+  await laptop.page.$eval(".teams label", (label) => label.click());
+  const phone = await (await Browser.launch(stage, "chromium")).open(site.link);
+  await phone.press("I already have a codename");
+  await phone.fill("#codename", codename);
+  await phone.press("Bring it back");
+  await phone.see("Who is to read this?");
+  await tick(phone);
+  await phone.write("The first message.");
+  await phone.see("Saved by the newsroom");
+  await laptop.see("This session has ended");
+  await laptop.press("Reconnect");
+  await laptop.see("Sealed to Harbours.");
+  await laptop.press("Send");
+  const [{ id }] = await until("her inbox", async () => (await ines("conversations")).conversations?.length && (await ines("conversations")).conversations);
+  await until("both messages", async () => /first message[^]*second message/.test(JSON.stringify((await ines(`conversations/${id}`)).entries)));
+  assert.doesNotMatch(JSON.stringify(await robin("conversations")), new RegExp(id));
+  assert.deepEqual(stage.complaints, []);
+});

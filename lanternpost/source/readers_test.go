@@ -40,3 +40,16 @@ func TestEachVerdictAndFlawHasItsNotice(t *testing.T) {
 		}
 	}
 }
+
+func TestANameMeansOneTeamOrNone(t *testing.T) {
+	r := Readers{Teams: []Choice{{0, "All the editors"}, {1, "Courts"}, {2, "courts"}, {3, "1"}, {4, "Health"}, {5, "All the editors"}}}
+	for typed, want := range map[string]any{
+		"Courts": uint16(1), "courts": uint16(2), "HEALTH": uint16(4), "2": uint16(2), `"1"`: uint16(3),
+		"COURTS": ErrAmbiguousTeam, "1": ErrAmbiguousTeam, "All the editors": ErrAmbiguousTeam, "Sport": lanternpost.ErrNoSuchTeam,
+	} {
+		number, err := r.Find(typed, strings.Trim(typed, `"`))
+		if want != number && want != err {
+			t.Errorf("%s gives %d and %v, not %v", typed, number, err, want)
+		}
+	}
+}

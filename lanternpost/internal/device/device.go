@@ -46,6 +46,8 @@ type Device struct {
 	dress  dress
 	trust  *sealing.Trust
 	thread *sealing.Thread // has the source's keys; its state is not used
+
+	documentKeys map[uint16][]string // by team
 }
 
 // Load opens the conversation in some records, which may be empty. The key is the same on all of a source's devices.
@@ -57,6 +59,10 @@ func Load(records Records, key [32]byte) (*Device, error) {
 	}
 	if err := json.Unmarshal(d.loaded, &d.Head); err != nil {
 		return nil, err
+	}
+	if d.Version == 4 {
+		d.migrateChoice()
+		d.Version = 5
 	}
 	return d, Format.Check(d.Version)
 }

@@ -180,8 +180,8 @@ func TestANewDeviceNeverAssumesTheTeam(t *testing.T) {
 	}
 	k.comeBack(message, welcome)
 	k.shows("for team 5 verified")
-	if k.Team() != 0 {
-		t.Error("a message that was held back has changed the person's choice")
+	if k.Team() != 5 {
+		t.Error("a later answer has widened the conversation's team")
 	}
 }
 

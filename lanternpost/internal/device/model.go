@@ -22,7 +22,7 @@ import (
 )
 
 // Format stands for the whole of a source's folder: its settings, these records and the outbox.
-var Format = version.Format{Name: "source's folder", Newest: 4}
+var Format = version.Format{Name: "source's folder", Newest: 5}
 
 // The records' keys and prefixes.
 const (
@@ -111,7 +111,7 @@ type Head struct {
 	Sealing *Sealing `json:",omitempty"`
 	// Unopened is how many entries are so.
 	Unopened int `json:",omitempty"`
-	// Undecided says that this device came by the codename, so that another may have chosen a team, and that it has chosen none.
+	// Undecided says that another device may have fixed the team, and that no history has shown this one whether it has.
 	Undecided bool `json:",omitempty"`
 }
 
@@ -120,8 +120,10 @@ type Sealing struct {
 	Thread sealing.State
 	// Always says that the newsroom has never run unsealed.
 	Always bool `json:",omitempty"`
-	// Chosen says that the person has chosen the team on this device, or written to it. Only the safe can then change it.
+	// Chosen says that the thread's team is no default: the person has named it here, or a history has.
 	Chosen bool `json:",omitempty"`
+	// MustChoose says that the readers may not be those whom the person means, so that they are to name the team.
+	MustChoose bool `json:",omitempty"`
 	// Introduced is whom this session's introduction was sealed to.
 	Introduced Reach `json:",omitempty"`
 	// Next is the position from which entries are being opened, and Reached the furthest that it has been.

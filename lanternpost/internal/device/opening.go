@@ -99,11 +99,17 @@ func (d *Device) Judge(b *Batch, thread *sealing.Thread, trust *sealing.Trust) (
 		th := thread.With(d.Sealing.Thread)
 		th.SourceSeals = d.followsSealed(position, d.Sealing.FirstMessage)
 		th.EditorsSeal = d.followsSealed(position, d.Sealing.FirstReply)
-		opened := th.Take(trust, b.letters[i])
-		th.Heads = d.Sealing.Thread.Heads // the device knows better what the newsroom has
-		if e.Own() && d.Sealing.Chosen {
-			th.Team = d.Sealing.Thread.Team
+		if d.Undecided && e.Own() {
+			th.Fixed = false
 		}
+		opened := th.Take(trust, b.letters[i])
+		bySource := e.Own() && opened.Verdict == sealing.Verified
+		bySafe := opened.Applied && opened.Signer == trust.Recovery
+		if bySource || bySafe && d.Undecided {
+			d.learnTeam(th.Team)
+		}
+		th.Fixed = th.Fixed || d.Sealing.Thread.Fixed
+		th.Heads = d.Sealing.Thread.Heads // the device knows better what the newsroom has
 		d.Sealing.Thread = th.State
 		d.keep(&e, opened)
 		if e.Kind == format.Reply && e.Verdict.Good() {

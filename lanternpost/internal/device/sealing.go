@@ -5,18 +5,10 @@ package device
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"slices"
 
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
-)
-
-// These are package lanternpost's, and are described there.
-var (
-	ErrChooseTeam = errors.New("this device cannot tell whom you wrote to before: choose who is to read, then send again")
-	ErrTeamFixed  = errors.New("this conversation already has its readers: begin another to write to someone else")
-	ErrNoSuchTeam = errors.New("the newsroom offers no such team or journalist: choose again")
 )
 
 // A dress is how entries may leave in this step.
@@ -67,47 +59,6 @@ func (k Keys) Trust() *sealing.Trust {
 	return &sealing.Trust{Address: k.Address, Recovery: k.Recovery, Converted: k.Converted, List: list, Began: k.Began}
 }
 
-// ChooseTeam says who is to read. The first message or document fixes that.
-func (d *Device) ChooseTeam(team uint16) error {
-	offered := team == 0 || slices.ContainsFunc(d.trust.Teams(), func(t sealing.Team) bool { return t.Number == team })
-	switch {
-	case d.Sealing != nil && d.Sealing.Thread.Fixed && d.Sealing.Thread.Team == team:
-		return nil
-	case d.Sealing != nil && d.Sealing.Thread.Fixed:
-		return ErrTeamFixed
-	case d.Undecided && (!d.rooted() || d.OpeningHistory()):
-		return ErrReturning
-	case !offered:
-		return ErrNoSuchTeam
-	case d.Sealing != nil:
-		d.Sealing.Thread.Team = team
-		d.Sealing.Chosen = true
-	}
-	d.Undecided = false
-	return nil
-}
-
-// Team returns who is to read.
-func (d *Device) Team() uint16 {
-	if d.Sealing == nil {
-		return 0
-	}
-	return d.Sealing.Thread.Team
-}
-
-// checkTeam keeps a device that has come by the codename from taking the team for granted.
-func (d *Device) checkTeam() error {
-	switch {
-	case !d.Undecided || d.Sealing == nil || d.Sealing.Thread.Fixed:
-		return nil
-	case d.OpeningHistory():
-		return ErrReturning
-	case len(d.trust.Teams()) > 1:
-		return ErrChooseTeam
-	}
-	return nil
-}
-
 // enchain gives one of the source's own entries its name, and as its parents what the person had when writing it.
 func (d *Device) enchain(e *Entry) {
 	if d.Sealing == nil || e.Name != (sealing.Name{}) {
@@ -115,7 +66,6 @@ func (d *Device) enchain(e *Entry) {
 	}
 	thread := &d.Sealing.Thread
 	thread.Fixed = true
-	d.Sealing.Chosen = true
 	e.Format = format.Sealed
 	e.Verdict = sealing.Verified
 	e.Name = sealing.NameOf(thread.Anchor, e.Kind, e.ID)
@@ -141,8 +91,12 @@ func (d *Device) retrace() {
 	if d.Sealing == nil {
 		return
 	}
-	d.Sealing.Thread.Heads = nil
 	d.Sealing.History = d.Entries
+	d.findHeads()
+}
+
+func (d *Device) findHeads() {
+	d.Sealing.Thread.Heads = nil
 	for _, position := range d.Order() {
 		d.follow(d.Entry(position))
 	}
@@ -165,6 +119,7 @@ func (d *Device) wrap(e Entry, frame format.Entry) (_ format.Entry, ok bool) {
 	if d.dress == plain {
 		return frame, true
 	}
+	d.Undecided = false // this entry settles it
 	d.enchain(&e)
 	parents := slices.DeleteFunc(slices.Clone(e.Parents), func(name sealing.Name) bool { return !d.filedBefore(name, e.Kind) })
 	if len(parents) < len(e.Parents) {

@@ -45,7 +45,7 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 		return []format.Frame{hello}
 	}
 	d.Stage = Returning
-	d.Undecided = d.Undecided || !d.rooted() && d.dress != plain
+	d.doubtTeam()
 	d.Gap = nil
 	d.Weight = [kinds]int64{}
 	hello.Return = true
@@ -70,8 +70,10 @@ func (d *Device) ask() format.Ask {
 	}
 }
 
-// MayWrite reports whether entries may go in this session now.
-func (d *Device) MayWrite() bool { return d.Stage == Beginning || d.Stage == Ready }
+// MayWrite reports whether entries may go in this session now. A history that is still unopened may change who is to read them.
+func (d *Device) MayWrite() bool { return d.underWay() && !d.OpeningHistory() }
+
+func (d *Device) underWay() bool { return d.Stage == Beginning || d.Stage == Ready }
 
 // AwaitsView reports that entries wait for this run to hear how they are to be sealed.
 func (d *Device) AwaitsView() bool { return d.dress == held }
@@ -91,13 +93,14 @@ func (d *Device) Send(chat Chat) {
 	if d.Stage == Ready {
 		d.land(chat.Saved())
 	}
-	if !d.MayWrite() {
+	if !d.underWay() {
 		return
 	}
 	if d.Choices[format.NoHistory].Wanted && !d.Withheld() && !d.sendChoice(chat, format.NoHistory) {
 		return // or a history could be had in between
 	}
-	if !d.AwaitsView() {
+	if d.MayWrite() && !d.AwaitsView() {
+		d.askAgain()
 		d.introduce(chat)
 		d.sendMessages(chat)
 	}
@@ -167,7 +170,7 @@ func (d *Device) sendCancels(chat Chat) {
 func (d *Device) Offer(u Upload) (_ format.Entry, ok bool) {
 	e := d.Entry(u.Position)
 	doc := e.Document
-	if doc == nil || d.AwaitsView() { // if its record is damaged, this step is dropped
+	if doc == nil || d.AwaitsView() || d.AsksForTeam(d.trust) { // if its record is damaged, this step is dropped
 		return format.Entry{}, false
 	}
 	doc.Offered = true

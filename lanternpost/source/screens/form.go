@@ -87,6 +87,9 @@ func (s *Screens) keepTyped(f Form) {
 		if f.Has("address") {
 			st.Address = f.Get("address")
 		}
+		if f.Has("team") {
+			st.Team = f.Get("team")
+		}
 		if f.Has("text") && stored {
 			st.Draft = f.Get("text")
 			st.Unchosen = f.Get("file")+f.Get("folder") != "" // a button that must act at once brings only the names

@@ -7,6 +7,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -23,7 +24,7 @@ func TestNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 	must.Succeed(t, v.client.Enter(ctx, entrance))
 	sent := func() bool { return v.client.CheckSent() == nil }
 
-	v.want(v.settle(""), "Who is to read this?", `value="0" autocomplete="off" checked`, "All the editors", "team 5", "spare key")
+	v.want(v.settle(""), "Who is to read this?", `value="0" autocomplete="off">`, "All the editors", "team 5", "spare key")
 	v.want(v.press("show", "team", "5"), `value="5" autocomplete="off" checked`)
 	if page := v.press("send", "team", "5", "text", "for cy"); strings.Contains(page, `name="team"`) {
 		t.Error("the choice is still offered")
@@ -44,4 +45,64 @@ func TestNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 	if got := office.Editor("cy").Read(r.Find(entrance.Codename)); !slices.Equal(got, []string{"verified: for cy", "verified: for cy again"}) {
 		t.Errorf("cy has %q", got)
 	}
+}
+
+func TestOnlySendingChoosesATeam(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	office := r.SealMessages(false)
+	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
+	for _, c := range []struct{ ticked, chosen, told string }{{"0", "5", "Sealed to team 5."}, {"5", "0", "Sealed to all the editors."}} {
+		entrance := source.Entrance{Address: r.Address}.Draw()
+		laptop := visit(t, r, t.TempDir(), "")
+		must.Succeed(t, laptop.client.Enter(ctx, entrance))
+		phone := visit(t, r, t.TempDir(), "")
+		must.Succeed(t, phone.client.Enter(ctx, source.Entrance{Address: r.Address, Codename: entrance.Codename, Return: true}))
+		phone.press("send", "team", c.chosen, "text", "one")
+		testnet.Eventually(t, "it is sent", func() bool { return phone.client.CheckSent() == nil })
+
+		laptop.awaitInThread(`formaction="reconnect"`)
+		laptop.press("reconnect", "team", c.ticked)
+		laptop.awaitInThread(c.told)
+		laptop.press("send", "text", "two")
+		testnet.Eventually(t, "it is sent", func() bool { return laptop.client.CheckSent() == nil })
+		if got := office.Editor("cy").Read(r.Find(entrance.Codename)); !slices.Equal(got, []string{"verified: one", "verified: two"}) {
+			t.Errorf("cy has %q", got)
+		}
+		laptop.awaitInThread(c.told)
+	}
+}
+
+func (v *visitor) awaitInThread(text string) {
+	v.t.Helper()
+	testnet.Eventually(v.t, "the thread has "+text, func() bool { return strings.Contains(v.Thread(v.t.Context(), ""), text) })
+}
+
+func TestATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	office := r.SealMessages(false)
+	office.Publish(map[uint16][]string{0: {"ana", "cy"}})
+	v := visit(t, r, t.TempDir(), "")
+	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
+	v.awaitInThread("Sealed to all the editors.")
+
+	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
+	v.awaitInThread("until you have chosen")
+	v.want(v.press("send", "text", "a tip"), "Nothing was sent.", `name="team"`, "a tip")
+
+	must.Succeed(t, v.client.ChooseTeam(t.Context(), 5))
+	office.Publish(map[uint16][]string{0: {"ana", "cy"}})
+	testnet.Eventually(t, "the team has gone", func() bool { return !strings.Contains(v.settle(""), "team 5") })
+	v.want(v.press("send", "team", "5", "text", "a tip"), "no such team")
+	v.want(v.press("send", "text", "a tip"), "Nothing was sent.", `name="team"`)
+	if err := v.client.Send(t.Context(), "", "a tip"); err != lanternpost.ErrNoSuchTeam {
+		t.Errorf("writing to a team that has gone gives %v", err)
+	}
+	if thread := v.Thread(t.Context(), ""); strings.Contains(thread, "a tip") || strings.Contains(thread, "spare key") {
+		t.Errorf("the thread is %s", thread)
+	}
+	v.press("send", "team", "0", "text", "a tip")
+	v.awaitInThread("Saved by the newsroom")
 }

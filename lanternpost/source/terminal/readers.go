@@ -3,10 +3,8 @@ package terminal
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 )
 
@@ -18,9 +16,9 @@ func (t *terminal) tellReaders(s *shown, r source.Readers) {
 		t.say(oneLine(said))
 	}
 	if len(r.Choices) > 0 && !s.teams {
-		s.teams = true
 		t.offerTeams(r)
 	}
+	s.teams = len(r.Choices) > 0
 }
 
 func (t *terminal) offerTeams(r source.Readers) {
@@ -37,16 +35,11 @@ func (t *terminal) chooseTeam(ctx context.Context, r source.Readers, typed strin
 		t.tellReaders(new(shown), r)
 		return nil
 	}
-	number, err := strconv.ParseUint(typed, 10, 16)
-	if err == nil {
-		return t.client.ChooseTeam(ctx, uint16(number))
+	number, err := r.Find(typed, unquote(typed))
+	if err != nil {
+		return err
 	}
-	for _, choice := range r.Choices {
-		if strings.EqualFold(choice.Name, unquote(typed)) {
-			return t.client.ChooseTeam(ctx, choice.Number)
-		}
-	}
-	return lanternpost.ErrNoSuchTeam
+	return t.client.ChooseTeam(ctx, number)
 }
 
 // showDoubted prints the replies that are not shown unasked.

@@ -29,6 +29,8 @@ func TestChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
 	}
 	office.Editor("cy").Write(id, lanternpost.FromEditor, "thank you")
 	first.expect("│ thank you")
+	first.say("/to team 5", "/to") // a script may name its team in every run
+	first.expect("Sealed to team 5.")
 	office.Publish(map[uint16][]string{0: {"ana"}})
 	first.expect("spare key alone")
 	first.say("/to 0")

@@ -1,0 +1,189 @@
+package device
+
+// Which team a device writes to. A conversation's team is that of the first message or document that the newsroom has.
+// Until a device has seen that entry, its own team is only what the person means, and gives way to the history.
+
+import (
+	"errors"
+	"slices"
+
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
+)
+
+// These are package lanternpost's, and are described there.
+var (
+	ErrChooseTeam = errors.New("this device cannot tell who is to read: choose that, then send again")
+	ErrTeamFixed  = errors.New("this conversation already has its readers: begin another to write to someone else")
+	ErrNoSuchTeam = errors.New("the newsroom offers no such team or journalist: choose again")
+)
+
+// ChooseTeam says who is to read. The first message or document fixes that.
+func (d *Device) ChooseTeam(team uint16) error {
+	s := d.Sealing
+	fixed := s != nil && s.Thread.Fixed
+	switch {
+	case fixed && s.Thread.Team != team:
+		return ErrTeamFixed
+	case fixed:
+	case d.Undecided && (!d.rooted() || d.OpeningHistory()):
+		return ErrReturning
+	case !d.offers(team):
+		return ErrNoSuchTeam
+	case s == nil:
+		d.Undecided = false
+		return nil
+	}
+	d.setTeam(team)
+	s.Chosen = true
+	s.MustChoose = false
+	return nil
+}
+
+func (d *Device) offers(team uint16) bool {
+	return team == 0 || slices.ContainsFunc(d.trust.Teams(), func(t sealing.Team) bool { return t.Number == team })
+}
+
+// Team returns who is to read.
+func (d *Device) Team() uint16 {
+	if d.Sealing == nil {
+		return 0
+	}
+	return d.Sealing.Thread.Team
+}
+
+// AsksForTeam reports that nothing can be written until the person has named the team.
+func (d *Device) AsksForTeam(trust *sealing.Trust) bool {
+	s := d.Sealing
+	switch {
+	case s == nil:
+		return false
+	case s.MustChoose:
+		return true
+	case !d.Undecided || s.Chosen:
+		return false
+	case s.Thread.Fixed && !d.Holed: // the history is whole, so what was written here is the first
+		return false
+	}
+	return len(trust.Teams()) != 1 // with no list, there may be any
+}
+
+// checkTeam returns why the team keeps the person from writing, or nil.
+func (d *Device) checkTeam() error {
+	switch {
+	case d.Sealing == nil:
+		return nil
+	case d.Undecided && !d.Sealing.Thread.Fixed && d.OpeningHistory():
+		return ErrReturning
+	case d.AsksForTeam(d.trust):
+		return ErrChooseTeam
+	case !d.Sealing.Thread.Fixed && !d.offers(d.Team()):
+		return ErrNoSuchTeam
+	}
+	return nil
+}
+
+// doubtTeam is for each end of a return: another device may have written meanwhile, and the newsroom may have lost what it had.
+func (d *Device) doubtTeam() { d.Undecided = d.dress != plain && !d.settled() }
+
+// settled reports that the newsroom has an entry of the source's whose team this device knows.
+func (d *Device) settled() bool {
+	if d.Sealing == nil || !d.Sealing.Thread.Fixed {
+		return false
+	}
+	for position := range d.Entries {
+		e := d.Entry(position)
+		if e.Own() && e.Verdict == sealing.Verified && (e.Saved || e.Foreign) && !d.Absent.Has(position) {
+			return true
+		}
+	}
+	return false
+}
+
+// learnTeam takes the conversation's team from its history. If the person meant to keep some of those editors out,
+// nothing goes until they have named it.
+func (d *Device) learnTeam(team uint16) {
+	s := d.Sealing
+	if meant := d.Team(); meant != 0 && meant != team {
+		s.MustChoose = true
+		d.holdBack()
+	}
+	d.setTeam(team)
+	s.Thread.Fixed = true
+	s.Chosen = true
+	d.Undecided = false
+}
+
+// KnowDocumentKeys takes the masthead's keys for the documents of those teams that have their own.
+func (d *Device) KnowDocumentKeys(keys map[uint16][]string) { d.documentKeys = keys }
+
+// setTeam gives up the copies that the new team could not open. The person is then asked for those files again.
+func (d *Device) setTeam(team uint16) {
+	if !slices.Equal(d.documentKeys[team], d.documentKeys[d.Team()]) {
+		d.holdBack()
+		for _, u := range slices.Clone(d.Kept) {
+			d.free(u.Position)
+		}
+	}
+	d.Sealing.Thread.Team = team
+}
+
+// askAgain follows a return that cannot show the team. What was written to all the editors by default has fixed nothing.
+func (d *Device) askAgain() {
+	if d.OpeningHistory() || !d.AsksForTeam(d.trust) {
+		return
+	}
+	d.holdBack()
+	if !d.Sealing.MustChoose {
+		d.Sealing.Thread.Fixed = false
+	}
+}
+
+// holdBack leaves to the person all that has yet to leave in this session.
+func (d *Device) holdBack() {
+	waits := func(u Upload) bool { return u.Start == 0 }
+	if d.Outbox.Waiting == 0 && !slices.ContainsFunc(d.Uploads, waits) {
+		return
+	}
+	for position := d.Outbox.Next; position < d.Entries; position++ {
+		if e := d.Entry(position); e.Kind == format.Message && d.Standing(e) == Waiting {
+			d.Absent.add(position)
+		}
+	}
+	for _, u := range d.Uploads {
+		if waits(u) {
+			d.Absent.add(u.Position)
+			d.Kept = append(d.Kept, u)
+		}
+	}
+	d.Uploads = slices.DeleteFunc(d.Uploads, waits)
+	d.Outbox.Waiting = 0
+	d.Held = d.Entries
+	d.findHeads()
+}
+
+// migrateChoice converts version 4, in which writing counted as choosing all the editors, and overrode the history.
+// So a folder that writes to all, in a conversation that another device began, asks once.
+func (d *Device) migrateChoice() {
+	s := d.Sealing
+	switch {
+	case s == nil:
+	case s.Chosen && s.Thread.Team == 0:
+		s.Chosen = false
+		if d.beganElsewhere() {
+			s.Thread.Fixed = false
+			d.Undecided = true
+		}
+	case s.Thread.Fixed:
+		s.Chosen = true
+	}
+}
+
+func (d *Device) beganElsewhere() bool {
+	for position := range d.Entries {
+		if e := d.Entry(position); e.Own() && e.Foreign && e.Number == 0 {
+			return true
+		}
+	}
+	return false
+}

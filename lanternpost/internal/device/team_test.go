@@ -1,0 +1,124 @@
+package device
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// writtenTo returns another device's first message.
+func writtenTo(t *testing.T, team uint16) format.Entry {
+	k := newSealed(t, Route{})
+	must.Succeed(t, k.ChooseTeam(team))
+	k.say("first")
+	return k.lastWritten()
+}
+
+func begun(t *testing.T) *sealedTale {
+	k := newSealed(t, Route{})
+	k.hear(welcome)
+	return k
+}
+
+// sendsTo compares the teams of the messages that leave now.
+func (k *sealedTale) sendsTo(want ...uint16) {
+	k.t.Helper()
+	before := len(k.written)
+	k.Send(k)
+	var teams []uint16
+	for _, frame := range k.written[before:] {
+		if e, ok := frame.(format.Entry); ok && e.Kind == format.Message {
+			teams = append(teams, format.Team(e.Body))
+		}
+	}
+	if !slices.Equal(teams, want) {
+		k.t.Errorf("it seals to the teams %v, and not %v", teams, want)
+	}
+}
+
+func (k *sealedTale) refuses(want error) {
+	k.t.Helper()
+	if _, err := k.Say(k.moment(), Entry{}, []byte("more")); err != want {
+		k.t.Errorf("writing gives %v, and not %v", err, want)
+	}
+}
+
+func TestTheHistorysTeamOutranksAllTheEditors(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		k := begun(t)
+		if named {
+			must.Succeed(t, k.ChooseTeam(0))
+		}
+		k.say("early")
+		k.comeBack(writtenTo(t, 5), welcome)
+		k.sendsTo()
+		k.shows("early verified, first verified")
+		k.say("later")
+		k.sendsTo(5, 5)
+	}
+}
+
+func TestWhatWasMeantForATeamNeverGoesToOthersByItself(t *testing.T) {
+	k := begun(t)
+	must.Succeed(t, k.ChooseTeam(5))
+	k.say("early")
+	k.upload(Document{Name: "minutes"})
+	k.comeBack(writtenTo(t, 0), welcome)
+	k.shows("early verified, verified, first verified")
+	k.refuses(ErrChooseTeam)
+	if err := k.ChooseTeam(5); err != ErrTeamFixed {
+		t.Errorf("another team than the conversation's gives %v", err)
+	}
+	must.Succeed(t, k.ChooseTeam(0))
+	k.sendsTo()
+	if len(k.Uploads) > 0 || !k.HasCopy(1) || k.Standing(k.Entry(0)) != Undelivered {
+		t.Errorf("it has %+v", k.Head)
+	}
+	must.Succeed(t, k.Resend(k.moment(), 0))
+	k.sendsTo(0)
+}
+
+func TestTheFirstDeviceAsksIfItGetsNoHistory(t *testing.T) {
+	withheld := welcome
+	withheld.Withheld = true
+	for _, early := range []bool{false, true} {
+		k := begun(t)
+		if early {
+			k.say("early")
+		}
+		k.comeBack(withheld)
+		k.sendsTo()
+		k.refuses(ErrChooseTeam)
+		must.Succeed(t, k.ChooseTeam(5))
+		k.say("later")
+		k.sendsTo(5)
+	}
+}
+
+func TestACopyThatTheTeamCouldNotOpenIsAskedForAgain(t *testing.T) {
+	k := begun(t)
+	k.KnowDocumentKeys(map[uint16][]string{5: {"its own"}})
+	k.upload(Document{Name: "minutes", Sealed: true})
+	k.comeBack(writtenTo(t, 5), welcome)
+	k.shows("verified, first verified")
+	if err := k.Resend(k.moment(), 0); err != ErrNoCopy || len(k.Uploads) > 0 {
+		t.Errorf("it gives %v, with %+v on its way", err, k.Uploads)
+	}
+}
+
+func TestAFolderThatOverrodeTheHistoryAsksOnce(t *testing.T) {
+	k := begun(t)
+	k.comeBack(writtenTo(t, 5), welcome)
+	k.shows("first verified")
+	k.Version = 4
+	k.Sealing.Thread.Team = 0
+	must.Succeed(t, k.Save())
+	k.Device = must.Get(Load(k.records, [32]byte{1}))(t)
+	k.view(trustIn(ana))
+	k.refuses(ErrChooseTeam)
+	must.Succeed(t, k.ChooseTeam(5))
+	k.say("later")
+	k.sendsTo(5)
+}
