@@ -126,7 +126,7 @@ test("only sending chooses who reads", { timeout: 480_000 }, async (t) => {
 
   // Another device settles the team, and what is ticked here does not go with Reconnect.
   await laptop.page.$eval(".teams label", (label) => label.click());
-  const phone = await (await Browser.launch(stage, "chromium")).open(site.link);
+  const phone = await (await Browser.launch(stage, "firefox")).open(site.link);
   await phone.press("I already have a codename");
   await phone.fill("#codename", codename);
   await phone.press("Bring it back");
