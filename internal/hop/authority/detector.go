@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -77,9 +76,9 @@ type detector struct {
 	rand    *rand.Rand
 	records []*record
 
-	view     *directory.View // the majority's; nil at first
-	working  [tiers][]*record
-	eligible [tiers][]*record // to be a control: those working, or else those on probation
+	view      *directory.View // the majority's; nil at first
+	working   [tiers][]*record
+	probation [tiers][]*record
 
 	flight  []*probe
 	last    time.Time
@@ -152,7 +151,7 @@ func (d *detector) see(v *directory.View) {
 	old := d.view
 	d.view = v
 	d.working = [tiers][]*record{}
-	d.eligible = [tiers][]*record{}
+	d.probation = [tiers][]*record{}
 	for _, r := range d.records {
 		e := v.Entry(r.ID)
 		if old == nil || old.Entry(r.ID).Generation != e.Generation {
@@ -173,12 +172,7 @@ func (d *detector) see(v *directory.View) {
 		case directory.Working:
 			d.working[r.Tier] = append(d.working[r.Tier], r)
 		case directory.Probation:
-			d.eligible[r.Tier] = append(d.eligible[r.Tier], r)
-		}
-	}
-	for tier, working := range d.working {
-		if len(working) > 0 {
-			d.eligible[tier] = working
+			d.probation[r.Tier] = append(d.probation[r.Tier], r)
 		}
 	}
 	d.loss.adopt(v.Loss())
@@ -274,7 +268,8 @@ func (d *detector) advance(now time.Time) []*probe {
 	// What a stall has left unsent is not made up for.
 	elapsed := min(now.Sub(d.last), 200*time.Millisecond).Seconds()
 	d.last = now
-	if slices.ContainsFunc(d.eligible[:], func(tier []*record) bool { return len(tier) == 0 }) {
+	surveyed := d.surveyed()
+	if slices.ContainsFunc(surveyed.nodes[:], func(tier []*record) bool { return len(tier) == 0 }) {
 		return nil
 	}
 	d.budget = min(d.budget+maxRate*elapsed, maxRate/4)
@@ -286,7 +281,7 @@ func (d *detector) advance(now time.Time) []*probe {
 	widest := max(len(d.working[0]), len(d.working[1]), len(d.working[2]))
 	d.survey += max(surveyRate*float64(widest), minSurvey) * elapsed
 	for ; d.survey >= 1; d.survey-- {
-		if p := d.launch(now, d.eligible, nil); p != nil {
+		if p := d.launch(now, surveyed, nil); p != nil {
 			p.sample = !slices.ContainsFunc(p.nodes[:], func(r *record) bool { return r.status != directory.Working || r.newcomer })
 		}
 	}
@@ -343,43 +338,9 @@ func (d *detector) expire(now time.Time, p *probe) bool {
 	return true
 }
 
-// controls returns for each tier the nodes that are best known to work, or all
-// of them if none is.
-func (d *detector) controls(now time.Time) (proven [tiers][]*record) {
-	for tier, all := range d.eligible {
-		latest := slices.MaxFunc(all, func(a, b *record) int { return a.passed.Compare(b.passed) }).passed
-		if now.Sub(latest) > outage+directory.Layers*d.hold {
-			proven[tier] = all
-			continue
-		}
-		for _, r := range all {
-			if latest.Sub(r.passed) < provenFor && (len(r.losses) < 2*suspectAt || r.passed.Equal(latest)) {
-				proven[tier] = append(proven[tier], r)
-			}
-		}
-	}
-	return proven
-}
-
-// draw keeps to the sources' rule for paths if it can, or a relay could tell a probe by its neighbours.
-func (d *detector) draw(from [tiers][]*record, target *record) (path [tiers]*record) {
-	for range mixnet.MaxDraws {
-		for tier, nodes := range from {
-			path[tier] = nodes[d.rand.IntN(len(nodes))]
-		}
-		if target != nil {
-			path[target.Tier] = target
-		}
-		if d.view.Spreads([directory.Layers]sphinx.NodeID{path[0].ID, path[1].ID, path[2].ID}) {
-			break
-		}
-	}
-	return path
-}
-
 // launch adds a probe through target, if there is one, and nodes drawn from the
 // other tiers of from. It returns nil if that would be one too many.
-func (d *detector) launch(now time.Time, from [tiers][]*record, target *record) *probe {
+func (d *detector) launch(now time.Time, from pool, target *record) *probe {
 	p := &probe{nodes: d.draw(from, target)}
 	for tier, r := range p.nodes {
 		p.reaches[tier] = now
