@@ -61,6 +61,7 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 	if item.Mine || e.Standing == lanternpost.Forgotten {
 		item.Tone, item.State = state(l, e)
 	}
+	item.Pending = item.Mine && e.Standing == lanternpost.Waiting
 	item.Unsent = item.Mine && e.Standing.Missing() && e.Standing != lanternpost.Failed
 	answered := status.Err == nil && !status.Returning || status.Unknown != nil
 	item.Resendable = e.Standing.Missing() && e.Kept && answered && !voided

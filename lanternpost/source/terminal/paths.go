@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
+	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -22,26 +24,38 @@ func fileNames(typed string) (names []string) {
 	return names
 }
 
+// documentsNamed reads all that was typed as one name: exactly as it is, or else without its quoting.
+func documentsNamed(items []source.Item, typed string) []source.Item {
+	for _, name := range []string{typed, unquote(typed), strings.Join(shellWords(typed), " ")} {
+		named := slices.DeleteFunc(slices.Clone(items), func(item source.Item) bool { return item.Name == "" || item.Name != name })
+		if len(named) > 0 {
+			return named
+		}
+	}
+	return nil
+}
+
 var errPath error = words.New("That has the path of a file on this computer, which could name you, so it was not sent. To send the file, type /send and a space before its path.")
 
 // showsPath reports whether a line has nothing but whole paths, as when files are dragged in, or has one in the home folder.
 // It asks no file system, since a path in a message may be that of an employer's server.
 func showsPath(typed string) bool {
-	home, _ := os.UserHomeDir()
-	home = filepath.Clean(home) + string(filepath.Separator)
 	all := shellWords(strings.TrimPrefix(typed, "& "))
-	paths := 0
-	for _, word := range all {
-		name := localPath(word)
-		switch {
-		case !filepath.IsAbs(name) || strings.HasPrefix(word, "~"):
-		case strings.HasPrefix(filepath.Clean(name), home):
-			return true
-		default:
-			paths++
-		}
+	other := func(word string) bool { return strings.HasPrefix(word, "~") || !filepath.IsAbs(localPath(word)) }
+	onlyPaths := len(all) > 0 && !slices.ContainsFunc(all, other)
+	return onlyPaths || showsHome(filepath.ToSlash(typed)) || showsHome(strings.Join(all, " "))
+}
+
+// showsHome reports whether the home folder's path is anywhere in text, as it is or as a URL has it.
+func showsHome(text string) bool {
+	home, _ := os.UserHomeDir()
+	home = filepath.Clean(home)
+	if filepath.Dir(home) == home { // it names nobody
+		return false
 	}
-	return paths > 0 && paths == len(all)
+	location := url.URL{Path: strings.ToValidUTF8(filepath.ToSlash(home), "")}
+	forms := regexp.QuoteMeta(location.Path) + "|" + regexp.QuoteMeta(location.EscapedPath())
+	return regexp.MustCompile(`(?i)(` + forms + `)([^\pL\pN]|$)`).MatchString(text)
 }
 
 func unquote(name string) string { return strings.Trim(name, ` "'`) }

@@ -2,23 +2,49 @@ package terminal
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
 )
 
-// catchUp is for a pipe, whose commands come before it can have seen how things stand. It waits until the replies
-// that were waiting are shown, or the session turns out to be over, or patience runs out. It returns the view then.
-func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) {
-	for began := time.Now(); ; {
-		fetched := t.fetched || t.client.Fetched()
+var (
+	errEnded       error = words.New("The session has ended. Run this again, and give /reconnect.")
+	errEndedKept   error = words.New("The session has ended. Start Lanternpost again, and give /reconnect. What is shown above as on its way is kept here, and goes when the conversation is next connected, so do not give it again.")
+	errVoidedFirst error = words.New("Your codename was voided before the end of the input. The rest was not sent.")
+)
+
+// stoppage says why nothing more will be sent, however long a pipe waits.
+func stoppage(view *source.View) error {
+	kept := slices.ContainsFunc(view.Items, func(item source.Item) bool { return item.Pending })
+	switch c := view.Connection; {
+	case c.Slow && kept:
+		return errSlowLinkKept
+	case c.Slow:
+		return errSlowLink
+	case c.Void:
+		return source.ErrVoidElsewhere
+	case c.Over && kept:
+		return errEndedKept
+	case c.Over:
+		return errEnded
+	}
+	return nil
+}
+
+// await shows the news until done is content with a view, and returns that. fetched says that the view has the replies that were waiting.
+func (t *terminal) await(ctx context.Context, s *shown, done func(view *source.View, fetched bool) bool) (*source.View, error) {
+	for {
+		fetched := t.client.Fetched()
 		view, err := t.client.Glance(ctx, s.entries)
 		if err != nil {
 			return nil, err
 		}
 		t.update(s, view)
-		if fetched || view.Connection.Tone == source.Bad || time.Since(began) > t.patience {
-			return view, nil
+		if done(view, fetched) {
+			return view, ctx.Err()
 		}
 		select {
 		case <-ctx.Done():
@@ -28,13 +54,61 @@ func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) 
 	}
 }
 
+// catchUp is for a pipe, whose commands come before it can have seen how things stand. It waits until the replies
+// that were waiting are shown, or the session turns out to be over, or patience runs out. It returns the view then.
+func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) {
+	began := time.Now()
+	return t.await(ctx, s, func(view *source.View, fetched bool) bool {
+		return fetched || view.Connection.Tone == source.Bad || time.Since(began) > t.patience
+	})
+}
+
+func uploading(item source.Item) bool { return item.Cancellable && item.Pending }
+
+// finishUploads waits for the documents on their way, and fails if they cannot arrive.
+func (t *terminal) finishUploads(ctx context.Context, s *shown) error {
+	view, err := t.await(ctx, s, func(view *source.View, _ bool) bool {
+		return !slices.ContainsFunc(view.Items, uploading) || stoppage(view) != nil
+	})
+	if err == nil && slices.ContainsFunc(view.Items, uploading) {
+		return stoppage(view)
+	}
+	return err
+}
+
 // obeyPipe is obey for a script. That cannot know whether its session has ended, so it may always give /reconnect.
+// Nor can it wait for a receipt before a voiding, which would cancel the document.
 func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, typed string) (err error) {
-	if typed == "/reconnect" || typed == "/resend" || typed == "/void" {
+	command, _ := firstWord(typed)
+	if command == "/void" {
+		err = t.finishUploads(ctx, s)
+	}
+	if err == nil && (command == "/reconnect" || command == "/resend" || command == "/void") {
 		view, err = t.catchUp(ctx, s)
 	}
-	if err != nil || typed == "/reconnect" && view.Connection.Tone != source.Bad {
-		return err
+	if err == nil && (command != "/reconnect" || view.Connection.Tone == source.Bad) {
+		err = t.obey(ctx, s, view, typed)
 	}
-	return t.obey(ctx, s, view, typed)
+	if errors.Is(err, source.ErrLocked) {
+		t.unobeyed = typed
+	}
+	return err
+}
+
+// checkNoneLeft fails if a script whose codename is now void has given anything more to send.
+func (t *terminal) checkNoneLeft() error {
+	isAnswer := false
+	for l := (line{text: t.unobeyed}); t.editor == nil && l.err == nil; t.taken() {
+		command, _ := firstWord(l.text)
+		if !isAnswer && !slices.Contains([]string{"", "/reconnect", "/void", "/erase", "/quit"}, command) {
+			return errVoidedFirst
+		}
+		isAnswer = command == "/void"
+		select {
+		case l = <-t.next():
+		case <-time.After(time.Second): // the pipe is held open, and is empty
+			return nil
+		}
+	}
+	return nil
 }
