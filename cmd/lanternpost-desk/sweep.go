@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"example.org/wick"
+	"example.org/wick/internal/command/backupfile"
+	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/desk"
 )
@@ -34,7 +37,14 @@ func (c sweepCmd) Run(ctx context.Context) error {
 	if err := backupCmd(c).Run(ctx); err != nil {
 		return fmt.Errorf("nothing is removed, since the backup is not whole: %w", err)
 	}
-	unnamed, err := archive.Unnamed(listed, cfg.node, filepath.Join(c.Folder, spoolBackup), desk.KeptBy)
+	spool := filepath.Join(c.Folder, spoolBackup)
+	saved := backupfile.Cells(cfg.node, spool)
+	for _, cell := range cells.Load(cfg.node.Dir) {
+		if !cell.Emptied && !slices.Contains(saved, wick.Cell(cell.Number)) {
+			return fmt.Errorf("nothing is removed, since cell %d has not said what it needs: start it, or if it is lost for good, take it off the roster", cell.Number)
+		}
+	}
+	unnamed, err := archive.Unnamed(listed, cfg.node, spool, desk.KeptBy)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost/archive"
 )
 
@@ -73,5 +75,14 @@ func TestASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
 	}
 	if held("old") != len(left.archive) {
 		t.Errorf("%d parts are left", held("old"))
+	}
+}
+
+func TestASweepWaitsForARetiredCellThatWasNeverEmptied(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	must.Succeed(t, cells.List{{Number: 0}, {Number: 1, Admission: directory.Retired}}.Save("spool"))
+	if err := sweep(t, "old.toml", left.empty, ""); err == nil || held("old") != len(left.archive) {
+		t.Errorf("it gives %v, and leaves %d parts", err, held("old"))
 	}
 }

@@ -130,6 +130,9 @@ func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 	var missing error
 	archive := zip.NewWriter(w)
 	for _, cell := range s.cells.Lasting() {
+		if cell.Lost() {
+			fmt.Printf("Cell %d: left out, since the root has retired it and it is down.\n", cell.Number)
+		}
 		if cell.Admission == directory.Retired {
 			continue
 		}

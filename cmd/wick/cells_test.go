@@ -20,6 +20,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/cells"
 )
 
 func fileOf(t *testing.T, cfg intake.Config) intakeFile {
@@ -170,6 +171,46 @@ func TestACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
 	}
 	statusSays(t, file, true)
 	wantError(t, (&keyCells{Root: root, Add: []wick.Cell{1}}).Run(), "never used again")
+}
+
+func TestABackupNeverDestroysTheOnlyCopyOfARetiredCell(t *testing.T) {
+	for name, emptied := range map[string]bool{"lost": false, "emptied": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := testservice.Context(t)
+			s := testservice.Start(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{})
+			file := fileOf(t, s.Configs[0])
+			path := filepath.Join(t.TempDir(), "backup")
+			backup := &clusterBackup{file, path}
+			statusSays(t, file, true, "Cell 0: open", "Cell 1: open")
+			must.Succeed(t, backup.Run(ctx))
+			whole := must.Get(os.ReadFile(path))(t)
+			if emptied {
+				must.Succeed(t, (&clusterClose{cellOrder{file, 1}}).Run(ctx))
+				must.Succeed(t, (&clusterRetire{cellOrder{file, 1}}).Run(ctx))
+				statusSays(t, file, true, "Cell 1: retired")
+			}
+			s.Stop(1)
+			must.Succeed(t, (&keyCells{Root: s.Configs[0].Key, Retire: []wick.Cell{1}}).Run())
+			s.Stop(0)
+			s.StartNodes([]int{0})
+			statusSays(t, file, true, "Cell 1: retired")
+			testnet.Eventually(t, "the node's folder to say so", func() bool {
+				cell, _ := cells.Load(s.Configs[0].Dir).Find(1)
+				return cell.Admission == directory.Retired
+			})
+
+			kept := path + ".kept-1"
+			if !emptied {
+				wantError(t, backup.Run(ctx), "only copy")
+				must.Succeed(t, os.Rename(path, kept))
+			}
+			must.Succeed(t, backup.Run(ctx))
+			if !bytes.Equal(must.Get(os.ReadFile(kept))(t), whole) {
+				t.Error("the backup that had the cell is gone")
+			}
+		})
+	}
 }
 
 // startEmpty starts nodes whose disks are gone, and returns a function that waits until they serve.

@@ -18,7 +18,6 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
 )
@@ -41,18 +40,16 @@ func MakeWay(cfg intake.Config, path, next string) error {
 	for _, number := range slices.Sorted(maps.Keys(earlier)) {
 		cell, _ := known.Find(number)
 		lineage, saved := later[number]
-		switch {
-		case saved:
-			same = same && lineage.Continues(earlier[number])
-		case cell.Admission != directory.Retired:
-			return fmt.Errorf("%w: %s has cell %d, of which this desk knows nothing. Restore that cell, or if it has been retired, move that file away", ErrIncomplete, path, number)
+		if !saved && !cell.Emptied {
+			return fmt.Errorf("%w: %s has cell %d, and may be its only copy. Restore that cell, or if it has been retired, move that file away, and keep it", ErrIncomplete, path, number)
 		}
+		same = same && saved && lineage.Continues(earlier[number])
 	}
 	if err != nil {
 		return Keep(path, "it cannot be read with this node's key, or is damaged")
 	}
 	if !same {
-		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, made afresh, or upgraded")
+		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, made afresh, or upgraded, or a cell retired")
 	}
 	return nil
 }

@@ -18,17 +18,17 @@ func TestWhatTheAuthoritiesForgetIsKeptWhileItBelongs(t *testing.T) {
 		return e
 	}
 	before := List{
-		{0, directory.Closed, []Node{{link.Key{1}, "one", true}}},
-		{1, directory.Open, []Node{{link.Key{2}, "two", true}, {link.Key{3}, "three", true}, {link.Key{4}, "four", true}}},
-		{2, directory.Open, []Node{{link.Key{5}, "revoked", true}}},
+		{0, directory.Closed, []Node{{link.Key{1}, "one", true}}, false},
+		{1, directory.Open, []Node{{link.Key{2}, "two", true}, {link.Key{3}, "three", true}, {link.Key{4}, "four", true}}, false},
+		{2, directory.Open, []Node{{link.Key{5}, "revoked", true}}, false},
 	}
 	viewed := []directory.Cell{{Number: 1, Roster: []directory.Entry{
 		entry(2, key.Seal(Contact{Cell: 1, Address: "moved"})), entry(3, key.Seal(Contact{Address: "of another cell"})), entry(6, "short"),
 	}}}
 	next := before.Next(viewed, key, func(_ uint8, node link.Key) bool { return node != link.Key{5} })
 	want := List{
-		{0, directory.Closed, []Node{{link.Key{1}, "one", false}}},
-		{1, directory.Open, []Node{{link.Key{2}, "moved", true}, {link.Key{3}, "three", true}, {link.Key{6}, "", true}, {link.Key{4}, "four", false}}},
+		{0, directory.Closed, []Node{{link.Key{1}, "one", false}}, false},
+		{1, directory.Open, []Node{{link.Key{2}, "moved", true}, {link.Key{3}, "three", true}, {link.Key{6}, "", true}, {link.Key{4}, "four", false}}, false},
 	}
 	if !reflect.DeepEqual(next, want) {
 		t.Errorf("got %v", next)
@@ -56,7 +56,7 @@ func TestACellIsFoundWhereverItIsInTheList(t *testing.T) {
 // A view has no report from a node whose certificate is withdrawn, or that restarted authorities never heard.
 // A cell that then counted as open would be waited for, and for ever, once it had left the roster.
 func TestARetiredCellStaysSoWhenItsReportsAreGone(t *testing.T) {
-	before := List{{1, directory.Retired, []Node{{Identity: link.Key{1}}}}}
+	before := List{{1, directory.Retired, []Node{{Identity: link.Key{1}}}, false}}
 	after := func(identity byte, status directory.Status) directory.Admission {
 		var e directory.Entry
 		e.Identity = link.Key{identity}
