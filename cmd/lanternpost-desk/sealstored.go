@@ -37,7 +37,7 @@ func (c sealStoredCmd) Run(ctx context.Context) error {
 func printStored(out io.Writer, stored newsroom.Stored) error {
 	fmt.Fprintf(out, "Conversations sealed: %d.\n", stored.Sealed)
 	if stored.Waiting > 0 {
-		fmt.Fprintf(out, "Sealed but for a reply that waits for its source, or the name of a document that is arriving: %d. Run this again later.\n", stored.Waiting)
+		fmt.Fprintf(out, "Sealed but for a reply or a history that waits for its source, or the name of a document that is arriving: %d. Run this again later.\n", stored.Waiting)
 	}
 	for _, id := range stored.SafeOnly {
 		fmt.Fprintf(out, "Only the recovery key opens %v, since it is restricted to editors who are not enrolled.\n", id)
@@ -46,8 +46,8 @@ func printStored(out io.Writer, stored newsroom.Stored) error {
 		fmt.Fprintf(out, "%v is NOT sealed: %s.\n", id, why)
 	}
 	if len(stored.Failed) > 0 {
-		return errors.New("some conversations are not sealed: mend what is named, and run this again")
+		return errors.New("some conversations are not sealed: keep every backup, mend what is named, and run this again")
 	}
-	fmt.Fprintln(out, "Make a backup in a new folder, and destroy every earlier one: nothing can seal those.")
+	fmt.Fprintln(out, "Make a backup in a new folder. Once that has succeeded, destroy every earlier one: nothing can seal those.")
 	return nil
 }

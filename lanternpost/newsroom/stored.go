@@ -29,9 +29,9 @@ const (
 )
 
 const (
-	sealStoredMethod intake.Method[lanternpost.ID, storedBatch]       = "newsroom.seal-stored/1"
+	sealStoredMethod intake.Method[lanternpost.ID, storedBatch]       = "newsroom.seal-stored/2"
 	callSealRecords  call[conversation.Storing, conversation.Storing] = "newsroom.seal-records/1"
-	callRefolded     order[conversation.Refolding]                    = "newsroom.refolded/1"
+	callRefolded     order[conversation.Refolding]                    = "newsroom.refolded/2"
 )
 
 // ErrNotConverted is a refusal of [Newsroom.SealStored].
@@ -41,7 +41,7 @@ var ErrNotConverted = errors.New("the newsroom does not seal yet, or has no key 
 type Stored struct {
 	// Sealed counts the conversations that had plain entries, and now have none.
 	Sealed int
-	// Waiting counts those that keep a reply which the source has yet to save, or the name of a document that is arriving.
+	// Waiting counts those that keep a reply or a history which the source has yet to save, or the name of a document that is arriving.
 	Waiting int
 	// SafeOnly lists those that only the recovery key opens, since they are restricted to editors who have no key.
 	SafeOnly []lanternpost.ID
@@ -192,7 +192,7 @@ func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Sto
 		return done, err
 	}
 	f := h.Refold(before.PlainEnd, storing)
-	if err := n.refold(ctx, &h, f, sealerFor(t, h.Editors)); err != nil {
+	if err := n.refold(ctx, box, &h, f, sealerFor(t, h.Editors)); err != nil {
 		return done, err
 	}
 	if err := callRefolded.tell(ctx, n, box, *f); err != nil {
@@ -201,7 +201,11 @@ func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Sto
 	if h.Restricted() && keysOf(t, h.Editors) == nil {
 		done.SafeOnly = []lanternpost.ID{h.ID}
 	}
-	if storing.Waiting || h.PlainEnd != before.PlainEnd {
+	after, err := n.savedHead(ctx, box)
+	if err != nil {
+		return done, err
+	}
+	if after.PlainEnd != 0 {
 		done.Waiting = 1
 	} else {
 		done.Sealed = 1
@@ -210,12 +214,11 @@ func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Sto
 }
 
 // refold puts an encrypted copy of each of a head's segments in the archive.
-func (n *Newsroom) refold(ctx context.Context, h *head, f *conversation.Refolding, sealer conversation.Sealer) error {
-	for i, segment := range h.Segments {
+func (n *Newsroom) refold(ctx context.Context, box wick.SessionID, h *head, f *conversation.Refolding, sealer conversation.Sealer) error {
+	for i := range h.Segments {
 		p, err := n.readSegment(ctx, h, i)
 		if errors.Is(err, ErrLost) {
-			f.AddLost(segment)
-			continue
+			return n.explainLoss(ctx, box, h.Key, err)
 		}
 		if err != nil {
 			return err
@@ -231,4 +234,17 @@ func (n *Newsroom) refold(ctx context.Context, h *head, f *conversation.Refoldin
 		}
 	}
 	return nil
+}
+
+// explainLoss says why a segment under a key is missing. If the conversation still has that key, it must keep it:
+// nothing else names or opens the segment in a backup.
+func (n *Newsroom) explainLoss(ctx context.Context, box wick.SessionID, key conversation.Key, loss error) error {
+	now, err := n.savedHead(ctx, box)
+	if err != nil {
+		return err
+	}
+	if now.Key != key || now.Stage != conversation.Live {
+		return errNotNow
+	}
+	return fmt.Errorf("%w. Bring it back with `restore --archive-only`, or if no backup has it, export the conversation and delete it", loss)
 }

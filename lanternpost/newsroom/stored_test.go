@@ -3,11 +3,14 @@ package newsroom_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/yesterday"
@@ -109,6 +112,68 @@ func TestSealingWhatIsStoredOutlastsCrashes(t *testing.T) {
 		}
 		id, _ := c.IDs()
 		same(t, office.Editor("ana").Read(id), want...)
+	}
+}
+
+func TestSealingLeavesALossThatABackupCanMend(t *testing.T) {
+	t.Parallel()
+	r, office, folder := convertedDay(t, 1)
+	backup := maps.Collect(folder.day.Range)
+	folder.day.Clear()
+	id, _ := yesterday.Conversation(0).IDs()
+	if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Sealed != 0 || !strings.Contains(done.Failed[id], "--archive-only") {
+		t.Errorf("with a segment lost it has done %+v", done)
+	}
+	for name, c := range backup {
+		folder.day.Store(name, c)
+	}
+	if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Sealed != 1 {
+		t.Errorf("with the segment back it has done %+v", done)
+	}
+	var want []string
+	for _, text := range yesterday.Conversation(0).Texts() {
+		want = append(want, fmt.Sprintf("stored: %s", text))
+	}
+	same(t, office.Editor("ana").Read(id), want...)
+}
+
+func TestASegmentThatAnotherSealingHasReplacedIsNotCalledLost(t *testing.T) {
+	t.Parallel()
+	r, _, folder := convertedDay(t, 1)
+	folder.onGet.Store(new(func() {
+		r.Rooms[0].SealStored(t.Context())
+		folder.day.Clear()
+	}))
+	if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Failed != nil {
+		t.Errorf("it has done %+v", done)
+	}
+}
+
+func TestSealingWaitsForAHistoryThatIsOnItsWayInTheClear(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	c := call(t, r, nil)
+	for range 20 { // more than a source that reads nothing can save
+		c.say(strings.Repeat(".", lanternpost.MaxText))
+	}
+	c.comeBack()
+	testnet.Eventually(t, "the history is being sent", func() bool { return c.head().Owed && c.head().Out.Next > 0 })
+	r.SealMessages(true).Publish(map[uint16][]string{0: {"ana"}})
+	awaitSealable(t, r.Rooms[0])
+	for range 2 {
+		if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Waiting != 1 {
+			t.Fatalf("with the history in the spool it has done %+v", done)
+		}
+	}
+	testnet.Eventually(t, "the source has saved it", func() bool {
+		must.Succeed(t, c.session.Update(t.Context(), func(tx *wick.Tx) error {
+			chat := tx.Status().Streams[0].ID
+			return tx.Release(chat, len(tx.Peek(chat)))
+		}))
+		return !c.head().Owed
+	})
+	if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Sealed != 1 {
+		t.Errorf("afterwards it has done %+v", done)
 	}
 }
 

@@ -3,7 +3,7 @@ package conversation
 // A newsroom that has begun to seal can encrypt what it had stored. This is the one time that entries change:
 //
 //  1. Steps rewrite the records that are in the spool, a few at a time.
-//  2. The segments are rewritten, and put in the archive under another name.
+//  2. The segments are rewritten, and put in the archive under another name. If one cannot be read, it goes no further.
 //  3. A step lists those, and replaces the conversation's key. That erases the old segments wherever copies may linger.
 //
 // Until the last step the head says that there are plain entries, so after a crash it all begins again.
@@ -215,9 +215,6 @@ func (f *Refolding) Add(p Page, sealer Sealer) (gathered []Gathering, err error)
 	return gathered, nil
 }
 
-// AddLost lists a segment that the archive has lost, so that its entries go on showing as lost.
-func (f *Refolding) AddLost(lost Segment) { f.Segments = append(f.Segments, Segment{End: lost.End}) }
-
 // ListRefolded ends a refolding whose segments the archive has.
 func (s *Step) ListRefolded(f Refolding) error {
 	if s.Stage != Live {
@@ -234,12 +231,19 @@ func (s *Step) ListRefolded(f Refolding) error {
 	s.Segments = f.Segments
 	s.Preview = nil
 	s.Converted = true
-	if !f.Waiting && s.PlainEnd == f.PlainEnd {
+	if !f.Waiting && s.PlainEnd == f.PlainEnd && !s.chatHasCopies() {
 		s.PlainEnd = 0
 	}
 	s.openPage() // for its spare
 	s.dirty = true
 	return nil
+}
+
+// chatHasCopies reports that the session may hold entries as they were before their records were sealed: a history,
+// or replies to a conversation that is set apart. The spool keeps those until the source saves them, or the session is gone.
+func (s *Step) chatHasCopies() bool {
+	_, held := s.tx.Stream(s.Chat)
+	return held && (s.Owed || s.Apart && len(s.Out.Flight) > 0)
 }
 
 // owesMemo reports that a choice has yet to leave its memo, whose name follows from the key.
