@@ -643,3 +643,33 @@ func TestAFolderTakesOneBackupAtATime(t *testing.T) {
 	must.Succeed(t, os.Remove("orphan"))
 	testnet.Eventually(t, "the folder to be free", func() bool { return backup.Run(t.Context()) == nil })
 }
+
+// A link to itself cannot be read, even by root.
+func TestWhatCannotBeReadIsNotTakenForNothing(t *testing.T) {
+	for _, path := range []string{"backup/" + archiveBackup, "backup/" + deletedList, "spool/member"} {
+		t.Run(path, func(t *testing.T) {
+			layFolders(t, "old")
+			must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll(path), os.Symlink(filepath.Base(path), path)))
+			standIn(t, left.empty, "touch restored")
+			err := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context())
+			if !errors.Is(err, syscall.ELOOP) || exists("restored") || exists("new/mi") {
+				t.Errorf("a restore goes on, and gives %v", err)
+			}
+			if strings.HasPrefix(path, "backup/") && backUp(t, left.empty, "") == nil {
+				t.Error("a backup succeeds")
+			}
+		})
+	}
+}
+
+func TestMendingAnArchiveIsNotConfirmedWhileTheDesksAreSilent(t *testing.T) {
+	defer func(was time.Duration) { askPatience = was }(askPatience)
+	askPatience = time.Millisecond
+	layFolders(t, "old")
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
+	standIn(t, nil, "exit 1")
+	err := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}.Run(t.Context())
+	if err == nil || held("new") != len(left.archive) {
+		t.Errorf("it gives %v, and copies %d parts", err, held("new"))
+	}
+}
