@@ -34,6 +34,7 @@ func (r removeCmd) Run(ctx context.Context, c *commands) error {
 	}
 	if err == nil {
 		fmt.Printf("The removal is not in force yet. Have an authority's operator copy %s into the folder charters, beside their network file.\n", r.File)
+		fmt.Println("From then until you sign in again, nobody can answer, and new tips are sealed to the safe alone.")
 	}
 	return err
 }

@@ -243,10 +243,3 @@ func download(name string, content func(context.Context) ([]byte, error)) func(h
 		return err
 	}
 }
-
-func (p *Program) signedList(context.Context) ([]byte, error) {
-	if s := p.folder.secrets(); s.enrols() && s.Own.Signed != nil {
-		return s.Own.Signed, nil
-	}
-	return nil, errNotEnroller
-}

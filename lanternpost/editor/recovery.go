@@ -34,7 +34,9 @@ type request struct {
 	// List is as it was signed.
 	List, Personnel []byte
 	Wraps           []filing.Wrap
-	Conversations   []requested
+	// Dropped are team keys that only the desks' earlier personnel have. Nobody has signed for them.
+	Dropped       []sealing.TeamKey `json:",omitempty"`
+	Conversations []requested
 }
 
 type requested struct {
@@ -81,6 +83,9 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 	}
 	r := request{Format: requestFormat, Editor: p.me.Identity(), Recovery: k.Recovery, Converted: k.Converted, List: s.Verified.Signed, Personnel: s.Verified.Personnel}
 	r.Wraps = slices.DeleteFunc(slices.Concat(s.Wraps, store.Wraps), func(w filing.Wrap) bool { return k.people[w.To].Account != "" })
+	for _, earlier := range store.Personnel {
+		r.Dropped = append(r.Dropped, keysBeyond(k.Personnel, earlier)...)
+	}
 	size := 0
 	for row := range p.allRows() {
 		needed := false

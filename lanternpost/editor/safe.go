@@ -50,6 +50,7 @@ type recovery struct {
 	keys     map[sealing.KeyID]*sealing.Keys // the teams', and earlier recovery keys
 	editor   sealing.Person
 	theirs   map[sealing.KeyID]bool // the keys of that editor's teams, and those that their account has had
+	dropped  map[sealing.KeyID]bool // as in the request
 	answer   answer
 	report   Report
 }
@@ -62,7 +63,7 @@ func (s Safe) Answer(file []byte) ([]byte, Report, error) {
 	}
 	r, err := s.check(asked)
 	if err == nil {
-		err = r.rewrap(asked.Wraps)
+		err = r.rewrap(asked.Wraps, asked.Dropped)
 	}
 	if err != nil {
 		return nil, Report{}, err
@@ -114,13 +115,15 @@ func (s Safe) check(asked request) (r *recovery, err error) {
 	return r, nil
 }
 
-// rewrap opens every team's seed, and gives the editor those of their own teams.
-func (r *recovery) rewrap(wraps []filing.Wrap) error {
+// rewrap opens every team's seed, and gives the editor those of their own teams. A dropped key's number
+// may have gone to another team, so its seed stays here, and what it opens counts as sealed to others.
+func (r *recovery) rewrap(wraps []filing.Wrap, dropped []sealing.TeamKey) error {
 	safes := map[sealing.Fingerprint]*sealing.Keys{}
 	for _, keys := range r.keys {
 		safes[keys.Identity().Fingerprint()] = keys
 	}
-	for _, key := range r.Personnel.Keys {
+	r.dropped = map[sealing.KeyID]bool{}
+	for i, key := range slices.Concat(r.Personnel.Keys, dropped) {
 		id := key.Key.ID()
 		for _, w := range wraps {
 			if w.Key != id || safes[w.To] == nil || r.keys[id] != nil {
@@ -131,7 +134,8 @@ func (r *recovery) rewrap(wraps []filing.Wrap) error {
 				continue
 			}
 			r.keys[id] = seed.Keys()
-			if r.member(teamOf(seed)) {
+			r.dropped[id] = i >= len(r.Personnel.Keys)
+			if !r.dropped[id] && r.member(teamOf(seed)) {
 				r.theirs[id] = true
 				given, err := wrapTo(r.Address, seed, r.editor.Identity)
 				if err != nil {
@@ -219,7 +223,7 @@ func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (keys e
 	}
 	for _, o := range opened {
 		// While the list has expired, or all who were named have gone, a source seals to the safe alone.
-		meant := o.Verdict == sealing.Verified && len(o.Recipients) == 1 && serials[o.Serial] && r.member(o.Team)
+		meant := o.Verdict == sealing.Verified && len(o.Recipients) == 1 && !r.dropped[o.Recipients[0]] && serials[o.Serial] && r.member(o.Team)
 		switch {
 		case r.addressed(o) && len(o.Recipients) == 1: // to one of their teams
 		case meant && o.Serial == 0 && o.Team == thread.Team:
