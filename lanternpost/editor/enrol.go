@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"example.org/wick/internal/network/directory"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
@@ -32,7 +31,7 @@ const (
 var (
 	errNotEnroller = screens.Refusal(http.StatusForbidden, "This is for the administrator whose program has the enrolment key that the root names.")
 	errUnpublished = unavailable("The desks have not published the new key list, so the change is not in force yet. This program goes on trying. " +
-		"If it cannot wait, download the list under Keys, and have an authority's operator publish it.")
+		"If it cannot wait, download the list under Keys, and have an authority's operator publish it. Until the desks take it too, only the safe opens new tips.")
 	errUsurped      = conflict("The published key list was not made by this folder. Unless this folder is an old copy, its enrolment key has been stolen, and must be replaced.")
 	errNeedsRestart = conflict("The newsroom had editors under an earlier enrolment key. Begin this key's list under Keys, with each editor's code.")
 )
@@ -126,17 +125,7 @@ func (p *Program) RemoveWithoutDesks(ctx context.Context, name string) ([]byte, 
 	if _, err := p.Masthead(ctx); err != nil {
 		return nil, err
 	}
-	_, err := p.issue(ctx, func() (*revision, error) {
-		r, err := p.latest(filing.KeyStore{})
-		if err != nil {
-			return nil, err
-		}
-		return r, p.strikeOff(r, name)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return p.signedList(ctx)
+	return p.issueExpired(ctx, func(r *revision) error { return p.strikeOff(r, name) })
 }
 
 func (p *Program) strikeOff(r *revision, name string) error {
@@ -196,6 +185,9 @@ func (p *Program) Restart(ctx context.Context, codes map[string]string, oldKey s
 		teams := map[string][]uint16{}
 		for _, editor := range r.present() {
 			teams[editor.Account] = r.teamsOf(editor.Identity)
+			if !slices.Contains(accountsOf(staying), editor.Account) {
+				r.remove(editor)
+			}
 		}
 		for i := range r.list.Editors {
 			r.list.Editors[i].Teams = nil
@@ -252,21 +244,7 @@ func (p *Program) inherited(store filing.KeyStore, oldKey string) (*revision, er
 	if !s.unlisted() {
 		return nil, conflict("This enrolment key has a list already. Enrol and remove editors one by one.")
 	}
-	last := s.Verified
-	if last.List == nil {
-		signed, err := directory.ParseCharter(store.List)
-		if err != nil || len(store.Personnel) == 0 || !sameCode(oldKey, hex.EncodeToString(signed.Address[:])) {
-			return nil, screens.BadInput("This folder never saw the old key list, and the desks have none that is signed by that key. Give the old enrolment key, as the masthead's file had it.")
-		}
-		last = edition{List: signed.Card, Personnel: store.Personnel[0]}
-	}
-	r, err := following(last)
-	if err != nil {
-		return nil, err
-	}
-	r.serial = 0
-	r.rekey = true
-	return r, nil
+	return s.succeeding(store, oldKey)
 }
 
 // revise publishes a revision, and waits until the view has it.

@@ -154,6 +154,8 @@ func (r *revision) rotate(t *sealing.Trust, team *sealing.Team, me sealing.Ident
 // sign completes the revision.
 func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e edition, err error) {
 	keys := len(r.personnel.Keys)
+	// The list that it follows may offer a team that has nobody.
+	r.list.Teams = slices.DeleteFunc(r.list.Teams, func(t sealing.Team) bool { return t.Number != 0 && len(r.members(t.Number)) == 0 })
 	for i := range r.list.Teams {
 		if err := r.rotate(t, &r.list.Teams[i], me); err != nil {
 			return e, err
