@@ -96,7 +96,6 @@ func (s *secrets) takePersonnel(store filing.KeyStore, me sealing.Fingerprint) {
 		s.announce(list, parsePersonnel(candidates[i]), me)
 		s.Verified = edition{Serial: s.Card.DelegatedSerial, List: s.Card.Delegated, Personnel: candidates[i]}
 	}
-	s.Verified.Signer = s.Card.Delegate
 	signed, err := directory.ParseCharter(store.List)
 	if err == nil && signed.Address == s.Card.Delegate && signed.Serial == s.Verified.Serial {
 		s.Verified.Signed = store.List

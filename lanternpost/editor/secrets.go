@@ -44,8 +44,6 @@ type secrets struct {
 type edition struct {
 	Serial                  uint64
 	List, Signed, Personnel []byte
-	// Signer is the enrolment key under which the view had it.
-	Signer [32]byte `json:",omitzero"`
 	// Recovery is the key to which its teams' seeds are wrapped.
 	Recovery sealing.Identity `json:",omitzero"`
 }

@@ -41,7 +41,7 @@ func (s *secrets) lastEditions(store filing.KeyStore, oldKey string) (later, ear
 	if signed, err := directory.ParseCharter(store.List); err == nil && len(store.Personnel) > 0 {
 		theirs = edition{Serial: signed.Serial, List: signed.Card, Personnel: store.Personnel[0]}
 		seen, err := directory.ParseCharter(ours.Signed)
-		sameSigner = ours.Signer == signed.Address || err == nil && seen.Address == signed.Address
+		sameSigner = err == nil && seen.Address == signed.Address
 		named = sameCode(oldKey, hex.EncodeToString(signed.Address[:]))
 	}
 	switch {

@@ -32,7 +32,8 @@ func TestANewEnrolmentKeyExtendsAListThatItsFolderNeverSaw(t *testing.T) {
 	omar.stop()
 	lena := mara.hire("lena", true)
 	mara.call(204, "POST", "/api/keys/team", object{"name": "Lena", "members": []string{"lena"}})
-	open, hers := w.tip(0, "for all"), w.tip(1, "for lena")
+	open := w.tip(0, "for all")
+	hers := w.tip(1, "for lena")
 	mara.stop()
 
 	omar.takeEnrolment()
@@ -116,12 +117,14 @@ func TestAListThatGoesPastTheDesksLeavesNoTipToOneLaptop(t *testing.T) {
 		for _, lost := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, ", lost ", lost), func(t *testing.T) {
 				w, mara := sealed(t)
-				omar, lena := mara.hire("omar", true), mara.hire("lena", true)
+				omar := mara.hire("omar", true)
+				lena := mara.hire("lena", true)
 				mara.desks.holding.Store(true)
 				must.Succeed(t, w.Rooms[0].Node().PublishDelegated(list(mara)))
 				w.until("false", func() string { return fmt.Sprint(lena.keys().Enrolled) })
 				s := w.tip(0, "meanwhile")
-				if got, teams := lena.opens(s), lena.keys().Teams; got != nil || len(teams) != 1 {
+				teams := lena.keys().Teams
+				if got := lena.opens(s); got != nil || len(teams) != 1 {
 					t.Errorf("the removed key opens %q, and the teams are %v", got, teams)
 				}
 				if lost {

@@ -1,0 +1,13 @@
+# 1026: a new enrolment key left a team with no members on offer
+
+**Found by** the outside test of sealing.
+
+**How it showed.** The code of a team's only member was not typed when the enrolment key was replaced. Sources were still offered her team, whose tips only the safe could open.
+
+**Cause.** `Restart` cleared the editors' teams by itself, and not through `revision.remove`.
+
+**Fix.** It removes whoever does not stay as any removal does, so her team comes back with her next key. No list is signed with a team that has no key, which also mends a published one at its daily renewal.
+
+**Test.** `TestANewEnrolmentKeyOffersNoTeamWithoutAKey`.
+
+**Cost.** None.
