@@ -30,7 +30,11 @@ func (c *editorCmd) clearFlood(ctx context.Context) {
 		status := 0
 		done := await(ctx, stallLimit, func() bool {
 			request := body()
-			status, answer = person.try(ctx, anyDesk, path, token, request)
+			if request == (deletion{}) {
+				status, answer = person.tryDeleting(ctx, path, token)
+			} else {
+				status, answer = person.try(ctx, anyDesk, path, token, request)
+			}
 			gone := request == (deletion{}) && status == http.StatusNotFound // by an earlier try
 			return status/100 == 2 || gone || !sleep(ctx, 2*time.Second)
 		})
@@ -92,10 +96,21 @@ func (c *editorCmd) shred(ctx context.Context) {
 	}
 }
 
+// tryDeleting looks at a conversation, and tries to delete the version that it is shown.
+func (c *editorCmd) tryDeleting(ctx context.Context, path, token string) (status int, answer []byte) {
+	status, answer = c.try(ctx, anyDesk, path+"?from=999999999", token, nil)
+	if status != http.StatusOK {
+		return status, answer
+	}
+	var shown struct{ Version string }
+	json.Unmarshal(answer, &shown) // with none, the desk refuses
+	return c.try(ctx, anyDesk, path+"?version="+shown.Version, token, deletion{})
+}
+
 // erase asks until a desk says that a conversation is deleted, or that there is none.
 func (c *editorCmd) erase(ctx context.Context, id string) {
 	for ctx.Err() == nil {
-		status, answer := c.try(ctx, anyDesk, "/api/conversations/"+id, c.token.Load().(string), deletion{})
+		status, answer := c.tryDeleting(ctx, "/api/conversations/"+id, c.token.Load().(string))
 		if status == http.StatusNoContent || status == http.StatusNotFound {
 			return
 		}

@@ -414,7 +414,7 @@ func insist(r *rand.Rand, desks []*node, e Event, method, path string, body any)
 			answer.Positions = []int{*answer.Position}
 		}
 		try.Pos = slices.Concat(try.Pos, answer.Positions)
-		if done := note(try); !try.open() || tries == 200 || quiet.Load() && tries == 3 {
+		if done := note(try); !try.open() || triedEnough(tries) {
 			return done
 		}
 		sleep(0.2 + r.Float64())
@@ -464,6 +464,9 @@ func (b *beat) reply(desks []*node) *Event {
 func (b *beat) file(desks []*node, e Event, field string, value any, arg string) bool {
 	e.Op = field
 	e.Arg = arg
+	if field == "editors" {
+		return insistAsSeen(b.r, desks, e, "PATCH", map[string]any{field: value}).good()
+	}
 	return insist(b.r, desks, e, "PATCH", "/api/conversations/"+e.Conv, map[string]any{strings.TrimPrefix(field, "mark "): value}).good()
 }
 
@@ -476,7 +479,7 @@ func (b *beat) work(deletes bool) {
 			e := b.event("delete")
 			e.Who = staff[0]
 			deletes = false
-			if insist(b.r, b.w.desks, e, "DELETE", "/api/conversations/"+e.Conv, nil).good() {
+			if insistAsSeen(b.r, b.w.desks, e, "DELETE", nil).good() {
 				b.allowed = nil
 				each(b.w.desks, func(n *node) { read(e, n) })
 			}

@@ -436,7 +436,7 @@ func (s *storm) twins(r *rand.Rand, crowd []*person) {
 			switch slices.Index(crowd, p) % 4 {
 			case 0:
 				e.Op = "delete"
-				insist(bt.r, a, e, "DELETE", "/api/conversations/"+e.Conv, nil)
+				insistAsSeen(bt.r, a, e, "DELETE", nil)
 			case 1:
 				bt.file(a, e, "editors", []string{e.Who}, e.Who)
 			default:

@@ -454,9 +454,9 @@ func (w *world) inspect() {
 		r := rand.New(rand.NewPCG(rand.Uint64(), 0))
 		e := Event{Kind: "editor", Who: t.Who, Conv: id}
 		if len(t.Thread.Editors) > 0 {
-			ask(&e, w.desks[0], "PATCH", "/api/conversations/"+id, map[string]any{"editors": []string{}}, nil)
+			ask(&e, w.desks[0], "PATCH", asSeen(e, w.desks), map[string]any{"editors": []string{}}, nil)
 		}
-		insist(r, w.desks, Event{Op: "clear", Who: staff[0], Conv: id}, "DELETE", "/api/conversations/"+id, nil)
+		insistAsSeen(r, w.desks, Event{Op: "clear", Who: staff[0], Conv: id}, "DELETE", nil)
 	})
 }
 

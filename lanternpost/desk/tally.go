@@ -51,7 +51,7 @@ func (t *tally) add(id lanternpost.ID, err error) {
 func (v *visit) onEach(picks []screens.Pick, fn func(context.Context, screens.Pick) error) (screens.Tally, error) {
 	t := newTally()
 	forEach(v.ctx, picks, func(ctx context.Context, p screens.Pick) error {
-		t.add(p.ID, fn(newsroom.Shown(ctx, p.Version), p))
+		t.add(p.ID, fn(newsroom.Saw(ctx, p.Seen), p))
 		return nil
 	})
 	v.result = t.result()

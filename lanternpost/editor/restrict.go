@@ -112,10 +112,13 @@ func (p *Program) restrict(ctx context.Context, change screens.Change) error {
 				return nil, worded(http.StatusBadRequest, filing.ErrShutOut)
 			}
 		}
-		if err != nil || change.Version == (filing.Version{}) || change.Version == c.row.Version() {
-			return named, err
+		if err != nil {
+			return nil, err
 		}
 		accounts := accountsOf(named)
+		if change.Seen.IsZero() || change.Seen.Version == c.row.Version() {
+			return named, p.checkSeen(k, c, change, accounts)
+		}
 		if slices.Equal(accounts, c.row.Editors) && slices.Equal(accounts, c.audience(k)) && p.checkWriter(k, c) == nil {
 			return nil, errAsAsked
 		}
@@ -167,7 +170,7 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
 		p.recallClaim(c)
 		named, err := choose(k, c)
-		b.Target = screens.Target{ID: t.ID, Version: c.row.Version()}
+		b.Target = screens.Target{ID: t.ID, Seen: c.row.AllSeen()}
 		b.Messages = []filing.Message{audienceMessage(named)}
 		if c.thread.Restricted() || c.row.Restricted() || stored {
 			b.Messages = append(b.Messages, shareMessages(c.keys(stored))...)
@@ -272,7 +275,7 @@ func (c *conversation) lacking() []copied {
 // lostInRestore returns those to put back. The audience entry that stands may narrow the desk's restriction. It never
 // widens that, since this program may have been away for a later one.
 func (c *conversation) lostInRestore(k *keyring) screens.Submission {
-	s := screens.Submission{Target: screens.Target{ID: c.row.ID, Version: c.row.Version()}}
+	s := screens.Submission{Target: screens.Target{ID: c.row.ID, Seen: c.row.AllSeen()}}
 	for _, kept := range c.lacking() {
 		m := filing.Message{ID: idOf(kept.ID), Entry: kept.ID, Kind: kept.Kind, Text: kept.Body}
 		if kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial && !c.deskShowsFewer(k) {

@@ -24,8 +24,28 @@ func TestAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
 		mara.call(status, "POST", path(s)+"/answering"+query, nil)
 		mara.call(status, "PATCH", path(s)+query, object{"spam": true})
 		mara.call(status, "DELETE", path(s)+"/documents/1"+query, nil)
-		mara.call(status, "DELETE", path(s)+query+"&version="+mara.sees(s).Version().String(), nil)
+		mara.call(status, "DELETE", path(s)+query+"&version="+mara.sees(s).AllSeen().String(), nil)
 	}
 	act(409, lanternpost.ID{1})
 	act(204, mara.sees(s).Fingerprint)
+}
+
+func TestTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen(t *testing.T) {
+	w, mara := sealed(t)
+	omar := mara.hire("omar", true)
+	s := w.tip(0, "the ledger")
+	seenBy := func(l *laptop) string { return path(s) + "?version=" + l.sees(s).AllSeen().String() }
+	open := object{"editors": []string{}}
+
+	earlier := seenBy(mara)
+	w.say(s, "and the memo")
+	mara.call(204, "PATCH", earlier, object{"editors": []string{"mara", "omar"}}) // that lets nobody in
+	omar.call(428, "PATCH", path(s), open)
+
+	earlier = seenBy(mara)
+	w.say(s, "my name is Dana")
+	mara.call(409, "PATCH", earlier, open)
+	mara.call(409, "DELETE", earlier, nil)
+	mara.call(428, "DELETE", path(s), nil)
+	mara.call(204, "PATCH", seenBy(mara), object{"editors": []string{}, "spam": true})
 }

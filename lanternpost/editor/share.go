@@ -93,7 +93,7 @@ var errNewReader = errors.New("a share would give an entry to an account that ha
 // draftShare gives an editor's new key the place of the old one, and what that could open. It may be empty.
 // No person has looked at this audience, and a desk may have chosen it. So the share goes only to accounts that have had all that is in it.
 func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person) (b batch, err error) {
-	b.Target = screens.Target{ID: c.row.ID, Version: c.row.Version()}
+	b.Target = screens.Target{ID: c.row.ID, Seen: c.row.AllSeen()}
 	named, replaced := renamed(&k.Trust, &c.thread.State, editor)
 	closed := c.closedTo(k, &editor.Identity)
 	if !replaced && (len(closed) == 0 || !c.thread.Admits(&k.Trust, editor.Identity)) {

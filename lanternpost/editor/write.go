@@ -138,7 +138,7 @@ func (p *Program) submitInBatches(ctx context.Context, s screens.Submission) (po
 		if err != nil || len(more) < len(some) {
 			return positions, cmp.Or(err, errSilent)
 		}
-		s.Version = filing.Version{} // an audience entry has changed it
+		s.Seen = filing.Seen{} // an audience entry has changed it
 	}
 	return positions, nil
 }
@@ -233,7 +233,20 @@ func (p *Program) changeRest(ctx context.Context, c screens.Change) error {
 		return screens.ErrNoPage
 	}
 	c.Editors = nil
-	c.Version = row.Version()
+	if c.Seen.IsZero() {
+		return p.desks.Change(ctx, c)
+	}
+	// The restriction has added entries, which its maker need not have seen.
+	c.Seen.Version = row.Version()
+	err := p.with(c.ID, func(held *conversation) error {
+		for c.Seen.Entries < len(held.items) && unshown(held.items[c.Seen.Entries].Kind) {
+			c.Seen.Entries++
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	return p.desks.Change(ctx, c)
 }
 

@@ -18,6 +18,7 @@ var calls = version.Format{Name: replica.SpoolFormat.Name, Oldest: 5, Newest: ma
 
 func TestGoldenCalls(t *testing.T) {
 	golden.Record[asking[Change]](t, "change", calls)
+	golden.Record[act[Change]](t, "act", calls)
 	golden.Record[conversation.Deletion](t, "deletion", calls)
 	golden.Record[conversation.Gathering](t, "gathering", calls)
 	golden.Record[yielding](t, "yielding", calls)

@@ -128,7 +128,7 @@ func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 	say(chat, format.Encode(format.Hello{}))
 	box := beginByHand(t, n, session.ID())
 	id := lanternpost.ID(box)
-	must.Succeed(t, callChange.tell(ctx, n, box, about(ctx, n, id, Change{Spam: new(true)})))
+	must.Succeed(t, callChange.tell(ctx, n, box, act[Change]{asking: about(ctx, n, id, Change{Spam: new(true)})}))
 
 	say(chat, message(1, "a tip"))
 	say(must.Get(session.OpenStream(ctx, wick.Bulk))(t), append(offer("minutes", format.File{Size: 99}), "\xff\xff\xff\xff\xff\xff\xff\xff"...))

@@ -83,7 +83,8 @@ func editorsGoOn(t *testing.T, w *fixture.World, ann *fixture.Editor) {
 		other := map[string]string{"id": fixture.MessageID(text), "text": "other words"}
 		expectStatus(t, http.StatusConflict, ann.Ask("POST", "/api/conversations/"+long.ID+"/messages", other, nil))
 	}
-	must.Succeed(t, ann.Ask("DELETE", "/api/conversations/"+w.Sources["spam"].ID, nil, nil))
+	spam := must.Get(ann.Read(w.Sources["spam"].ID))(t)
+	must.Succeed(t, ann.Ask("DELETE", "/api/conversations/"+spam.ID+"?version="+spam.Version, nil, nil))
 	_, err := ann.Read(w.Sources["spam"].ID)
 	expectStatus(t, http.StatusNotFound, err)
 }

@@ -74,9 +74,9 @@ var (
 	shown          = once[screens.Shown, none]("Shown")
 	answering      = repeatable[screens.Target, none]("Answering")
 	submit         = repeatable[screens.Submission, []int]("Submit")
-	change         = once[screens.Change, none]("Change")
-	remove         = once[screens.Target, none]("Delete")
-	bulk           = once[screens.Bulk, screens.Tally]("Bulk")
+	change         = once[screens.Change, none]("ChangeSeen")
+	remove         = once[screens.Target, none]("DeleteSeen")
+	bulk           = once[screens.Bulk, screens.Tally]("BulkSeen")
 	document       = method[screens.Part, lanternpost.Document]{name: "Document", repeatable: true}
 	deleteDocument = once[screens.Part, none]("DeleteDocument")
 	export         = repeatable[screens.Target, none]("Export")

@@ -26,38 +26,21 @@ var doneWords = map[string]string{
 // Done says that the act was done.
 func (a Act) Done() string { return doneWords[a.Do] }
 
-// PickOf lets spam be deleted whatever it goes on to send.
-func PickOf(s filing.Summary) Pick {
-	p := Pick{s.ID, s.Version(), filing.Grounds{Spam: s.Spam}}
-	if !s.Spam {
-		p.Grounds.Arrived = &s.Arrived
-	}
-	return p
-}
+// PickOf picks a conversation as a row shows it.
+func PickOf(s filing.Summary) Pick { return Pick{ID: s.ID, Seen: s.AllSeen()} }
 
 // String returns the pick as it is in a form.
 func (p Pick) String() string {
-	field := p.ID.String()
-	switch {
-	case p.Grounds.Spam:
-		field += ".spam"
-	case p.Grounds.Arrived != nil:
-		field += "." + strconv.Itoa(*p.Grounds.Arrived)
+	if p.Seen.IsZero() {
+		return p.ID.String()
 	}
-	if p.Version != (filing.Version{}) {
-		field += "." + p.Version.String()
-	}
-	return field
+	return p.ID.String() + "." + strconv.Itoa(p.Arrived) + "." + p.Seen.String()
 }
 
 func parsePick(field string) (p Pick, err error) {
 	id, rest, _ := strings.Cut(field, ".")
-	shown, version, _ := strings.Cut(rest, ".")
-	p.Grounds.Spam = shown == "spam"
-	if arrived, err := strconv.Atoi(shown); err == nil {
-		p.Grounds.Arrived = &arrived
-	}
-	p.Version, _ = filing.ParseVersion(version) // if it is not one, the field differs
+	_, seen, _ := strings.Cut(rest, ".")
+	p.Seen, _ = filing.ParseSeen(seen) // if it is not one, the field differs
 	if p.ID.UnmarshalText([]byte(id)) != nil || p.String() != field {
 		return p, ErrNoPage
 	}
@@ -123,7 +106,7 @@ func (s *Screens) deleteForm(v *visit, q Query, picks []Pick, partial bool) erro
 		}{q, picks, form.Has("all"), partial, back, s.nickname(v, picks)}})
 	}
 	for i := range picks {
-		picks[i].Grounds.Spare = form.Has("spare") || form.Has("all")
+		picks[i].Spare = form.Has("spare") || form.Has("all")
 	}
 	return s.act(v, q, Bulk{Act{Do: "delete"}, picks}, partial)
 }

@@ -52,7 +52,7 @@ func conversationOf(s Row, editor string) conversationJSON {
 		restored = &restoredJSON{s.Restored, s.RestoredAt}
 	}
 	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.Version().String(), restored, s.Team, s.Fingerprint}
+		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.AllSeen().String(), restored, s.Team, s.Fingerprint}
 }
 
 type entryJSON struct {
@@ -281,10 +281,19 @@ func (s *Screens) apiChange(v *visit, body changeJSON) error {
 			c.Acts = append(c.Acts, Act{name, *argument})
 		}
 	}
-	return v.finish(s.store.Change(v.ctx, c), "")
+	return v.finishAct(s.store.Change(v.ctx, c))
 }
 
-func (s *Screens) apiDelete(v *visit) error { return v.finish(s.store.Delete(v.ctx, v.Target), "") }
+// finishAct is finish, for an act that new entries can refuse too. [ErrChanged] does not say so, and cannot be
+// reworded, since an editors' program knows it by its words.
+func (v *visit) finishAct(err error) error {
+	if errors.Is(err, ErrChanged) {
+		return Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or someone has added to it. Look at it again."}
+	}
+	return v.finish(err, "")
+}
+
+func (s *Screens) apiDelete(v *visit) error { return v.finishAct(s.store.Delete(v.ctx, v.Target)) }
 
 func (s *Screens) apiSurvey(v *visit, w Window) error {
 	rows, err := s.store.Survey(v.ctx, w)

@@ -38,10 +38,14 @@ func (s *Screens) finishFiling(v *visit, action string, err error) error {
 	if err != nil {
 		return err
 	}
+	if v.Seen.Version == now.Version() {
+		return Problem{http.StatusConflict, "Nothing was done, because this conversation has entries that the page did not show. Look at it again."}
+	}
 	if v.clashes(action, now.Summary) {
 		return Problem{http.StatusConflict, "Nothing was done, because another editor has just filed this conversation. " + filedAs(now.Summary) + " Look at it again."}
 	}
-	http.Redirect(v.w, v.r, v.r.URL.Path+"?version="+now.Version().String(), http.StatusTemporaryRedirect)
+	v.Seen.Version = now.Version() // the editor has still seen no more entries
+	http.Redirect(v.w, v.r, v.r.URL.Path+"?version="+v.Seen.String(), http.StatusTemporaryRedirect)
 	return nil
 }
 

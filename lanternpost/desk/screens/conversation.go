@@ -128,7 +128,7 @@ func (s *Screens) markShown(v *visit, t thread) error {
 		}
 		read = filing.OnlyOpened
 	}
-	return s.store.Shown(v.ctx, Shown{Target{ID: t.ID, Version: t.Version()}, read})
+	return s.store.Shown(v.ctx, Shown{Target{ID: t.ID, Seen: t.AllSeen()}, read})
 }
 
 func unavailable(e lanternpost.Entry) bool { return e.Kind == lanternpost.Unavailable }

@@ -107,7 +107,7 @@ func (s *Screens) stretchAt(ctx context.Context, t Target, position int) ([]lant
 	return c.Items, nil
 }
 
-func (r *Row) target() Target { return Target{r.ID, r.Version(), r.Fingerprint} }
+func (r *Row) target() Target { return Target{r.ID, r.AllSeen(), r.Fingerprint} }
 
 // tryReading returns a conversation's first stretch. It fails if the start of the conversation or of its documents cannot
 // be read, while that can still be put into words. It spends little time on one that is large.

@@ -60,8 +60,8 @@ type Row struct {
 // A Target is the conversation that a call is about.
 type Target struct {
 	ID lanternpost.ID
-	// Version, unless it is zero, is the one that the editor was shown.
-	Version filing.Version `json:",omitzero"`
+	// Seen, unless it is zero, is what the editor was shown.
+	Seen filing.Seen `json:"Version,omitzero"`
 	// Fingerprint, unless it is zero, is the source's that the editor was shown. The editors' program refuses any other.
 	Fingerprint lanternpost.ID `json:"-"`
 }
@@ -153,16 +153,17 @@ type Change struct {
 	ShareStored bool `json:"-"`
 	// Length, if set, keeps "read" to what the conversation had at that length.
 	Length *int `json:",omitempty"`
-	// Script says that editors may be given by name, and that with no Version it is for the conversation as it stands.
+	// Script says that editors may be given by name.
 	Script bool `json:",omitempty"`
 }
 
 // A Pick is a conversation that an editor has chosen, with what the page showed of it. It is deleted only
 // if that is still so, or a tip that came meanwhile would go unseen.
 type Pick struct {
-	ID      lanternpost.ID
-	Version filing.Version
-	Grounds filing.Grounds
+	ID lanternpost.ID
+	filing.Seen
+	// Spare keeps it from deletion if it is [filing.Filing.WorkedOn].
+	Spare bool `json:",omitempty"`
 }
 
 // A Bulk is one act on up to [MaxBulk] conversations.

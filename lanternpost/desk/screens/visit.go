@@ -61,11 +61,11 @@ func (v *visit) readVersion() error {
 	if v.r.PathValue("id") == "" || text == "" {
 		return nil
 	}
-	version, err := filing.ParseVersion(text)
+	seen, err := filing.ParseSeen(text)
 	if err != nil {
 		return errNoVersion
 	}
-	v.Version = version
+	v.Seen = seen
 	return nil
 }
 

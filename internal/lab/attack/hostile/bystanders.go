@@ -286,6 +286,20 @@ func (s *trial) doChores(end time.Time) {
 	}
 }
 
+// deleteAsSeen reads a conversation and deletes it, and begins again if its source writes in between.
+func (s *trial) deleteAsSeen(e *editor, path string) error {
+	for {
+		var shown struct{ Version string }
+		if err := s.call(s.ctx, e.token, http.MethodGet, path, nil, &shown); err != nil {
+			return err
+		}
+		err := s.call(s.ctx, e.token, http.MethodDelete, path+"?version="+shown.Version, nil, nil)
+		if err == nil || !strings.Contains(err.Error(), "since you were shown it") {
+			return err
+		}
+	}
+}
+
 func (s *trial) deleteOne(e *editor) error {
 	var inbox struct {
 		Conversations []struct {
@@ -302,10 +316,7 @@ func (s *trial) deleteOne(e *editor) error {
 			continue
 		}
 		path := "/api/conversations/" + c.ID.String()
-		err := s.call(s.ctx, e.token, http.MethodGet, path, nil, nil)
-		if err == nil {
-			err = s.call(s.ctx, e.token, http.MethodDelete, path, nil, nil)
-		}
+		err := s.deleteAsSeen(e, path)
 		if err != newsroom.ErrNotFound { // the inbox may still list the last one
 			return err
 		}

@@ -1,0 +1,105 @@
+package desk
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"testing"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// asSeen reads a conversation through the API, and returns its address with that version.
+func (c *client) asSeen(api string) string {
+	c.t.Helper()
+	return api + "?version=" + c.find(api, `"version":"([^"]+)"`)
+}
+
+func TestNoActDestroysOrShowsWhatItsMakerHasNotSeen(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	s := c.Begin()
+	page, api := c.tip(s, "testing")
+	open := map[string]any{"editors": []string{}}
+	ada.want(204, "PATCH", api, map[string]any{"editors": []string{"ada", "bo"}})
+	ada.want(428, "PATCH", api, open)
+	ada.want(428, "DELETE", api, nil)
+	ada.want(428, "POST", "/bulk", url.Values{"id": {s.ID.String()}, "do": {"delete"}, "sure": {"1"}})
+
+	for _, add := range []func(){
+		func() { c.tip(s, "the real tip") },
+		func() {
+			bo.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "keep it", "note": true})
+		},
+		func() { bo.want(200, "POST", api+"/messages", map[string]any{"id": "2", "text": "go on"}) },
+		func() {
+			c.tip(s, "my name")
+			bo.want(204, "PATCH", api, map[string]any{"label": "port"}) // which alone would not stop a form
+		},
+	} {
+		seen := ada.asSeen(api)
+		asking := ada.want(200, "POST", "/bulk", ada.ticked(page, s.ID, "delete"))
+		restricting := ada.find(page, `value="([^"]+)" id="version6"`)
+		marking := ada.find(page, `value="([^"]+)" id="version7"`)
+		add()
+		ada.want(409, "DELETE", seen, nil)
+		ada.want(409, "PATCH", seen, map[string]any{"spam": true})
+		ada.want(409, "PATCH", seen, open)
+		ada.confirm(asking, "1 conversation: kept")
+		ada.want(409, "POST", page+"/file", url.Values{"version": {marking}, "do": {"spam"}})
+		ada.want(409, "POST", page+"/restrict", url.Values{"version": {restricting}, "was": {"ada,bo"}, "open": {"1"}}, "did not show")
+	}
+	ada.want(204, "PATCH", ada.asSeen(api), open)
+	ada.want(204, "DELETE", ada.asSeen(api), nil)
+}
+
+func TestReadingLeavesUnreadJustWhatTheSourceHasSentSince(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	page, api := c.tip(s, "a tip")
+	for _, mark := range []func(newsroom.Seen, url.Values){
+		func(seen newsroom.Seen, _ url.Values) {
+			ada.want(204, "PATCH", api+"?version="+seen.String(), map[string]any{"read": true})
+		},
+		func(seen newsroom.Seen, _ url.Values) {
+			ada.want(204, "PATCH", api, map[string]any{"read": true, "length": seen.Entries})
+		},
+		func(_ newsroom.Seen, row url.Values) { ada.want(200, "POST", "/bulk", row) },
+		func(seen newsroom.Seen, _ url.Values) {
+			must.Succeed(t, c.all[0].Shown(ada.context(), screens.Shown{Target: screens.Target{ID: s.ID, Seen: seen}, Read: seen.Entries}))
+		},
+	} {
+		c.tip(s, "shown")
+		row := ada.ticked(page+"?shown="+fmt.Sprint(must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Entries-1), s.ID, "read")
+		seen := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).AllSeen()
+		c.tip(s, "not shown")
+		for range screens.ThreadSize/newsroom.MaxBatch + 1 {
+			notes := slices.Repeat([]newsroom.Message{{Author: "bo", Text: []byte("a note"), Note: true}}, newsroom.MaxBatch)
+			must.Get(c.Rooms[0].Submit(t.Context(), s.ID, notes, intake.Entry{}))(t)
+		}
+		ada.want(200, "GET", api, nil, `"unread":3,`)
+		mark(seen, row)
+		ada.want(200, "GET", api, nil, `"unread":1,`)
+	}
+}
+
+func TestAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
+	ada := c.program("ada", true)
+	s := c.Begin()
+	_, api := c.tip(s, "a tip")
+	restore := c.backUp(0)
+	ada.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "a crank", "note": true})
+	seen := ada.asSeen(api)
+	restore()
+	ada.want(200, "POST", api+"/messages", map[string]any{"id": "2", "text": "it is true", "note": true})
+	ada.want(409, "DELETE", seen, nil)
+	version := ada.find(api, `"version":"([^"]+)"`)
+	ada.await("/api/conversations", version, true)
+	ada.want(204, "DELETE", api+"?version="+version, nil)
+}

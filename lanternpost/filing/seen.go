@@ -1,0 +1,62 @@
+package filing
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Seen names all that an editor was shown of a conversation: how it was filed, and what it held. Pages and
+// scripts call its String the version. The zero value names nothing, and is no conversation's.
+type Seen struct {
+	Version
+	// Entries and Arrived are as in the [Summary].
+	Entries, Arrived int `json:",omitempty"`
+	// Restore differs after a restore, when the same counts may stand for other entries.
+	Restore int64 `json:",omitempty"`
+}
+
+// AllSeen is what an editor has seen who is shown the conversation as it is.
+func (s *Summary) AllSeen() Seen {
+	seen := Seen{Version: s.Version(), Entries: s.Entries, Arrived: s.Arrived}
+	if !s.Restored.IsZero() {
+		seen.Restore = s.Restored.Unix() + int64(s.RestoredAt)
+	}
+	return seen
+}
+
+// IsZero reports that it names nothing.
+func (s Seen) IsZero() bool { return s.Mark == 0 }
+
+const heldFormat = "%x-%x-%x"
+
+func (s Seen) String() string {
+	if s == (Seen{Version: s.Version}) {
+		return s.Version.String()
+	}
+	return s.Version.String() + "_" + fmt.Sprintf(heldFormat, s.Entries, s.Arrived, s.Restore)
+}
+
+// ParseSeen reads what String gave. A bare [Version] says that no entry was seen.
+func ParseSeen(text string) (s Seen, err error) {
+	version, held, _ := strings.Cut(text, "_")
+	s.Version, err = ParseVersion(version)
+	fmt.Sscanf(held, heldFormat, &s.Entries, &s.Arrived, &s.Restore) // what it cannot read then differs
+	if err != nil || s.String() != text || min(s.Entries, s.Arrived) < 0 {
+		return Seen{}, fmt.Errorf("%q is no version of a conversation", text)
+	}
+	return s, nil
+}
+
+// Widens reports whether a conversation that is restricted to some editors would admit anyone else with another list.
+// An empty list is no restriction.
+func Widens(from, to []string) bool {
+	isNew := func(editor string) bool { return !slices.Contains(from, editor) }
+	return len(from) > 0 && (len(to) == 0 || slices.ContainsFunc(to, isNew))
+}
+
+// NeedsAllSeen reports whether a change would give a conversation up as spam, or show it to more than its
+// present editors. Like a deletion, that is made only if nothing has come since its maker looked.
+func (c Change) NeedsAllSeen(editors []string) bool {
+	return c.Spam != nil && *c.Spam || c.Editors != nil && Widens(editors, *c.Editors)
+}

@@ -1,0 +1,43 @@
+package conversation
+
+import (
+	"cmp"
+
+	"example.org/wick/lanternpost/filing"
+)
+
+// ChangeSeen is [Step.Change], held to what its maker saw, if it names that.
+func (s *Step) ChangeSeen(a Asker, c filing.Change, seen filing.Seen) error {
+	if seen.IsZero() {
+		return s.Change(a, c)
+	}
+	if err := s.Check(a); err != nil {
+		return err
+	}
+	now := s.AllSeen()
+	if c.NeedsAllSeen(s.Editors) && seen != now && !s.isMade(c, a.Editor) {
+		return filing.ErrChanged
+	}
+	if c.Read != nil && *c.Read > 0 && *c.Read == seen.Entries {
+		if seen.Restore != now.Restore {
+			return filing.ErrChanged
+		}
+		// Each entry that Read leaves out stays unread, so it leaves out only as many as the source has added.
+		c.Read = new(cmp.Or(now.Entries-(now.Arrived-seen.Arrived), filing.OnlyOpened))
+	}
+	return s.Change(a, c)
+}
+
+// DeleteSeen is [Step.Delete], if the conversation is just as the deletion's maker saw it.
+func (s *Step) DeleteSeen(a Asker, d Deletion, seen filing.Seen) error {
+	if s.Check(a) != nil {
+		return s.Delete(a, d) // which takes a repeat, and refuses the rest
+	}
+	if err := s.catchUp(); err != nil {
+		return err
+	}
+	if seen != s.AllSeen() {
+		return filing.ErrChanged
+	}
+	return s.Delete(a, d)
+}

@@ -1,0 +1,73 @@
+package newsroom
+
+import (
+	"context"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/conversation"
+)
+
+// Seen names all that an editor was shown of a conversation.
+type Seen = filing.Seen
+
+type seenKey struct{}
+
+// Saw is [Shown], and also names what the conversation held. A deletion, a mark as spam and a change that admits more
+// editors then give [ErrChanged] if anyone has added to it since. A Read of seen.Entries leaves unread just what the source has added.
+func Saw(ctx context.Context, seen Seen) context.Context {
+	return context.WithValue(Shown(ctx, seen.Version), seenKey{}, seen)
+}
+
+func seenIn(ctx context.Context) Seen {
+	seen, _ := ctx.Value(seenKey{}).(Seen)
+	return seen
+}
+
+// An act is an editor's request, with all that its maker saw.
+type act[What any] struct {
+	asking[What]
+	Seen Seen `json:",omitzero"`
+}
+
+// While nodes are upgraded, an owner may not know of Seen, and passes over it in callChange. That can only leave too much
+// unread. What must be held to Seen has these names, which such an owner does not serve.
+const (
+	callChangeSeen order[act[Change]]                = "newsroom.change-seen/1"
+	callDeleteSeen order[act[conversation.Deletion]] = "newsroom.delete-seen/1"
+)
+
+func (n *Newsroom) serveActs() {
+	change := func(s *step, a act[Change]) error { return s.ChangeSeen(a.Asker, a.What, a.Seen) }
+	callChange.serve(n, change)
+	callChangeSeen.serve(n, change)
+	callDeleteSeen.serve(n, func(s *step, a act[conversation.Deletion]) error { return s.DeleteSeen(a.Asker, a.What, a.Seen) })
+}
+
+// sendChange has a conversation's owner make a change.
+func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) error {
+	seen := seenIn(ctx)
+	var editors []string // if they change after this look, so does the version
+	if c.Editors != nil && !seen.IsZero() {
+		v, err := n.Look(ctx, id)
+		if err != nil {
+			return err
+		}
+		editors = v.Editors
+	}
+	method := callChange
+	if c.NeedsAllSeen(editors) && !seen.IsZero() {
+		method = callChangeSeen
+	}
+	_, err := n.reach(ctx, id, method.to(ctx, n, act[Change]{about(ctx, n, id, c), seen}))
+	return err
+}
+
+// deletion returns the attempt to delete a conversation for the context's editor.
+func (n *Newsroom) deletion(ctx context.Context, id lanternpost.ID, g Grounds) attempt {
+	request := about(ctx, n, id, conversation.Deletion{Grounds: g})
+	if seen := seenIn(ctx); !seen.IsZero() {
+		return callDeleteSeen.to(ctx, n, act[conversation.Deletion]{request, seen})
+	}
+	return callDelete.to(ctx, n, request)
+}
