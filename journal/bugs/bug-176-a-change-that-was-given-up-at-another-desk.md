@@ -25,3 +25,5 @@ A message that was given up may still be delivered, once, after a later one. A c
 
 **Attacked**, on the real programs, with a change left in a paused desk's socket. It undid no later one if it named a version, or if its script had hung up. With neither, it was made last, and answered 204.
 Scripts that name none get in each other's way: 64 at once on one conversation were all served, but the slowest took 8 s, on a busy machine.
+
+**Mended further.** The outside record of clients' requests left `{"editors": []}` with no version in a paused desk, and it lifted a later restriction. A change that lets anyone in must now name a version, as a deletion must, or gets a 428. The test is `TestNoActDestroysOrShowsWhatItsMakerHasNotSeen`. A late change with no version can still undo a label, an assignment or a mark. See [the design](../acts-name-what-was-seen.md).

@@ -15,3 +15,5 @@
 **Not a bug.** Opening a conversation with over 100 unread shows the last 100, under a link to the rest, and clears them all. *Unread* counts what has come since the editor looked.
 
 **Found by** a tester of the clients, on the real programs.
+
+**Mended further.** A row marked all as read, after a look in an earlier step. The outside record of clients' requests lost a tip between the two at its fifth try. A row now names what it showed, the owner marks just that, and `withoutNews` is gone. Spam is checked in the owner's step too. The tests are `TestReadingLeavesUnreadJustWhatTheSourceHasSentSince` and `TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown`. It saves a call. See [the design](../acts-name-what-was-seen.md).

@@ -13,3 +13,5 @@
 **Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 770.
 
 **Attacked** on the real programs, with lengths from -1 to 2^63-1, with none, with a label, and at an owner of the earlier release. It held.
+
+**Mended further.** The outside record of clients' requests showed that a version with no `length` marked later tips, and that over 100 later replies stayed unread. A version now counts the source's entries, and the owner marks just those. A `length` is turned into such a count by reading all the later entries, which is its cost. With neither, a script still marks all that is there. The test is `TestReadingLeavesUnreadJustWhatTheSourceHasSentSince`. See [the design](../acts-name-what-was-seen.md).

@@ -153,7 +153,7 @@ func TestOneNewsroomFromEveryCell(t *testing.T) {
 	ada.want(200, "GET", "/api/conversations", nil, `"silent":[1]`)
 	ada.want(503, "POST", "/bulk", url.Values{"all": {"on"}, "do": {"read"}}, "cell 1")
 	ada.want(503, "POST", "/api/purge", Purge{Window: window}, "cell 1")
-	ada.want(204, "DELETE", "/api/conversations/"+sources[2].ID.String(), nil)
+	ada.want(204, "DELETE", ada.asSeen("/api/conversations/"+sources[2].ID.String()), nil)
 
 	c.restart(1)
 	ada.await("/", sources[1].ID.String(), true)
@@ -317,7 +317,7 @@ func TestARetiredCellLeavesItsAuditLogAndAccounts(t *testing.T) {
 	if c.order(1, directory.Retired) == nil {
 		t.Fatal("a cell with a conversation was retired")
 	}
-	ada.want(204, "DELETE", "/api/conversations/"+s.ID.String(), nil)
+	ada.want(204, "DELETE", ada.asSeen("/api/conversations/"+s.ID.String()), nil)
 	ada.await("/api/audit", s.ID.String(), false)
 	before := ada.want(200, "GET", "/api/audit", nil, "set up an account", "wrote to the source", "deleted")
 	testnet.Eventually(t, "the cell retires", func() bool { return c.order(1, directory.Retired) == nil })

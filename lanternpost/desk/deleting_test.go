@@ -107,9 +107,11 @@ func TestDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {
 	must.Succeed(t, room.Change(ctx, tip.ID, newsroom.Change{Spam: new(true)}))
 	ada.confirm(asSpam, "1 conversation: kept") // it may have been given up, and the tip been filed twice since
 	asSpam = ask(ticking("/?view=spam", tip.ID))
-	tip.Say("spam cannot keep itself by writing")
+	tip.Say("it is no spam: here is the proof")
 	must.Succeed(t, tip.WaitSent(ctx))
-	ada.confirm(asSpam, "1 conversation: deleted")
+	ada.confirm(asSpam, "1 conversation: kept")
+	ada.await("/?view=spam", "here is the proof", true)
+	ada.confirm(ask(ticking("/?view=spam", tip.ID)), "1 conversation: deleted")
 }
 
 func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
@@ -215,14 +217,15 @@ func TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
 	asRead := ada.ticked("/", s.ID, "read")
 	asSpam := ada.ticked("/", s.ID, "spam")
 	say("the tip")
-	ada.want(200, "POST", "/bulk", asRead, "1 conversation: kept")
-	if v := look(); v.Spam || v.Unread("ada") != 2 {
+	ada.want(200, "POST", "/bulk", asRead, "1 conversation: marked as read")
+	ada.want(200, "POST", "/bulk", asSpam, "1 conversation: kept")
+	if v := look(); v.Spam || v.Unread("ada") != 1 {
 		t.Errorf("it is spam: %t, and has %d unread", v.Spam, v.Unread("ada"))
 	}
 
 	ada.await("/", "the tip", true)
 	ada.want(200, "POST", "/bulk", ada.ticked("/", s.ID, "read"), "1 conversation: marked as read")
-	ada.want(200, "POST", "/bulk", asSpam, "1 conversation: marked as spam") // which cannot keep itself by writing
+	ada.want(200, "POST", "/bulk", ada.ticked("/", s.ID, "spam"), "1 conversation: marked as spam")
 	if v := look(); !v.Spam || v.Unread("ada") != 0 {
 		t.Errorf("it is spam: %t, and has %d unread", v.Spam, v.Unread("ada"))
 	}

@@ -20,6 +20,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -271,7 +272,7 @@ func TestAConversation(t *testing.T) {
 
 	c.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "id": {s.ID.String()}}, "Delete for good")
 	c.want(200, "GET", api, nil)
-	c.want(204, "DELETE", api, nil)
+	c.want(204, "DELETE", c.asSeen(api), nil)
 	c.want(404, "GET", page, nil)
 	c.await("/", search.Nickname(s.ID), false)
 	if log := c.want(200, "GET", "/audit", nil, "read", "downloaded", "wrote to the source", "deleted"); strings.Contains(log, "Which one") {
@@ -328,7 +329,8 @@ func TestAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared(t *t
 	c.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "all": {"on"}}, "Delete 2 conversations", `name="spare"`)
 
 	c.want(200, "POST", "/c/"+tip.ID.String()+"/file", url.Values{"do": {"assign"}, "argument": {"ada"}})
-	confirmed := url.Values{"do": {"delete"}, "sure": {"1"}, "spare": {"1"}, "id": {flood.ID.String(), tip.ID.String()}}
+	pick := func(id lanternpost.ID) string { return c.ticked("/c/"+id.String(), id, "").Get("id") }
+	confirmed := url.Values{"do": {"delete"}, "sure": {"1"}, "spare": {"1"}, "id": {pick(flood.ID), pick(tip.ID)}}
 	c.want(200, "POST", "/bulk", confirmed, "1 conversation: deleted")
 	must.Get(o.Rooms[0].Look(t.Context(), tip.ID))(t)
 }

@@ -103,7 +103,7 @@ func TestEveryLineOfTheAuditLogHasItsOutcome(t *testing.T) {
 	ada.await("/", "1 document", false)
 	ada.await("/", "With documents <span>0</span>", true)
 	ada.want(200, "GET", api, nil, `"documents":0`)
-	if got := doubleClick("/bulk", url.Values{"do": {"delete"}, "sure": {"1"}, "id": {s.ID.String()}}); got != "done done failed failed failed" {
+	if got := doubleClick("/bulk", url.Values{"do": {"delete"}, "sure": {"1"}, "id": {screens.PickOf(must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Summary).String()}}); got != "done done failed failed failed" {
 		t.Errorf("after a double click on the conversation: %s", got)
 	}
 

@@ -194,7 +194,7 @@ func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testin
 	c.at(1)
 	api := beginIn(1, "the old tip")
 	restore := c.backUp(1)
-	ada.want(204, "DELETE", api, nil)
+	ada.want(204, "DELETE", ada.asSeen(api), nil)
 	beginIn(0, "the new tip")
 	c.Stop(0)
 	restore()

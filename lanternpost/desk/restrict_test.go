@@ -79,7 +79,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 			ada.lack(path, secrets...)
 		}
 	}
-	ada.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "sure": {"1"}, "id": {s.ID.String(), other.ID.String()}})
+	ada.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "sure": {"1"}, "id": {cy.ticked(page, s.ID, "").Get("id"), ada.ticked("/c/"+other.ID.String(), other.ID, "").Get("id")}})
 	bo.want(204, "PATCH", api, map[string]any{"spam": true})
 	bo.await("/?view=spam", "minister", true)
 	window := Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}
@@ -94,7 +94,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 	bo.await(api, `"returns":1`, true)
 	ada.want(404, "GET", api, nil)
 
-	cy.want(200, "POST", page+"/restrict", url.Values{"open": {"1"}}, "Visible to all editors")
+	cy.want(200, "POST", page+"/restrict", url.Values{"open": {"1"}, "version": {cy.find(page, `name="version" value="([^"]+)"`)}}, "Visible to all editors")
 	ada.want(200, "GET", api, nil, "minister")
 }
 
@@ -123,7 +123,7 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	ada.lack("/api/audit", s.ID.String(), "early")
 	c.restart(1)
 	cy.await(api, "minister", true)
-	cy.want(204, "DELETE", api, nil)
+	cy.want(204, "DELETE", cy.asSeen(api), nil)
 	cy.await("/", s.ID.String(), false)
 	ada.lack("/api/audit?action=labelled", "early")
 	ada.lack("/api/audit", s.ID.String(), "cabinet", "airport", search.Nickname(s.ID))

@@ -28,7 +28,7 @@ func TestNoActDestroysOrShowsWhatItsMakerHasNotSeen(t *testing.T) {
 	ada.want(204, "PATCH", api, map[string]any{"editors": []string{"ada", "bo"}})
 	ada.want(428, "PATCH", api, open)
 	ada.want(428, "DELETE", api, nil)
-	ada.want(428, "POST", "/bulk", url.Values{"id": {s.ID.String()}, "do": {"delete"}, "sure": {"1"}})
+	ada.want(200, "POST", "/bulk", url.Values{"id": {s.ID.String()}, "do": {"delete"}, "sure": {"1"}}, "1 conversation: kept")
 
 	for _, add := range []func(){
 		func() { c.tip(s, "the real tip") },

@@ -14,7 +14,7 @@ import (
 
 func missOf(err error) screens.Miss {
 	switch {
-	case errors.Is(err, newsroom.ErrChanged):
+	case errors.Is(err, newsroom.ErrChanged), errors.Is(err, screens.ErrUnseen):
 		return screens.MissChanged
 	case errors.Is(err, newsroom.ErrNotFound):
 		return screens.MissGone

@@ -176,7 +176,7 @@ func TestAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
 		return room.Change(ctx, s.ID, newsroom.Change{Label: "blue"})
 	}))
 	ada.want(200, "GET", api, nil, "red", "blue")
-	ada.want(204, "DELETE", api, nil)
+	ada.want(204, "DELETE", ada.asSeen(api), nil)
 }
 
 func TestAnUnreadConversationOpensThoughAScriptChangesItWithoutPause(t *testing.T) {

@@ -8,9 +8,10 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
 )
 
-// script has a request on each line. C is a conversation, V its first version, and LONG a text that is too long.
+// script has a request on each line. C is a conversation, V its first version, NOW its present one, and LONG a text that is too long.
 const script = `GET C
 GET C?from=1
 GET C?from=9
@@ -58,6 +59,7 @@ POST /api/survey {"since":"2020-01-02T00:00:00Z","until":"2020-01-01T00:00:00Z"}
 POST /api/purge {"since":"2020-01-01T00:00:00Z","until":"2020-01-02T00:00:00Z"}
 DELETE C?version=V
 DELETE C
+DELETE C?version=NOW
 DELETE C
 GET C
 GET C/export
@@ -67,14 +69,20 @@ GET /api/conversations`
 // incidental is what differs between any two newsrooms, and what the program adds if all is well.
 var incidental = regexp.MustCompile(`,?"(id":"[0-9a-f]{32}|seal":"verified|(nickname|opened|active|version|heard|time|delivery|sha256|fingerprint|error)":"(\\.|[^"])*)"`)
 
+func (l *laptop) version(s *rig.Source) string {
+	return string(regexp.MustCompile(`"version":"(.*?)"`).FindSubmatch(l.call(200, "GET", path(s), nil))[1])
+}
+
 func (l *laptop) runScript() (answers []string) {
 	s := l.tip(0, "a tip")
 	must.Get(s.Upload(l.t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(l.t)
 	l.say(s)
-	version := regexp.MustCompile(`"version":"(.*?)"`).FindSubmatch(l.call(200, "GET", path(s), nil))[1]
-	fill := strings.NewReplacer(" C", " "+path(s), "=V", "="+string(version), "LONG", strings.Repeat("x", lanternpost.MaxText+1))
+	fill := strings.NewReplacer(" C", " "+path(s), "=V", "="+l.version(s), "LONG", strings.Repeat("x", lanternpost.MaxText+1))
 	for line := range strings.SplitSeq(script, "\n") {
 		parts := strings.SplitN(fill.Replace(line)+" ", " ", 3)
+		if address, found := strings.CutSuffix(parts[1], "NOW"); found {
+			parts[1] = address + l.version(s)
+		}
 		status, answer, err := l.try(parts[0], parts[1], []byte(parts[2]))
 		answers = append(answers, fmt.Sprintf("%s: %d %s %v", line, status, incidental.ReplaceAll(answer, nil), err))
 	}

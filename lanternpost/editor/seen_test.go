@@ -24,7 +24,7 @@ func TestAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
 		mara.call(status, "POST", path(s)+"/answering"+query, nil)
 		mara.call(status, "PATCH", path(s)+query, object{"spam": true})
 		mara.call(status, "DELETE", path(s)+"/documents/1"+query, nil)
-		mara.call(status, "DELETE", path(s)+query+"&version="+mara.sees(s).AllSeen().String(), nil)
+		mara.call(status, "DELETE", path(s)+query+"&version="+mara.version(s), nil)
 	}
 	act(409, lanternpost.ID{1})
 	act(204, mara.sees(s).Fingerprint)
@@ -34,7 +34,7 @@ func TestTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	s := w.tip(0, "the ledger")
-	seenBy := func(l *laptop) string { return path(s) + "?version=" + l.sees(s).AllSeen().String() }
+	seenBy := func(l *laptop) string { return path(s) + "?version=" + l.version(s) }
 	open := object{"editors": []string{}}
 
 	earlier := seenBy(mara)

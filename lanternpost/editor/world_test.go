@@ -332,7 +332,7 @@ func (l *laptop) refused(s *rig.Source, why string) {
 
 func (l *laptop) restrict(s *rig.Source, editors ...string) {
 	l.t.Helper()
-	l.call(204, "PATCH", path(s), object{"editors": append([]string{}, editors...)})
+	l.call(204, "PATCH", path(s)+"?version="+l.version(s), object{"editors": append([]string{}, editors...)})
 }
 
 // reads waits until a conversation's entries are so. Each is its text, with any verdict but "verified" and any flaw.
