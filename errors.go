@@ -23,6 +23,9 @@ var (
 	// ErrFailed means that the session is over for good, and that bytes not yet reported saved
 	// may never arrive. Its records can still be read and changed.
 	ErrFailed = driver.ErrFailed
+	// ErrUnconfirmed comes with [ErrFailed] if a source was ending a session that the service no longer has. The service
+	// may have agreed and then forgotten it, or may have aborted or lost it. The source cannot tell which.
+	ErrUnconfirmed = driver.ErrUnconfirmed
 	// ErrEnded means that the session was ended in good order, with all delivered, and carries nothing more.
 	ErrEnded = driver.ErrEnded
 	// ErrClosed means that this Session or Stream value can no longer be used. The session itself
@@ -33,7 +36,7 @@ var (
 	// dials again; the intake loads it again by itself.
 	ErrNotSaved = driver.ErrNotSaved
 	// ErrNoRoom means that a [Tx] asked for more than there is room for now: see
-	// [StreamStatus.Room]. Try again after [Session.Changed].
+	// [StreamStatus.Room]. A session that is [Opening] has none. Try again after [Session.Changed].
 	ErrNoRoom = driver.ErrNoRoom
 	// ErrNoStream means that the stream is finished and forgotten, or never was.
 	ErrNoStream = driver.ErrNoStream

@@ -88,13 +88,15 @@ func (*bare) RepairSpan() float64 { return stream.MaxNeed }
 
 func (*bare) Retry(_, last time.Time) time.Time { return last.Add(time.Second) }
 
-func (b *bare) Record(key string) ([]byte, error) {
+func (*bare) Box() driver.Box { return driver.Box{} }
+
+func (b *bare) Record(at driver.Place) ([]byte, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.records[key], nil
+	return b.records[at.Key], nil
 }
 
-func (b *bare) Keys(prefix, after string) iter.Seq2[string, error] {
+func (b *bare) Keys(_ driver.Box, prefix, after string) iter.Seq2[string, error] {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	keys := slices.Sorted(maps.Keys(b.records))
@@ -126,7 +128,7 @@ func (b *bare) Flush(now time.Time) (*session.Batch, time.Time) {
 	return batch, b.streams.Retry(b)
 }
 
-func (b *bare) Save(_ *session.Batch, records []session.Change, _ bool) error {
+func (b *bare) Save(_ *session.Batch, records []driver.Record, _ bool) error {
 	if b.broken.Load() {
 		return wick.ErrNotSaved
 	}

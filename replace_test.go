@@ -69,3 +69,28 @@ func TestAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
 		t.Errorf("it is told %v", err)
 	}
 }
+
+func TestAReplacingSessionTakesNoBytesUntilItIsOpen(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
+	ctx := testservice.Context(t)
+	cfg := s.Source()
+	must.Get(s.Dial(cfg))(t).Close()
+	s.Stop(0)
+	cfg.Replace = true
+	second := must.Get(s.Dial(cfg))(t)
+	err := second.Update(ctx, func(tx *wick.Tx) error {
+		_, err := tx.Open(wick.Interactive)
+		return err
+	})
+	wantErr(t, "a stream before the welcome", err, wick.ErrNoRoom)
+	opened := make(chan error)
+	go func() {
+		_, err := second.OpenStream(ctx, wick.Interactive)
+		opened <- err
+	}()
+	s.Start()
+	must.Succeed(t, <-opened)
+	second.Close()
+	must.Succeed(t, must.Get(s.Dial(cfg))(t).End(ctx))
+}

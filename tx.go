@@ -88,7 +88,7 @@ func (tx *Tx) Stream(id StreamID) (StreamStatus, bool) {
 	return status, true
 }
 
-// Open opens a stream, or returns [ErrNoRoom] if too many are open.
+// Open opens a stream, or returns [ErrNoRoom] if too many are open, or the session is still [Opening].
 func (tx *Tx) Open(class Class) (StreamID, error) {
 	id, err := tx.driver().Open(class == Bulk)
 	return StreamID(id), err

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"example.org/wick"
 	"example.org/wick/internal/protocol/driver"
@@ -17,42 +16,59 @@ import (
 	"example.org/wick/internal/service/store"
 )
 
-// OwnTable begins the keys of the records that stay a session's own while it is attached to a box.
+// OwnTable, which is "own/", begins the keys of the records that stay a session's own while it is attached to a box.
 // A session that is to be attached must have no others.
-const OwnTable = "own/"
+const OwnTable = driver.OwnTable
 
 var (
 	// ErrAttached means that another session is attached to the box.
 	ErrAttached = errors.New("another session is attached to the box")
+	// errAttachedBefore fails a step that asks for a second box.
+	errAttachedBefore = errors.New("the session has had a box already, or is over: use a new session")
 	// errLent keeps a box that has a session from being loaded as a tomb too.
 	errLent = errors.New("the box is attached to a session")
 )
 
 // A loan is a resident's side of its attachment. The driver's lock guards it.
 type loan struct {
-	box     *wick.SessionID // nil unless the session is attached
-	leaving bool            // a step has detached it, which its next flush completes
+	box      *wick.SessionID // nil unless the session is attached
+	detached bool            // it has had a box
 
 	// These belong to the pass.
-	saving *wick.SessionID // the box whose records it saves
+	kept   *wick.SessionID // box, as of the last flush
 	hinted *wick.SessionID // the box under which its shard lists it as the holder
-	kept   bool            // the session still has that afterwards
+}
+
+// Box implements [driver.End].
+func (l *loan) Box() driver.Box {
+	if l.box == nil {
+		return driver.Box{}
+	}
+	return driver.Box(*l.box)
 }
 
 // Box returns the box whose records a step has. For a session that is over and has no other, that is its own ID.
 func Box(tx *wick.Tx) (box wick.SessionID, ok bool) {
-	switch r := residentOf(tx); {
-	case r.isTomb():
+	if r := residentOf(tx); r.isTomb() {
 		return r.id, true
-	case r.box != nil && !r.leaving:
-		return *r.box, true
 	}
-	return box, false
+	box = wick.SessionID((*driver.Tx)(tx).Box())
+	return box, box != wick.SessionID{}
 }
 
-// NewBox attaches a step's session to an empty box, whose ID is random. A session is attached at most once.
+// attachable reports whether a step's session can still be given a box.
+func attachable(tx *wick.Tx) bool {
+	_, has := Box(tx)
+	return !has && !residentOf(tx).detached
+}
+
+// NewBox attaches a step's session to an empty box, whose ID is random. The box gets all that this step puts, and
+// nothing of an earlier step's. A session is attached at most once: a step that asks again fails.
 func NewBox(tx *wick.Tx) wick.SessionID {
 	r := residentOf(tx)
+	if !attachable(tx) {
+		(*driver.Tx)(tx).Fail(errAttachedBefore)
+	}
 	box := wick.SessionID(session.DrawID(uint8(r.id.Cell())))
 	for box.Shard() != r.id.Shard() {
 		box = wick.SessionID(session.DrawID(uint8(r.id.Cell())))
@@ -62,18 +78,28 @@ func NewBox(tx *wick.Tx) wick.SessionID {
 }
 
 // Detach leaves the box of a step's session with none, once the step is saved. That is done for it when it retires.
+// This step has the box's records to its end, and no later step has them.
 func Detach(tx *wick.Tx) {
 	r := residentOf(tx)
-	if r.box == nil || r.leaving {
+	step := (*driver.Tx)(tx)
+	if step.Box() == (driver.Box{}) {
 		return
 	}
-	(*driver.Tx)(tx).Attach(0, func() {
-		r.leaving = true
+	step.Attach(0, func() {
+		if r.box == nil {
+			return // the step has asked twice
+		}
+		ending := r.ending()
+		ending.cause = max(step.Status().Cause, session.Closed) // to the box it is over, even if it runs on
+		r.entries = append(r.entries, ending.change(*r.box, step.BoxIsEmpty()))
 		r.entries = append(r.entries, unlink(r.id, *r.box)...)
+		r.box = nil
+		r.detached = true
 	})
 }
 
 func (r *resident) link(tx *wick.Tx, box wick.SessionID) {
+	(*driver.Tx)(tx).SetBox(driver.Box(box))
 	(*driver.Tx)(tx).Attach(0, func() {
 		r.box = &box
 		r.entries = append(r.entries, linkTo(holderKey(box), r.id), linkTo(boxKey(r.id), box))
@@ -86,15 +112,6 @@ func linkTo(key string, id wick.SessionID) store.Change {
 
 func unlink(holder, box wick.SessionID) []store.Change {
 	return []store.Change{{Key: holderKey(box), Delete: true}, {Key: boxKey(holder), Delete: true}}
-}
-
-// flush fixes whose records the pass is to save.
-func (l *loan) flush() {
-	l.saving = l.box
-	if l.leaving {
-		l.box = nil
-	}
-	l.kept = l.box != nil
 }
 
 // hint has the shard list the session as the holder of a box, or of none.
@@ -114,16 +131,12 @@ func (r *resident) hint(box *wick.SessionID) {
 	r.hinted = box
 }
 
-// ownerOf returns the ID under which a record is kept, by a session that has a box or none.
-func (r *resident) ownerOf(key string, box *wick.SessionID) wick.SessionID {
-	if box == nil || strings.HasPrefix(key, OwnTable) {
-		return r.id
-	}
-	return *box
-}
+// idOf returns the ID under which a box's records are kept.
+func (r *resident) idOf(box driver.Box) wick.SessionID { return cmp.Or(wick.SessionID(box), r.id) }
 
 // Attach gives a box that has no session to a running one of its shard, in a step of that session, and returns once
 // that is saved. If the step fails, nothing has changed. Only the node that owns the shard can do it.
+// If it loses the shard meanwhile, the step happened in full or not at all, and a call to the box shows which.
 func (n *Node) Attach(id, box wick.SessionID, step wick.Handler) error {
 	if id.Shard() != box.Shard() || id.Cell() != box.Cell() {
 		return fmt.Errorf("session %v is not in the cell and shard of its box", id)
@@ -142,13 +155,10 @@ func (n *Node) Attach(id, box wick.SessionID, step wick.Handler) error {
 	}
 	// The box stays reserved until the outcome is known, so no caller's context may cut the wait short.
 	return r.driver.Update(n.ctx, func(tx *driver.Tx) error {
-		if r.isTomb() || r.box != nil || r.leaving {
+		if !attachable((*wick.Tx)(tx)) {
 			return ErrNoSession
 		}
-		tx.ForgetReads()
-		r.box = &box
 		r.link((*wick.Tx)(tx), box)
-		defer func() { r.box = nil }() // the link sets it again, if the step takes effect
 		return cmp.Or(step((*wick.Tx)(tx)), tx.Fault())
 	})
 }
@@ -269,7 +279,7 @@ func (sh *shard) updateHolder(ctx context.Context, holder, box wick.SessionID, s
 	}
 	held := false
 	err = r.driver.Update(ctx, func(tx *driver.Tx) error {
-		held = r.box != nil && *r.box == box && !r.leaving
+		held = r.box != nil && *r.box == box
 		if !held {
 			return nil // but wait, until its detaching is saved
 		}

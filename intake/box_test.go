@@ -24,6 +24,7 @@ type diary struct {
 const (
 	newDiary   intake.SessionMethod[struct{}, wick.SessionID] = "diary.new/1"
 	postDiary  intake.SessionMethod[string, string]           = "diary.post/1"
+	whoseDiary intake.SessionMethod[struct{}, wick.SessionID] = "diary.whose/1"
 	leaveDiary intake.SessionMethod[struct{}, struct{}]       = "diary.leave/1"
 )
 
@@ -60,6 +61,7 @@ func serveDiary(n *intake.Node) {
 		}
 		return string(tx.Get("log")), nil
 	})
+	whoseDiary.Serve(n, func(tx *wick.Tx, _ struct{}) (wick.SessionID, error) { return tx.Session().ID(), nil })
 	leaveDiary.Serve(n, func(tx *wick.Tx, _ struct{}) (struct{}, error) {
 		err := fileDiary(tx)
 		tx.Abort("replaced")
@@ -82,6 +84,9 @@ func (d diary) dial(shard wick.Shard) *wick.Session {
 
 func (d diary) attach(session *wick.Session, box wick.SessionID) {
 	testnet.Eventually(d.t, "the attachment", func() bool {
+		if must.Get(whoseDiary.Ask(d.t.Context(), d.Nodes[0], box, struct{}{}))(d.t) == session.ID() {
+			return true // the last try was saved, though its shard moved before it could say so
+		}
 		must.Get(leaveDiary.Ask(d.t.Context(), d.Nodes[0], box, struct{}{}))(d.t)
 		return slices.ContainsFunc(d.Nodes, func(n *intake.Node) bool { return n.Attach(session.ID(), box, fileDiary) == nil })
 	})

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/service/pressure"
@@ -92,7 +91,7 @@ func (r *resident) considerRetiring(now time.Time) {
 	done := m.Finished(now) && r.applicationDone()
 	r.retiring = putOut || done
 	if r.retiring {
-		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams), cuts: m.Streams.Cuts()}
+		r.tomb = r.ending()
 	}
 }
 

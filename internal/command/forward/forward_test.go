@@ -204,6 +204,23 @@ func TestAnEndFailsIfARestartCutAnUploadWhoseConnectionHadEnded(t *testing.T) {
 	}
 }
 
+// Every byte has been read, so the restart cuts only the upload's end.
+func TestAnEndFailsIfARestartCutOnlyTheEndOfAnUpload(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	must.Get(client.Write([]byte("!")))(t)
+	must.Get(served.Read(make([]byte, 1)))(t)
+	must.Succeed(t, served.CloseWrite())
+	must.Get(io.ReadAll(client))(t)
+	s.Stop(0)
+	sendAndClose(t, f, client, nil)
+	s.Start()
+	if f.end(testservice.Patience) == nil {
+		t.Error("it succeeded")
+	}
+}
+
 func TestAnEndThatRunsOutOfTimeWithBytesUnreadFails(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})

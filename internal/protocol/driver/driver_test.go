@@ -22,13 +22,14 @@ func (quietMachine) Cause() session.Cause { return session.Running }
 func (quietMachine) Closing() bool        { return false }
 func (quietMachine) Agreed() bool         { return false }
 
-func (quietEnd) Condition(time.Time) Condition                     { return Condition{} }
-func (quietEnd) BulkRoom() int64                                   { return 1 << 40 }
-func (quietEnd) SpoolFull() bool                                   { return false }
-func (quietEnd) Begin(time.Time)                                   {}
-func (quietEnd) Flush(time.Time) (*session.Batch, time.Time)       { return new(session.Batch), time.Time{} }
-func (quietEnd) Save(*session.Batch, []session.Change, bool) error { return nil }
-func (quietEnd) Stopped(error)                                     {}
+func (quietEnd) Condition(time.Time) Condition               { return Condition{} }
+func (quietEnd) BulkRoom() int64                             { return 1 << 40 }
+func (quietEnd) SpoolFull() bool                             { return false }
+func (quietEnd) Begin(time.Time)                             {}
+func (quietEnd) Box() Box                                    { return Box{} }
+func (quietEnd) Flush(time.Time) (*session.Batch, time.Time) { return new(session.Batch), time.Time{} }
+func (quietEnd) Save(*session.Batch, []Record, bool) error   { return nil }
+func (quietEnd) Stopped(error)                               {}
 
 func TestAFailingHandlerBacksOffAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -68,7 +69,7 @@ type countingEnd struct {
 
 func (e *countingEnd) Stopped(why error) { e.stopped <- why }
 
-func (e *countingEnd) Save(_ *session.Batch, records []session.Change, _ bool) error {
+func (e *countingEnd) Save(_ *session.Batch, records []Record, _ bool) error {
 	e.saved.Add(int64(len(records)))
 	return nil
 }
@@ -121,7 +122,7 @@ type slowEnd struct {
 	outcome chan error
 }
 
-func (e slowEnd) Save(*session.Batch, []session.Change, bool) error { return <-e.outcome }
+func (e slowEnd) Save(*session.Batch, []Record, bool) error { return <-e.outcome }
 
 // A program whose folder has been taken over gets these verdicts too. Only its save can show that.
 func TestAVerdictOnAFolderCountsOnlyOnceItIsSaved(t *testing.T) {

@@ -16,7 +16,7 @@ const maxDeferred = 64 << 10
 type Overlapper interface {
 	// StartSave is the first half of Save, and finish the rest. Unless written is nil, it is closed once the write has
 	// ended, and one more Flush and StartSave may come before finish. That write must fail if this one does.
-	StartSave(batch *session.Batch, records []session.Change, confirm bool) (written <-chan struct{}, finish func() error)
+	StartSave(batch *session.Batch, records []Record, confirm bool) (written <-chan struct{}, finish func() error)
 }
 
 // A write is what one flush has to save.

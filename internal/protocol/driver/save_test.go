@@ -22,9 +22,9 @@ type heldWrite struct {
 	finished bool
 }
 
-func (e *distantEnd) Record(key string) ([]byte, error) { return e.disk[key], nil }
+func (e *distantEnd) Record(at Place) ([]byte, error) { return e.disk[at.Key], nil }
 
-func (e *distantEnd) StartSave(_ *session.Batch, records []session.Change, _ bool) (<-chan struct{}, func() error) {
+func (e *distantEnd) StartSave(_ *session.Batch, records []Record, _ bool) (<-chan struct{}, func() error) {
 	if len(records) == 0 {
 		return nil, func() error { return nil }
 	}

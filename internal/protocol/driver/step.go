@@ -3,7 +3,6 @@ package driver
 import (
 	"cmp"
 	"context"
-	"maps"
 )
 
 // Try runs fn as one step, and does not wait for it to be saved. If fn returns [ErrWait], the
@@ -91,6 +90,7 @@ func (pass Pass) Saved(tx *Tx) error {
 
 // run calls fn, commits what it asked for, and reports whether that has left work for a pass.
 func (tx *Tx) run(fn func(*Tx) error) (work bool, err error) {
+	tx.box = tx.s.end.Box()
 	err = fn(tx)
 	tx.returned = true
 	if err != nil || tx.err != nil {
@@ -114,10 +114,11 @@ func (tx *Tx) commit() {
 	s := tx.s
 	s.pressing = s.pressing || len(tx.ops) > 0 || len(tx.records) > 0 && !tx.deferred
 	s.deferred = s.deferred || tx.deferred
-	if s.unsaved == nil {
-		s.unsaved = tx.records
-	} else {
-		maps.Copy(s.unsaved, tx.records)
+	if s.unsaved == nil && len(tx.records) > 0 {
+		s.unsaved = make(records, len(tx.records))
+	}
+	for key, value := range tx.records {
+		s.unsaved[tx.place(key)] = value
 	}
 	s.unsavedSize += tx.size + tx.beside
 	s.confirm = s.confirm || tx.confirm

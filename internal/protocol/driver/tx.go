@@ -20,7 +20,8 @@ type Tx struct {
 	streams  map[stream.ID]*stream.Status // those that the step has opened or changed
 	opened   [2]int                       // interactive, bulk
 	ops      []func()
-	records  records
+	box      Box
+	records  map[string][]byte // by key, since the box is settled only when the step ends
 	size     int
 	beside   int // what the store counts beyond size
 	onSaved  []func()
@@ -171,6 +172,9 @@ func (tx *Tx) Open(bulk bool) (stream.ID, error) {
 	if err := tx.over(); err != nil {
 		return 0, err
 	}
+	if c := tx.condition(); c.Opening && !c.Early {
+		return 0, errOpening
+	}
 	opened := &tx.opened[class(bulk)]
 	window := [...]int{limits.InteractiveWindow, limits.BulkWindow}[class(bulk)]
 	id, room := tx.s.streams.Next(bulk)
@@ -269,7 +273,7 @@ func (tx *Tx) Peek(id stream.ID, n int) []byte {
 	}
 	held := st.PeekAt(tx.released(st), max(n, 0))
 	if err := tx.s.streams.Err(); err != nil {
-		tx.fail(fmt.Errorf("%w: %w", ErrNotSaved, err))
+		tx.Fail(fmt.Errorf("%w: %w", ErrNotSaved, err))
 		tx.s.Kick() // for a pass to stop the session
 		return nil
 	}

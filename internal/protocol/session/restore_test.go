@@ -64,9 +64,9 @@ func TestAnOldDiskThatLacksAFinishedStreamFails(t *testing.T) {
 	}
 }
 
-// A service that no longer has a session may have agreed to close it, unless it has been restored.
+// A service that no longer has a session has not agreed to close it, whether or not it knows of a restore.
 func TestARestoreThatLacksTheSessionIsNoAgreementToClose(t *testing.T) {
-	for want, restores := range map[Cause]uint32{Closed: 0, Unknown: 1} {
+	for restores := range uint32(2) {
 		w := newWorld(t, 1, lossy()).open()
 		w.Filter = func(bool) bool { return false }
 		w.source.Close()
@@ -77,7 +77,7 @@ func TestARestoreThatLacksTheSessionIsNoAgreementToClose(t *testing.T) {
 		clear(w.ends[stream.Intake].disk)
 		w.run(2 * time.Minute)
 		w.Filter = nil
-		w.require(w.until(eventually, w.source.Finished) && w.source.Cause() == want, "it ended as %q, and not %q", w.source.Cause(), want)
+		w.require(w.until(eventually, w.source.Finished) && w.source.Cause() == Unknown, "it ended as %q", w.source.Cause())
 	}
 }
 

@@ -1,0 +1,15 @@
+# 1045: `wick-connect` exited 0 though a restart had cut its connection
+
+**Found by** the outside test of the clients.
+
+**How it showed.** The server read a reset in place of the upload's end, and `wick-connect` said nothing.
+
+**Cause.** `splice` stopped watching once the client's end was on this side's stream. The cut dropped no bytes, so `End` had none to report.
+
+**Fix.** `splice` waits until the service has acknowledged the end of the stream, and reports a reset that comes first.
+
+**Test.** `TestAnEndFailsIfARestartCutOnlyTheEndOfAnUpload`, which fails without the fix.
+
+**Cost.** A goroutine for one more round trip. The client's socket closes as soon as before.
+
+**Tried, and left.** By reading, two narrower cases remain: `serve` is killed between saving a stream's end and passing it on, or the client has left while the server's half is still open.
