@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each: how it showed, its cause, the mend, its test and its cost. The first digit is its class: 0 an unsteady test, 1 lost data, 2 a wrong answer,
-3 a crash or a hole, 4 a hang, 5 where a source is. When those hundreds were full, 6, 7, 8 and 9 went on from 1, 2, 3 and 4. [The README](../../docs/known-issues.md) lists those that are open.
+3 a crash or a hole, 4 a hang, 5 where a source is. When those hundreds were full, 6, 7, 8 and 9 went on from 1, 2, 3 and 4. Numbers from 1001, and those with a K, have no class. [The README](../../docs/known-issues.md) lists those that are open.
 
 - [001](bug-001-return-refused.md): a return was refused while a stranger had a seat on another node.
 - [002](bug-002-generation-drawn-again.md): a restart that drew an earlier generation swallowed packets.
@@ -381,3 +381,40 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [995](bug-995-lawful-steps-were-refused.md): the fix for 950 refused steps that the store had always taken.
 - [996](bug-996-a-step-of-too-many-records.md): a step of more than some 45,000 small records is refused, though it is under 5 MiB.
 - [997](bug-997-room-came-back-unheard.md): a handler that waited to write over 3.75 MiB might not hear that it could.
+- [1001](bug-1001-a-new-enrolment-key-goes-back.md): a new enrolment key started from an old list.
+- [1002](bug-1002-first-device-overrides-the-team.md): the first device overrode the team that another had settled.
+- [1003](bug-1003-an-ended-team-opened-to-all.md): when a team lost its last member, every editor got its conversations.
+- [1004](bug-1004-a-teams-conversation-could-not-be-handed-over.md): a team's restricted conversation could never be handed over.
+- [1005](bug-1005-leaving-a-team-hid-a-conversation.md): moving an editor out of a team hid their restricted conversations from everyone.
+- [1007](bug-1007-salvaged-could-not-pass-on.md): after a salvage nobody could pass on a restricted or a team's conversation.
+- [1009](bug-1009-teams-that-differ-by-case.md): a tip went to the wrong team if two names differed only by case.
+- [1010](bug-1010-a-cut-off-cell-opened-a-new-team.md): a cell that was cut off showed a new team's tips to all.
+- [1011](bug-1011-one-laptop-has-the-only-key.md): after `remove NAME FILE`, one laptop had the only key to new tips.
+- [1018](bug-1018-first-team-while-the-page-is-open.md): a source was not asked if the first team was made while the page was open.
+- [1019](bug-1019-ended-team-takes-a-second-send.md): after the chosen team ended, a second Send went to the safe alone.
+- [1020](bug-1020-a-teams-tip-was-assigned-to-an-outsider.md): a team's tip could be assigned to someone who could not see it.
+- [1026](bug-1026-an-empty-team-on-offer.md): a new enrolment key left a team with no members on offer.
+- [1030](bug-1030-own-team-is-called-unknown.md): `/to` called the conversation's own team unknown.
+- [1031](bug-1031-backup-destroys-a-lost-cell.md): a backup destroyed the only copy of a lost cell.
+- [1032](bug-1032-seal-stored-makes-a-loss-final.md): `seal-stored` made a mendable loss permanent.
+- [1033](bug-1033-a-deletion-takes-unseen-entries.md): a deletion that names a version destroys what came after it.
+- [1034](bug-1034-a-line-after-an-invisible-mark.md): a line that begins with an invisible mark and a space is dropped.
+- [1035](bug-1035-a-script-that-voids-loses-its-document.md): a script that sends a document and then voids exits 0, and the document never arrives.
+- [1036](bug-1036-cancel-stops-another-document.md): `/cancel` stops the wrong document.
+- [1038](bug-1038-output-that-cannot-be-written.md): a pipe whose output cannot be written exits 0.
+- [1046](bug-1046-lines-after-a-voiding.md): after an unfinished voiding a script's messages are skipped, and it exits 0.
+- [1047](bug-1047-run-this-again-sends-twice.md): following "Run this again" sends everything twice.
+- [1052](bug-1052-quit-does-not-wait-for-replies.md): `/quit` in a pipe does not wait for replies during an upload.
+- [1053](bug-1053-a-note-jumps-into-the-reply.md): during a slow send the cursor jumps from the note to the reply.
+- [1056](bug-1056-a-piped-return-leaves-too-soon.md): a piped return leaves before it acknowledges, so withheld replies come back.
+- [1061](bug-1061-a-history-stays-plain.md): `seal-stored` called a conversation sealed while its history was in the clear.
+- [1063](bug-1063-a-home-path-beside-punctuation.md): a path in the home folder is sent if anything touches its front.
+- [1077](bug-1077-all-that-match-misses-in-silence.md): *All that match* acts on an incomplete list, and reports no miss.
+- [1079](bug-1079-a-fingerprint-does-not-guard-deleting.md): `?fingerprint=` does not guard `PATCH` or `DELETE`.
+- [1081](bug-1081-a-colleagues-note-counts-as-unread.md): a colleague's note or reply counts as unread.
+- [1083](bug-1083-keys-dropped-during-a-send.md): what an editor types during a send is dropped.
+- [1110](bug-1110-enter-on-a-team-locks.md): Enter on a team's button locked the conversation.
+- [1113](bug-1113-one-silent-site-stops-everything.md): with sites named, one site's silent relays stop everything.
+- [1114](bug-1114-probation-never-ends.md): relays that have recovered never leave probation while the listed ones are silent.
+- [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
+- [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
