@@ -48,6 +48,9 @@ func printStored(out io.Writer, stored newsroom.Stored) error {
 	if len(stored.Failed) > 0 {
 		return errors.New("some conversations are not sealed: keep every backup, mend what is named, and run this again")
 	}
+	if stored.LostBundles > 0 {
+		return fmt.Errorf("the folder or bucket lacks %d parts of the audit log, which may have the words of searches: bring them back with `restore --archive-only`, and run this again", stored.LostBundles)
+	}
 	fmt.Fprintln(out, "Make a backup in a new folder. Once that has succeeded, destroy every earlier one: nothing can seal those.")
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 // A newsroom that turns sealing on can seal what it has stored. What the desk itself has of that is the words of
 // searches, and its sketches, which each node overwrites within a minute of sealing.
 
-var forgetWordsMethod = intake.Method[fanout.None, fanout.None]("desk.forget-words/1")
+var forgetWordsMethod = intake.Method[fanout.None, int]("desk.forget-words/2")
 
 var errNotOperator = screens.Refusal(http.StatusForbidden, "This is for the operator: see “lanternpost-desk seal-stored”.")
 
@@ -52,18 +52,22 @@ func (d *Desk) sealStored(v *visit) (stored newsroom.Stored, err error) {
 	if err != nil { // an operator can be told the very cause
 		return stored, screens.Refusal(http.StatusServiceUnavailable, "Not all is sealed: "+err.Error())
 	}
-	_, silent := fanout.Gather(v.ctx, d.cells.Insisting(), d.cells.All(), forgetWordsMethod, fanout.None{}, longestPurge)
+	lost, silent := fanout.Gather(v.ctx, d.cells.Insisting(), d.cells.All(), forgetWordsMethod, fanout.None{}, longestPurge)
 	if len(silent) > 0 {
 		return stored, silent
+	}
+	for _, count := range lost {
+		stored.LostBundles += count
 	}
 	return stored, nil
 }
 
 // forgetWordsHere takes the words of every search out of this cell's log. A line that is folded meanwhile is then in a bundle.
-func (d *Desk) forgetWordsHere(ctx context.Context, _ fanout.None) (fanout.None, error) {
+// It counts the bundles that are lost.
+func (d *Desk) forgetWordsHere(ctx context.Context, _ fanout.None) (lost int, err error) {
 	r := &redactor{Desk: d, expired: auditKey(time.Unix(0, 0)), gone: map[lanternpost.ID]bool{}, wordless: true}
 	if err := d.inBatches(ctx, "", r.redactLines); err != nil {
-		return fanout.None{}, err
+		return 0, err
 	}
 	d.bundler.Lock()
 	defer d.bundler.Unlock()
@@ -73,6 +77,9 @@ func (d *Desk) forgetWordsHere(ctx context.Context, _ fanout.None) (fanout.None,
 		if err == nil {
 			err = d.redactBundle(ctx, b, r)
 		}
+		if d.bundler.unread[b.entry.Key] {
+			lost++
+		}
 	}
-	return fanout.None{}, err
+	return lost, err
 }

@@ -47,6 +47,8 @@ type Stored struct {
 	SafeOnly []lanternpost.ID
 	// Failed says why any are still plain, in whole or in part.
 	Failed map[lanternpost.ID]string
+	// LostBundles counts the audit log's bundles that the archive lacks, and so may keep the words of searches. The desk sets it.
+	LostBundles int
 }
 
 func (s *Stored) add(more Stored) {
