@@ -7,6 +7,7 @@
 **Cause.** `splice` stopped watching once the client's end was on this side's stream. The cut dropped no bytes, so `End` had none to report.
 
 **Fix.** `splice` waits until the service has acknowledged the end of the stream, and reports a reset that comes first.
+The test then still failed once in three under the race detector. By reading, `CutOrphans` spared a stream whose end arrived in the first pass after the restart, though nobody was left to read it. It now spares only one whose end was saved before.
 
 **Test.** `TestAnEndFailsIfARestartCutOnlyTheEndOfAnUpload`, which fails without the fix.
 
