@@ -182,6 +182,8 @@ func (p *Program) Restart(ctx context.Context, codes map[string]string, oldKey s
 			}
 			staying = append(staying, editor)
 		}
+		// The thief may also have promised teams to an account that has no key, which no page would show.
+		maps.DeleteFunc(r.personnel.Absent, func(account string, _ []uint16) bool { return !slices.Contains(accountsOf(staying), account) })
 		teams := map[string][]uint16{}
 		for _, editor := range r.present() {
 			teams[editor.Account] = r.teamsOf(editor.Identity)

@@ -99,8 +99,8 @@ func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversatio
 		return !known
 	})
 	shown.Fingerprint = lanternpost.ID(c.thread.Anchor)
-	shown.TeamNumber = c.thread.Team
-	shown.Team = k.teamName(c.thread.Team)
+	shown.TeamNumber = c.likelyTeam()
+	shown.Team = k.teamName(shown.TeamNumber)
 	shown.Reading = screens.Reading{Audience: c.audience(k), Plain: c.plain(k), Warnings: p.warnings(k, c)}
 	a := c.arrange()
 	moved := false

@@ -96,7 +96,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 // Run follows the network's view and the desks until ctx ends, or the folder cannot be written.
 func (p *Program) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepSaving} {
+	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepSaving, p.closeExposed} {
 		g.Go(func() error { return loop(ctx) })
 	}
 	return g.Wait()

@@ -7,6 +7,8 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/rig"
 )
 
 func (l *laptop) staff(team string, members ...string) {
@@ -94,4 +96,108 @@ func TestATeamsTipIsAssignedOnlyToAMember(t *testing.T) {
 	if page := mara.browse("/c/" + s.ID.String()); strings.Contains(page, `<option value="omar"`) || !strings.Contains(page, `<option value="mara"`) {
 		t.Error("the page does not offer the team's members alone")
 	}
+}
+
+func TestANewcomerSignsNoAudienceBeforeKnowingTheTeam(t *testing.T) {
+	w, mara := sealed(t)
+	lena := mara.hire("lena", true)
+	mara.staff("Courts", "mara")
+	s := w.tip(1, "tip")
+	mara.staff("Courts", "mara", "lena")
+	lena.reads(s, "no_key")
+	lena.call(409, "PATCH", path(s), object{"editors": []string{}})
+	if !strings.Contains(lena.browse("/c/"+s.ID.String()), "Visible to Courts") {
+		t.Error("the page does not say whose conversation it is")
+	}
+
+	// A program that signs one for all editors all the same does not open it.
+	open := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, Messages: []filing.Message{audienceMessage(nil)}}}
+	must.Succeed(t, lena.program.with(s.ID, func(c *conversation) error {
+		open.Seen = c.row.AllSeen()
+		return open.seal(&lena.program.keyring.Load().Trust, lena.program.me, c.thread)
+	}))
+	must.Succeed(t, lena.program.submitAll(lena.context(), open.Submission))
+	mara.hire("kim", true).reads(s, "404")
+}
+
+func TestAMembersProgramClosesWhatTheDesksShowToAll(t *testing.T) {
+	w, mara := sealed(t)
+	kim := mara.hire("kim", true)
+	mara.staff("Courts", "mara")
+	s := w.tip(1, "tip")
+	mara.stop()
+	room := w.Rooms[0]
+	must.Succeed(t, room.HandOver(t.Context(), s.ID, must.Get(room.Look(t.Context(), s.ID))(t).Version(), "kim"))
+	must.Succeed(t, room.Change(t.Context(), s.ID, filing.Change{Editors: &[]string{}}))
+	kim.reads(s, "no_key")
+	mara.start()
+	w.until("true", func() string { return fmt.Sprint(strings.Contains(fmt.Sprint(mara.keys().Notices), s.ID.String())) })
+	kim.reads(s, "404")
+	mara.reads(s, "tip")
+}
+
+func TestARefusedChangeOpensNothing(t *testing.T) {
+	w, mara := sealed(t)
+	omar := mara.hire("omar", true)
+	s := w.tip(0, "tip")
+	mara.restrict(s, "mara")
+	for i := range filing.MaxLabels {
+		mara.call(204, "PATCH", path(s), object{"label": fmt.Sprint("label ", i)})
+	}
+	for _, change := range []object{{"assignee": "omarr"}, {"label": " "}, {"label": "one more"}, {"unlabel": strings.Repeat("x", 65)}, {"read": true, "length": -1}} {
+		change["editors"] = []string{}
+		mara.call(400, "PATCH", path(s), change)
+		omar.call(404, "GET", path(s), nil)
+	}
+	mara.call(204, "PATCH", path(s), object{"editors": []string{}, "assignee": "omar", "label": "Label 1"})
+}
+
+// sharedTip returns a conversation that is restricted to some editors, of whom this one has answered.
+func (l *laptop) sharedTip(editors ...string) *rig.Source {
+	s := l.tip(0, "tip")
+	l.restrict(s, editors...)
+	l.reply(s, "go on")
+	l.hears(s, "go on")
+	return s
+}
+
+func TestMendingOneLostLaptopShutsNoColleagueOut(t *testing.T) {
+	w, mara := sealed(t)
+	lost := mara.hire("omar", true)
+	mara.hire("lena", true)
+	three := lost.sharedTip("mara", "omar", "lena")
+	two := lost.sharedTip("omar", "lena")
+	omar := mara.hire("omar", false)
+	lena := mara.hire("lena", false)
+
+	omar.recover(false)
+	omar.reads(two, "tip", "former go on")
+	if report := omar.recover(true); !strings.Contains(fmt.Sprint(report.Given), "lena KEEPS A PLACE") {
+		t.Errorf("the safe reports %+v", report)
+	}
+	mara.call(200, "GET", path(three), nil)
+	for _, pair := range [][2]*laptop{{mara, omar}, {mara, lena}, {omar, lena}} {
+		w.until(fmt.Sprint(mara.keys().Serial), func() string { return fmt.Sprint(pair[0].keys().Serial) })
+		pair[0].call(204, "POST", "/api/keys/share", object{"name": pair[1].editor, "code": pair[1].keys().Code})
+	}
+	for _, s := range []*rig.Source{two, three} {
+		lena.reads(s, "tip", "former go on")
+		lena.reply(s, "from lena")
+		omar.reply(s, "from omar")
+		w.hears(s, "from lena")
+		w.hears(s, "from omar")
+	}
+}
+
+func TestTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
+	w, mara := sealed(t)
+	s := mara.hire("omar", true).sharedTip("omar")
+	omar := mara.hire("omar", true)
+	w.until("true", func() string { return fmt.Sprint(s.Status(t.Context()).Readers.OnlyRecovery) })
+	w.say(s, "my name")
+	omar.reads(s, "tip", "no_key", "no_key")
+	if report := omar.recover(false); len(report.Withheld) > 0 {
+		t.Fatalf("the safe reports %+v", report)
+	}
+	omar.reads(s, "tip", "former go on", "my name")
 }

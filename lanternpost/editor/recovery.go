@@ -42,6 +42,8 @@ type request struct {
 type requested struct {
 	ID      lanternpost.ID
 	Entries []sealing.Entry
+	// Removed are the accounts that keep no place among its readers.
+	Removed []string `json:",omitempty"`
 }
 
 type answer struct {
@@ -86,11 +88,17 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 	for _, earlier := range store.Personnel {
 		r.Dropped = append(r.Dropped, keysBeyond(k.Personnel, earlier)...)
 	}
+	desk, err := p.desks.List(ctx, screens.ListRequest{})
+	if err != nil {
+		return nil, err
+	}
 	size := 0
 	for row := range p.allRows() {
 		needed := false
+		var removed []string
 		if (row.Doubtful || row.Restricted()) && !row.Spam && size < requestBytes {
 			err = p.with(row.ID, func(c *conversation) error {
+				removed = c.removed(k, desk.Roster)
 				needed = c.needsSafe(k, p.me.Identity())
 				return nil
 			})
@@ -98,7 +106,7 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 		var entries []sealing.Entry
 		if needed && err == nil {
 			entries, err = p.sealedHistory(ctx, row.ID)
-			r.Conversations = append(r.Conversations, requested{row.ID, entries})
+			r.Conversations = append(r.Conversations, requested{row.ID, entries, removed})
 		}
 		if err != nil {
 			return nil, err

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -82,13 +81,14 @@ func (c *conversation) sourceUntold() bool {
 // checkWriter fails if this editor may not write, or what they wrote could reach more than the editors whom the desk shows.
 func (p *Program) checkWriter(k *keyring, c *conversation) error {
 	disputed := p.recallClaim(c)
+	unknown := c.checkReadersKnown(k)
 	switch {
 	case !k.InDate():
 		return errExpired
 	case !c.thread.Admits(&k.Trust, p.me.Identity()):
 		return worded(http.StatusConflict, sealing.ErrNotAdmitted)
-	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
-		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case unknown != nil:
+		return unknown
 	case disputed:
 		return errCopy
 	case c.thread.AudienceMissing():
@@ -97,25 +97,27 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 		return errUnsigned
 	case c.sourceUntold():
 		return errUntold
-	case !c.thread.Fixed && slices.ContainsFunc(c.row.Teams, func(team uint16) bool { return team != 0 }):
-		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write.")
 	}
 	return nil
 }
 
 // restrict signs a change's Editors as the audience. It finds their keys in the signed personnel, and never asks a desk.
+// Keys that are shared cannot be taken back, so it first checks that the desk will take the rest of the change.
 func (p *Program) restrict(ctx context.Context, change screens.Change) error {
+	desk, err := p.desks.List(ctx, screens.ListRequest{})
+	if err != nil {
+		return err
+	}
 	return p.setAudience(ctx, change.Target, change.ShareStored, func(k *keyring, c *conversation) ([]sealing.Person, error) {
 		named, err := p.chosen(k, c, *change.Editors, change.Script)
-		for _, act := range change.Acts {
-			if _, admitted := called(strings.TrimSpace(act.Argument), named); act.Do == "assign" && act.Argument != "" && len(named) > 0 && !admitted {
-				return nil, worded(http.StatusBadRequest, filing.ErrShutOut)
-			}
-		}
 		if err != nil {
 			return nil, err
 		}
 		accounts := accountsOf(named)
+		after := filing.Summary{Teams: []uint16{c.thread.Team}, Editors: accounts, Labels: c.row.Labels}
+		if err := change.Check(after, desk.Roster); err != nil {
+			return nil, worded(http.StatusBadRequest, err)
+		}
 		if change.Seen.IsZero() || change.Seen.Version == c.row.Version() {
 			return named, p.checkSeen(k, c, change, accounts)
 		}
@@ -169,6 +171,9 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 	}
 	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
 		p.recallClaim(c)
+		if err := c.checkReadersKnown(k); err != nil {
+			return b, err
+		}
 		named, err := choose(k, c)
 		b.Target = screens.Target{ID: t.ID, Seen: c.row.AllSeen()}
 		b.Messages = []filing.Message{audienceMessage(named)}

@@ -153,12 +153,12 @@ func (r *recovery) member(team uint16) bool {
 	return r.List.Member(r.editor.Identity.Fingerprint(), team)
 }
 
-// recover answers for one conversation. A desk may have chosen its audience, so the safe names nobody but the editor who
+// recover answers for one conversation. A desk may have chosen its audience, so the safe names no present key but that of the editor who
 // asks, and gives the rest of that audience only what was meant for their whole team.
 func (r *recovery) recover(c requested) {
 	thread := sealing.NewThread(r.me, sealing.Recovery, c.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
 	keys := r.open(thread, c.Entries)
-	named, replaced := renamed(&r.Trust, &thread.State, r.editor)
+	named, replaced := renamed(&r.Trust, &thread.State, r.editor, c.Removed)
 	admitted := thread.Admits(&r.Trust, r.editor.Identity)
 	line := fmt.Sprintf("%s (%s)", search.Nickname(lanternpost.ID(thread.Anchor)), c.ID)
 	theirs := (admitted || replaced) && !thread.AudienceMissing()
@@ -172,17 +172,19 @@ func (r *recovery) recover(c requested) {
 	var messages []filing.Message
 	switch {
 	case theirs && admitted:
-	case theirs && len(named) == 1 && (len(keys.others) == 0 || r.handOver):
-		line += "; the new key takes the place of the old one"
+	case theirs && slices.ContainsFunc(named[1:], func(e sealing.Person) bool { return thread.Admits(&r.Trust, e.Identity) }):
+		line += "; only to read, until a colleague who has it shares the past with them"
+	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0):
+		line += "; the new key takes the place of the old one" + keeping(named[1:])
 		messages = append(messages, audienceMessage(named))
+	case theirs && !r.handOver:
+		line += "; only to read, unless you add --hand-over"
 	case r.handOver:
 		line += "; HANDED OVER to them alone"
 		messages = append(messages, audienceMessage([]sealing.Person{r.editor}))
 		if !r.member(thread.Team) {
 			thread.Team = 0
 		}
-	case theirs && len(named) > 1:
-		line += "; only to read, until a colleague who has it shares the past with them"
 	default:
 		return
 	}
@@ -202,21 +204,35 @@ func (r *recovery) recover(c requested) {
 	r.report.Given = append(r.report.Given, line)
 }
 
+// keeping tells whoever runs the safe of the colleagues who stay named, under keys that they have lost.
+func keeping(colleagues []sealing.Person) (words string) {
+	for _, colleague := range colleagues {
+		words += ", and " + colleague.Name + " KEEPS A PLACE"
+	}
+	return words
+}
+
 // entryKeys are those of a conversation that no team's key in the answer opens, by whom their writers meant them for.
 type entryKeys struct{ team, own, others []sealing.Shared }
 
 // open goes by each entry's signed recipients, since whoever asks could leave out audience entries, or sign one of their own.
 func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (keys entryKeys) {
 	var opened []sealing.Opened
-	var shared []byte                   // what colleagues have shared with this editor
-	serials := map[uint32]bool{0: true} // of the audiences in which the source has counted this editor
+	var shared []byte                      // what colleagues have shared with this editor
+	serials := map[uint32]bool{0: true}    // of the audiences in which the source has counted this editor
+	addressed := map[sealing.Name]uint32{} // the serial of each entry that was sealed to this editor
 	for _, e := range entries {
 		o := thread.Open(&r.Trust, e)
 		switch {
 		case o.Key == sealing.EntryKey{} || e.Kind == sealing.KindAudience:
 		case e.Kind != sealing.KindShare:
 			opened = append(opened, o)
-			serials[o.Serial] = serials[o.Serial] || e.Kind.FromSource() && r.addressed(o)
+			if r.addressed(o) {
+				addressed[o.Name] = o.Serial
+			}
+			// A source names as parents only what it has verified, so it vouches for such a reply's readers as for its own.
+			theirs := func(name sealing.Name) bool { return addressed[name] == o.Serial }
+			serials[o.Serial] = serials[o.Serial] || e.Kind.FromSource() && (theirs(o.Name) || slices.ContainsFunc(o.Parents, theirs))
 		case r.addressed(o):
 			shared = append(shared, o.Text...)
 		}

@@ -60,13 +60,17 @@ func (p *Program) shareConversations(ctx context.Context, editor sealing.Person)
 	if !p.awaitCurrent(ctx) {
 		return errCatchingUp
 	}
+	desk, err := p.desks.List(ctx, screens.ListRequest{})
+	if err != nil {
+		return err
+	}
 	failed := 0
 	var doubted []string
 	for row := range p.allRows() {
 		if row.Unshown == 0 || !row.Admits(editor.Account) {
 			continue
 		}
-		_, err := p.write(ctx, screens.Target{ID: row.ID}, false, func(k *keyring, c *conversation) (batch, error) { return p.draftShare(k, c, editor) })
+		_, err := p.write(ctx, screens.Target{ID: row.ID}, false, func(k *keyring, c *conversation) (batch, error) { return p.draftShare(k, c, editor, desk.Roster) })
 		switch err {
 		case nil, screens.ErrNoPage:
 		case errCopy, errNewReader:
@@ -92,9 +96,9 @@ var errNewReader = errors.New("a share would give an entry to an account that ha
 
 // draftShare gives an editor's new key the place of the old one, and what that could open. It may be empty.
 // No person has looked at this audience, and a desk may have chosen it. So the share goes only to accounts that have had all that is in it.
-func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person) (b batch, err error) {
+func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person, roster screens.Roster) (b batch, err error) {
 	b.Target = screens.Target{ID: c.row.ID, Seen: c.row.AllSeen()}
-	named, replaced := renamed(&k.Trust, &c.thread.State, editor)
+	named, replaced := renamed(&k.Trust, &c.thread.State, editor, c.removed(k, roster))
 	closed := c.closedTo(k, &editor.Identity)
 	if !replaced && (len(closed) == 0 || !c.thread.Admits(&k.Trust, editor.Identity)) {
 		return b, nil
@@ -146,8 +150,9 @@ func (c *conversation) hadBy(k *keyring, editors []sealing.Person) map[sealing.S
 	return had
 }
 
-// renamed returns who is left of an audience, with an editor. It reports whether that named only an earlier key of their account.
-func renamed(t *sealing.Trust, s *sealing.State, editor sealing.Person) (named []sealing.Person, replaced bool) {
+// renamed returns an audience with an editor's key in the place of an earlier key of their account, and whether it named only that.
+// A colleague keeps their place under the key that is named, even a lost one, unless they have left the team or are among the removed.
+func renamed(t *sealing.Trust, s *sealing.State, editor sealing.Person, removed []string) (named []sealing.Person, replaced bool) {
 	named = []sealing.Person{editor}
 	for _, identity := range s.Audience.Named {
 		person, known := t.Personnel.Person(identity.Fingerprint())
@@ -156,7 +161,7 @@ func renamed(t *sealing.Trust, s *sealing.State, editor sealing.Person) (named [
 			return nil, false
 		case person.Account == editor.Account:
 			replaced = true
-		case known && s.Admits(t, identity):
+		case known && inTeam(t, person.Account, s.Team) && !slices.Contains(removed, person.Account):
 			named = append(named, person)
 		}
 	}

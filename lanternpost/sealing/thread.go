@@ -3,6 +3,8 @@ package sealing
 import (
 	"encoding/json"
 	"slices"
+
+	"example.org/wick/lanternpost/internal/readers"
 )
 
 // A Role says whose program a [Thread] is in.
@@ -100,7 +102,11 @@ func (s *State) AudienceMissing() bool { return s.Seen > s.Audience.Serial }
 
 // Admits reports whether an editor is in the audience now.
 func (s *State) Admits(t *Trust, editor Identity) bool {
-	return t.InDate() && t.List.Member(editor.Fingerprint(), s.Team) && (!s.Restricted() || slices.Contains(s.Audience.Named, editor))
+	if !t.InDate() {
+		return false
+	}
+	listed, _ := t.List.Editor(editor.Fingerprint())
+	return readers.Readers[Identity]{Teams: []uint16{s.Team}, EveryMember: !s.Restricted(), Named: s.Audience.Named}.Admits(editor, listed.Teams)
 }
 
 // OnlyRecovery reports that no editor could open what the source wrote now: the list has expired, or the team or

@@ -35,6 +35,9 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	if r.Kind == lanternpost.Audience {
 		s.noteAudience(position, m.Editors)
 	}
+	if r.Kind == lanternpost.Share && !s.Restricted() {
+		s.narrowTo(format.Team(m.Text))
+	}
 	return position, nil
 }
 

@@ -77,7 +77,7 @@ func (s *Step) addTeam(team uint16) {
 	}
 }
 
-// narrowTo keeps to a team a conversation that all editors have. No audience entry lets a team in: see [Step.HandOver].
+// narrowTo keeps to a team a conversation that all editors have. No editor's entry lets a team in: see [Step.HandOver].
 func (s *Step) narrowTo(team uint16) {
 	if team == readers.AllEditors || len(s.Teams) > 0 && !slices.Contains(s.Teams, readers.AllEditors) {
 		return

@@ -1,0 +1,101 @@
+package editor
+
+// A conversation's team is what its source, or the safe, has signed. This file keeps editors and desks to that.
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/base/when"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/editor/internal/folder"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/readers"
+	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/search"
+)
+
+// likelyTeam is the desk's word until an entry has fixed the team. So a page or an export does not take a team's conversation for everyone's.
+func (c *conversation) likelyTeam() uint16 {
+	if c.thread.Fixed || len(c.row.Teams) == 0 {
+		return c.thread.Team
+	}
+	return slices.Max(c.row.Teams)
+}
+
+// checkReadersKnown fails if the entries that say who may read are closed to this program. The thread's team and
+// audience are then only defaults, and nothing may be signed for those.
+func (c *conversation) checkReadersKnown(k *keyring) error {
+	switch {
+	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
+		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case c.likelyTeam() != c.thread.Team:
+		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write, or ask the safe.")
+	case c.audienceClosed(k):
+		return conflict("You cannot open the last change of who may read this conversation. Ask a colleague to share the team's earlier keys before you write, or ask the safe.")
+	}
+	return nil
+}
+
+// audienceClosed reports that an audience entry has a team's key that this program lacks, and that no verified entry follows it.
+func (c *conversation) audienceClosed(k *keyring) bool {
+	for _, it := range slices.Backward(c.items) {
+		switch {
+		case it.Verdict == sealing.Verified:
+			return false
+		case it.Kind == lanternpost.Audience && it.Verdict == sealing.NoKey && len(it.Recipients) == 1 && k.teamKeys[it.Recipients[0]]:
+			return true
+		}
+	}
+	return false
+}
+
+// exposed reports that the desks show a team's conversation to all editors, as they once did after an entry for the wrong team.
+func exposed(row folder.Row) bool {
+	return row.Team != readers.AllEditors && !row.Restricted() && slices.Contains(row.Teams, readers.AllEditors)
+}
+
+// closeExposed has the desks keep such conversations to their teams again, once this run has caught up.
+func (p *Program) closeExposed(ctx context.Context) error {
+	id := rand.Text() // so that trying again files nothing twice
+	closeAll := func(ctx context.Context) error {
+		for row := range p.allRows() {
+			if !exposed(*row) {
+				continue
+			}
+			if err := p.closeToTeam(ctx, row, id); err != nil && err != screens.ErrNoPage {
+				return err
+			}
+		}
+		return nil
+	}
+	for ; ctx.Err() == nil; when.Sleep(ctx, retryAfter) {
+		if p.checkReady(p.keyring.Load()) == nil && p.asEditor(ctx, closeAll) == nil {
+			break
+		}
+	}
+	return nil
+}
+
+// closeToTeam files an empty share. That names the team to the desk, and unlike an audience entry can let nobody in.
+// It passes over a conversation from before sealing, which the editors who had it keep.
+func (p *Program) closeToTeam(ctx context.Context, row *folder.Row, id string) error {
+	t := screens.Target{ID: row.ID}
+	filed, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, _ error) {
+		if exposed(c.listing()) && (k.Converted.IsZero() || c.thread.BeganSealed) && p.checkWriter(k, c) == nil {
+			b.Submission = screens.Submission{Target: t, Messages: []filing.Message{{ID: id, Kind: lanternpost.Share}}}
+		}
+		return b, nil
+	})
+	if err != nil || len(filed) == 0 {
+		return err
+	}
+	text := fmt.Sprintf("The desks showed %s (%s) and its documents to editors outside its team. Tell an administrator.", search.Nickname(row.Named()), row.ID)
+	return p.folder.update(func(s *secrets) {
+		s.News = append(slices.Clip(s.News), news{time.Now().UTC().Truncate(24 * time.Hour), text})
+	})
+}
