@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
@@ -102,4 +103,20 @@ func TestAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
 	version := ada.find(api, `"version":"([^"]+)"`)
 	ada.await("/api/conversations", version, true)
 	ada.want(204, "DELETE", api+"?version="+version, nil)
+}
+
+// To the desk that serves it, a request that waited in a proxy is one that was written earlier, and comes last.
+func TestALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
+	if known.Bug(t, "176", "has undone the assignment") {
+		return
+	}
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	_, api := c.tip(s, "a tip")
+	ada.want(204, "PATCH", ada.asSeen(api), map[string]any{"assignee": "ada"})
+	ada.do("PATCH", api, map[string]any{"assignee": ""})
+	if must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Assignee == "" {
+		t.Error("the late change has undone the assignment")
+	}
 }
