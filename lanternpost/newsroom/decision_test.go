@@ -120,3 +120,25 @@ func TestASpoolForgetsTheKeysOfOldDecisionsButNotWhileItsMemosWait(t *testing.T)
 		return room.Ratchets()[name].Period > old.Period+1000
 	})
 }
+
+func TestAVoidingThatFollowsADeletionOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := startSharing(t, 1, newsroom.Folder(t.TempDir()))
+	sources, restore := tipAndBackUp(t, r, 2)
+	for i, s := range sources {
+		must.Succeed(t, r.Rooms[0].Delete(ctx, s.ID))
+		testnet.Eventually(t, "its session has failed", func() bool { return s.Status(ctx).Err != nil })
+		must.Succeed(t, s.Reconnect(ctx))
+		if toldFirst := i == 0; toldFirst && !errors.Is(s.WaitReady(ctx), lanternpost.ErrUnknown) {
+			t.Fatal("the conversation is still there")
+		}
+		must.Succeed(t, s.Void(ctx))
+	}
+	restore()
+	for i, s := range sources {
+		if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
+			t.Errorf("a return by void codename %d gives %v", i, err)
+		}
+	}
+}

@@ -115,10 +115,25 @@ func (n *Newsroom) turnAway(ctx context.Context, session wick.SessionID, v *conv
 	}
 	var err error
 	unknown.Voided, err = n.isVoidForGood(ctx, v.Known)
+	if err == nil && !unknown.Voided {
+		unknown.Voided, err = n.voidIfAsked(ctx, session, v.Lookup)
+	}
 	if err != nil {
 		return err
 	}
 	return callTurnAway.tell(ctx, n, session, format.Encode(unknown))
+}
+
+// voidIfAsked records the voiding that a return has asked for, for whatever conversation a restore may bring back.
+func (n *Newsroom) voidIfAsked(ctx context.Context, session wick.SessionID, lookup lanternpost.ID) (void bool, err error) {
+	asked, err := n.node.Record(ctx, session, conversation.VoidingKey)
+	if err != nil || asked == nil {
+		return false, err
+	}
+	if n.HasArchive() { // without one, no voiding is recorded outside the spool
+		err = n.recordDecision(ctx, conversation.Decision{Lookup: lookup, Option: format.Void, Time: n.now()})
+	}
+	return err == nil, err
 }
 
 // isVoidForGood reports that a box of this cell has a conversation whose codename is void. Its source would take

@@ -43,6 +43,7 @@ const (
 	editorsKey   = IDTable + "editors"
 	audiencesKey = IDTable + "audiences"
 	askKey       = "own/ask"
+	VoidingKey   = "own/voiding" // is there while a return whose hello has Void waits for its answer
 )
 
 // PackTables are those of the records that conversations share keys for, once they have no session.

@@ -71,7 +71,16 @@ func (v *VisitStep) Finish() (changed bool, err error) {
 	if v.Over() && v.tx.Get(askKey) != nil {
 		v.tx.Delete(askKey)
 	}
+	if !v.Waiting() {
+		v.forgetVoiding()
+	}
 	return changed, dropCancelled(v.tx, v.status)
+}
+
+func (v *VisitStep) forgetVoiding() {
+	if v.tx.Get(VoidingKey) != nil {
+		v.tx.Delete(VoidingKey)
+	}
 }
 
 // Over reports that the session will carry nothing more.
@@ -119,6 +128,9 @@ func (v *VisitStep) greet() error {
 		used += size
 		v.Stage = Returning
 		v.Known = hello.Known
+	}
+	if hello.Void {
+		v.tx.Put(VoidingKey, []byte{1})
 	}
 	v.Begins = !hello.Return
 	v.search = hello.Search

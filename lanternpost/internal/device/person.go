@@ -225,6 +225,15 @@ func (d *Device) Choose(option format.Option, shown format.EntryID) {
 	for _, u := range slices.Concat(d.Uploads, d.Kept) {
 		d.Cancel(u.Position) // each has a copy, or is cancelled already
 	}
+	d.returnToVoid()
+}
+
+// returnToVoid leaves a session that was denied for another, whose hello takes the voiding to the newsroom.
+func (d *Device) returnToVoid() {
+	if d.Stage == Unknown && d.voidsWithoutConversation() && d.Hops < maxHops {
+		d.Hops++
+		d.Leave(d.Next)
+	}
 }
 
 // Reconnect has the session replaced by a return. That never begins a conversation.

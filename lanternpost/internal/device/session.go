@@ -49,6 +49,7 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	d.Gap = nil
 	d.Weight = [kinds]int64{}
 	hello.Return = true
+	hello.Void = d.voidsWithoutConversation()
 	hello.Known = d.Conversation
 	return []format.Frame{hello, d.ask()}
 }

@@ -112,8 +112,13 @@ func (d *Device) Denied() bool { return d.Stage == Unknown || d.Stage == Lapsed 
 // rooted reports that this folder has begun or had a conversation, so its codename is not merely mistyped.
 func (d *Device) rooted() bool { return d.Home != nil || d.Converted }
 
-// Voided reports whether the voiding that this device asked for is certain: the newsroom has said so, or has no such conversation.
+// Voided reports whether the voiding that this device asked for is certain, which only the newsroom can say.
 func (d *Device) Voided() bool {
 	void := d.Choices[format.Void]
-	return void.Lasting || void.Wanted && d.Stage == Unknown && d.rooted()
+	return void.Lasting || void.Wanted && d.Stage == Unknown && d.Denial.Voided
+}
+
+// voidsWithoutConversation reports that a voiding is still owed to a newsroom which has denied the conversation.
+func (d *Device) voidsWithoutConversation() bool {
+	return d.Choices[format.Void].Wanted && d.rooted() && d.Denial != nil && !d.Denial.Voided
 }

@@ -226,4 +226,5 @@ func (d *Device) deny(at Place, u format.Unknown) {
 	d.Uploads = nil
 	d.Cancels = nil
 	d.Choices[format.NoHistory] = Choice{Wanted: d.Choices[format.NoHistory].Wanted}
+	d.returnToVoid()
 }

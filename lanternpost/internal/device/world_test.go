@@ -154,7 +154,7 @@ func (w *world) serve(s *session) {
 	case !v.Waiting():
 	case w.pointer == wick.SessionID{}:
 		h, _ := conversation.DecodeHead(w.boxes[v.Known][conversation.HeadKey])
-		v.TurnAway(format.Encode(format.Unknown{Restored: w.restored, Voided: h.Void}))
+		v.TurnAway(format.Encode(format.Unknown{Restored: w.restored, Voided: h.Void || (deskTx{s, records}).Get(conversation.VoidingKey) != nil}))
 	case held != nil && !held.failed:
 		behind = held.id
 		admitted = v.Answered(behind)

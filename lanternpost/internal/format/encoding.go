@@ -136,7 +136,7 @@ func (r *reader) frame(kind byte) Frame {
 }
 
 func (h Hello) appendBody(b []byte) []byte {
-	b = append(b, cmp.Or(h.Version, Version), bit(h.Return)|bit(h.Search)<<1)
+	b = append(b, cmp.Or(h.Version, Version), bit(h.Return)|bit(h.Search || h.Void)<<1)
 	b = order.AppendUint16(append(b, h.Proof[:]...), h.Revocations)
 	return append(b, h.Known[:]...)
 }
@@ -150,8 +150,8 @@ func (r *reader) hello() Hello {
 		return h
 	}
 	purpose := r.byte()
-	r.require(purpose <= 2)
-	return Hello{h.Version, purpose == 1, purpose == 2, Proof(r.take(len(Proof{}))), r.uint16(), [16]byte(r.take(16))}
+	r.require(purpose <= 3)
+	return Hello{h.Version, purpose&1 == 1, purpose == 2, purpose == 3, Proof(r.take(len(Proof{}))), r.uint16(), [16]byte(r.take(16))}
 }
 
 func appendEntry(b []byte, e Entry) []byte {

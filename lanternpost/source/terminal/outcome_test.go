@@ -1,20 +1,24 @@
 package terminal
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
 )
 
 func (s script) give(lines ...string) (output string, err error) {
@@ -164,5 +168,25 @@ func TestAPipedReturnStaysUntilItsRepliesAreAcknowledged(t *testing.T) {
 		if err != nil || strings.Contains(output, "stay away") != shown {
 			t.Fatalf("it ended with %v, after:\n%s", err, output)
 		}
+	}
+}
+
+func TestAScriptDoesNotVoidUnlessItHasFetchedTheReplies(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.r.Stop(0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := Run(ctx, s.client, strings.NewReader(s.codename+"\n/void\nyes\n"), io.Discard, Options{patience: time.Second})
+	if err != source.ErrNotFetched {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAScriptsEmptyLineIsNoAnswer(t *testing.T) {
+	screen, _, _ := newScreen(strings.NewReader("\nyes\n"), io.Discard)
+	script := &terminal{screen: screen, Language: words.English}
+	if _, err := script.confirm(t.Context(), "Send it?"); err != errNoAnswer {
+		t.Errorf("it gave %v", err)
 	}
 }

@@ -55,12 +55,19 @@ func (t *terminal) await(ctx context.Context, s *shown, done func(view *source.V
 }
 
 // catchUp is for a pipe, whose commands come before it can have seen how things stand. It waits until the replies
-// that were waiting are shown, or the session turns out to be over, or patience runs out. It returns the view then.
+// that were waiting are shown, or the session turns out to be over, and returns the view then. If its patience runs
+// out first, it also gives [source.ErrNotFetched].
 func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) {
 	began := time.Now()
-	return t.await(ctx, s, func(view *source.View, fetched bool) bool {
-		return fetched || view.Connection.Tone == source.Bad || time.Since(began) > t.patience
+	heard := false
+	view, err := t.await(ctx, s, func(view *source.View, fetched bool) bool {
+		heard = fetched || view.Connection.Tone == source.Bad
+		return heard || time.Since(began) > t.patience
 	})
+	if err == nil && !heard {
+		err = source.ErrNotFetched
+	}
+	return view, err
 }
 
 func uploading(item source.Item) bool { return item.Cancellable && item.Pending }
@@ -85,6 +92,9 @@ func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, ty
 	}
 	if err == nil && (command == "/reconnect" || command == "/resend" || command == "/void") {
 		view, err = t.catchUp(ctx, s)
+	}
+	if err == source.ErrNotFetched && command != "/void" {
+		err = nil // only a voiding would lose them
 	}
 	if err == nil && (command != "/reconnect" || view.Connection.Tone == source.Bad) {
 		err = t.obey(ctx, s, view, typed)

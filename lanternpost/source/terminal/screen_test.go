@@ -89,7 +89,7 @@ func TestVoidingWarnsOfWhatHasNotArrived(t *testing.T) {
 }
 
 func TestAMessageIsNotTakenForAnAnswerInSilence(t *testing.T) {
-	for typed, want := range map[string]error{"the tip\n": errNoAnswer, "No\n": nil, "\n": nil} {
+	for typed, want := range map[string]error{"the tip\n": errNoAnswer, "No\n": nil, "\n": errNoAnswer} {
 		s, _, _ := newScreen(strings.NewReader(typed), io.Discard)
 		talk := &terminal{screen: s, Language: words.English}
 		if yes, err := talk.confirm(t.Context(), "Send it?"); yes || err != want {
