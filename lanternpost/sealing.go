@@ -56,12 +56,9 @@ func readersOf(d *device.Device, trust *sealing.Trust) *Readers {
 	if trust == nil {
 		return nil
 	}
-	var thread sealing.State
-	if d.Sealing != nil { // it is not, before the first step
-		thread = d.Sealing.Thread
-	}
+	thread, asks := d.NextReaders(trust)
 	r := &Readers{Team: Team{Number: thread.Team}, Fixed: thread.Fixed, Missing: thread.AudienceMissing()}
-	r.Undecided = d.AsksForTeam(trust)
+	r.Undecided = asks
 	r.HandedOver = thread.Audience.HandedOver
 	thread.Fixed = true // as the next message will make it
 	r.Restricted = thread.Restricted()

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/sealing"
 	"example.org/wick/lanternpost/words"
@@ -54,6 +55,10 @@ func (c *Client) ChooseTeam(ctx context.Context, number uint16) error {
 	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
+	}
+	// A script may name its team before it has reconnected.
+	if err := o.beginAgain(ctx); err != nil && err != wick.ErrEnded {
+		return err
 	}
 	return o.conversation.ChooseTeam(ctx, number)
 }

@@ -262,6 +262,7 @@ type Census struct {
 	Asked  int `json:",omitempty"`
 	Listed Set `json:",omitempty"` // in the history
 	Stated Set `json:",omitempty"` // by a state
+	Back   Set `json:",omitempty"` // listed, and absent until then
 	// Spanned is how many IDs its states have named.
 	Spanned int `json:",omitempty"`
 	// Restored says that it has told of a restore which is new to this device.

@@ -45,8 +45,10 @@ func (d *Device) reconsiderFrom(position int) {
 	}
 }
 
-// MayOpen is false while a return may be filling a gap, since an entry's place bears on its verdict.
-func (d *Device) MayOpen() bool { return d.Sealing != nil && !(d.Stage == Returning && d.Holed) }
+// MayOpen is false while a return may be filling a gap, or bringing another conversation than this device had. Either bears on verdicts.
+func (d *Device) MayOpen() bool {
+	return d.Sealing != nil && !(d.Stage == Returning && (d.Holed || d.Conversation != ConversationID{}))
+}
 
 // OpeningHistory reports that some of what the last return brought has yet to be opened.
 func (d *Device) OpeningHistory() bool {
@@ -58,7 +60,7 @@ func (d *Device) NextBatch(end int) *Batch {
 	b := &Batch{from: d.Sealing.Next, to: d.Sealing.Next}
 	for ; b.to < min(end, b.from+maxPassed) && len(b.frames) < maxBatch; b.to++ {
 		e := d.Entry(b.to)
-		if !e.Unopened && e.Verdict.Good() {
+		if !e.Unopened && (e.Verdict.Good() || d.bygone(b.to)) {
 			continue
 		}
 		frame := format.Entry{ID: e.ID, Kind: e.Kind, Format: e.Format, Refers: e.Refers, Body: bytes.Clone(d.body(b.to))}
@@ -96,27 +98,38 @@ func (d *Device) Judge(b *Batch, thread *sealing.Thread, trust *sealing.Trust) (
 	d.advance(b.to)
 	for i, position := range b.positions {
 		e := d.Entry(position)
-		th := thread.With(d.Sealing.Thread)
-		th.SourceSeals = d.followsSealed(position, d.Sealing.FirstMessage)
-		th.EditorsSeal = d.followsSealed(position, d.Sealing.FirstReply)
-		if d.Undecided && e.Own() {
-			th.Fixed = false
-		}
-		opened := th.Take(trust, b.letters[i])
-		bySource := e.Own() && opened.Verdict == sealing.Verified
-		bySafe := opened.Applied && opened.Signer == trust.Recovery
-		if bySource || bySafe && d.Undecided {
-			d.learnTeam(th.Team)
-		}
-		th.Fixed = th.Fixed || d.Sealing.Thread.Fixed
-		th.Heads = d.Sealing.Thread.Heads // the device knows better what the newsroom has
-		d.Sealing.Thread = th.State
+		opened := d.take(e, b.letters[i], thread, trust)
 		d.keep(&e, opened)
 		if e.Kind == format.Reply && e.Verdict.Good() {
 			replies = append(replies, e)
 		}
 	}
 	return replies
+}
+
+// take judges an entry's letter, and keeps what that says of the conversation.
+func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, trust *sealing.Trust) sealing.Opened {
+	s := d.Sealing
+	th := thread.With(s.Thread)
+	th.SourceSeals = d.followsSealed(e.Position, s.FirstMessage)
+	th.EditorsSeal = d.followsSealed(e.Position, s.FirstReply)
+	if d.Undecided && e.Own() {
+		th.Fixed = false
+	}
+	opened := th.Take(trust, letter)
+	if d.bygone(e.Position) {
+		s.Thread.BeganSealed = th.BeganSealed
+		return opened
+	}
+	bySource := e.Own() && opened.Verdict == sealing.Verified
+	bySafe := opened.Applied && opened.Signer == trust.Recovery
+	if bySource || bySafe && d.Undecided {
+		d.learnTeam(th.Team)
+	}
+	th.Fixed = th.Fixed || s.Thread.Fixed
+	th.Heads = s.Thread.Heads // the device knows better what the newsroom has
+	s.Thread = th.State
+	return opened
 }
 
 // followsSealed reports whether an entry is shown after the first that was verified, if there is one.

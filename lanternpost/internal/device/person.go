@@ -267,6 +267,7 @@ func (d *Device) BeginAgain() error {
 	d.Weight = [kinds]int64{}
 	d.Spans = 0
 	d.LastID = 0
+	d.Sealing.forgetReaders()
 	d.retrace()
 	d.Hops = 0
 	d.Leave(Route{Cell: &d.Home.Cell})

@@ -91,12 +91,16 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 	case known:
 		d.noteRepeat(&e)
 		d.revive(&e, f)
+		d.reopenAudience(&e, f)
 		d.recognise(e, f)
 	default:
 		e = d.adopt(m, f)
 	}
 	if d.Stage == Returning {
 		d.Census.Listed.add(e.Position)
+	}
+	if d.Stage == Returning && d.Absent.Has(e.Position) {
+		d.Census.Back.add(e.Position)
 	}
 	d.Absent.remove(e.Position)
 	return nil

@@ -31,7 +31,6 @@ type office struct {
 	editors []*sealing.Thread
 	letters map[string]sealing.Letter // by body
 	replies map[format.EntryID]string
-	carried uint32 // the greatest serial of an audience that a device has kept from a conversation which is gone
 }
 
 // The same stories as without sealing hold, and an honest newsroom raises no alarm at either end.
@@ -81,9 +80,6 @@ func (p *phone) dress(d *device.Device) {
 	}
 	d.Believe(device.Keys{Digest: uint64(len(o.teams))}, o.trust, sourceKeys.Identity().Fingerprint())
 	d.MaySeal(p.thread)
-	if d.Held > 0 {
-		o.carried = max(o.carried, d.Sealing.Thread.Audience.Serial)
-	}
 	if !d.MayOpen() || o.rand.IntN(2) == 0 {
 		return
 	}
@@ -97,8 +93,7 @@ func (p *phone) dress(d *device.Device) {
 
 func (w *world) requireNoAlarm(d *device.Device) {
 	explained := w.era > 1 || d.Withheld() || d.Returning()
-	carried := d.Sealing.Thread.Seen <= w.office.carried // that audience is truly missing from the new conversation
-	w.require(explained || carried || !d.Sealing.Thread.AudienceMissing(), "a source is told of a missing audience")
+	w.require(explained || !d.Sealing.Thread.AudienceMissing(), "a source is told of a missing audience")
 	var placed []sealing.Placed
 	for _, position := range d.Order() {
 		e := d.Entry(position)

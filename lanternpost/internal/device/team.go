@@ -104,14 +104,70 @@ func (d *Device) settled() bool {
 // nothing goes until they have named it.
 func (d *Device) learnTeam(team uint16) {
 	s := d.Sealing
-	if meant := d.Team(); meant != 0 && meant != team {
+	switch meant := d.Team(); {
+	case meant != 0 && meant != team:
 		s.MustChoose = true
 		d.holdBack()
+	case !s.Thread.Fixed:
+		s.MustChoose = false
 	}
 	d.setTeam(team)
 	s.Thread.Fixed = true
 	s.Chosen = true
 	d.Undecided = false
+}
+
+// forgetReaders is for a conversation that another has replaced. Whoever wrote to a team is asked again.
+func (s *Sealing) forgetReaders() {
+	if s == nil {
+		return
+	}
+	s.Thread.Fixed = false
+	s.Thread.Audience = sealing.Audience{}
+	s.Thread.Seen = 0
+	s.Chosen = false
+	s.MustChoose = s.Thread.Team != 0
+}
+
+// bygone reports that an entry is of a conversation that the newsroom no longer has, and so says nothing of who reads now.
+func (d *Device) bygone(position int) bool { return position < d.Held && d.Absent.Has(position) }
+
+// sharesHistory reports that a return has listed an entry of the conversation that this device was last in.
+func (d *Device) sharesHistory() bool {
+	for position := range d.Entries {
+		if d.Census.found(position) && !d.Absent.Has(position) && !d.Census.Back.Has(position) && d.Entry(position).Name != (sealing.Name{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// reopenAudience has an audience entry judged again, if a restore has brought its conversation back.
+func (d *Device) reopenAudience(e *Entry, f format.Entry) {
+	s := d.Sealing
+	if s == nil || e.Kind != format.Audience || e.Unopened || !d.bygone(e.Position) {
+		return
+	}
+	e.Unopened = true
+	d.Unopened++
+	d.put(*e)
+	d.records.Put(keyAt(bodyPrefix, e.Position), f.Body)
+	d.reconsiderFrom(e.Position)
+	s.Next = min(s.Next, e.Position)
+	s.Reached = min(s.Reached, e.Position)
+}
+
+// NextReaders returns the thread by which the next entry would be sealed, and whether the person must name the team first.
+// If the newsroom has denied the conversation, that entry begins another.
+func (d *Device) NextReaders(trust *sealing.Trust) (thread sealing.State, asks bool) {
+	if d.Sealing == nil { // before the first step
+		return thread, false
+	}
+	s := *d.Sealing
+	if d.Denied() {
+		s.forgetReaders()
+	}
+	return s.Thread, s.MustChoose || d.AsksForTeam(trust)
 }
 
 // KnowDocumentKeys takes the masthead's keys for the documents of those teams that have their own.

@@ -6,6 +6,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // writtenTo returns another device's first message.
@@ -121,4 +122,64 @@ func TestAFolderThatOverrodeTheHistoryAsksOnce(t *testing.T) {
 	must.Succeed(t, k.ChooseTeam(5))
 	k.say("later")
 	k.sendsTo(5)
+}
+
+// audience returns ana's next change of who reads.
+func (k *sealedTale) audience(named ...sealing.Identity) format.Entry {
+	th := sealing.NewThread(ana, sealing.Editor, [16]byte{}, nil).With(k.state)
+	sealed := must.Get(th.Seal(k.theirs, format.Entry{ID: format.NewEntryID(), Kind: format.Audience, Body: sealing.AudienceText(named)}))(k.t)[0]
+	th.Take(k.theirs, sealed.Letter)
+	k.state = th.State
+	return sealed.Entry
+}
+
+func (k *sealedTale) isRestricted(want bool) {
+	k.t.Helper()
+	for batch := k.NextBatch(k.Entries); batch != nil; batch = k.NextBatch(k.Entries) {
+		batch.Unseal(k.thread, k.trust.Address, func() {})
+		k.Judge(batch, k.thread, k.trust)
+	}
+	if thread, _ := k.NextReaders(k.trust); thread.Restricted() != want {
+		k.t.Errorf("its readers are %+v", thread)
+	}
+}
+
+func TestARestrictionGoesAndComesBackWithItsConversation(t *testing.T) {
+	another := format.Welcome{Conversation: [16]byte{99}}
+	for _, here := range []bool{true, false} {
+		k := begun(t)
+		restriction := k.audience(ana.Identity())
+		k.hear(restriction)
+		k.isRestricted(true)
+		if here {
+			k.comeBack(format.Unknown{})
+			k.isRestricted(false)
+			must.Succeed(t, k.BeginAgain())
+			k.Greet(format.Hello{}, Place{})
+			k.hear(another)
+		} else {
+			k.comeBack(another)
+		}
+		k.isRestricted(false)
+		k.comeBack(restriction, welcome)
+		if k.MayWrite() {
+			t.Error("it may write before it has opened the restriction again")
+		}
+		k.isRestricted(true)
+		k.comeBack(restriction, another)
+		k.isRestricted(true)
+	}
+}
+
+func TestWhoeverWroteToATeamIsAskedOnBeginningAgain(t *testing.T) {
+	k := begun(t)
+	must.Succeed(t, k.ChooseTeam(5))
+	k.say("first")
+	k.comeBack(format.Unknown{})
+	must.Succeed(t, k.BeginAgain())
+	k.Greet(format.Hello{}, Place{})
+	k.refuses(ErrChooseTeam)
+	must.Succeed(t, k.ChooseTeam(0))
+	k.say("second")
+	k.sendsTo(0)
 }

@@ -17,6 +17,9 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		if changed || !known && d.Early {
 			d.Held = d.Entries
 		}
+		if changed && !d.sharesHistory() {
+			d.Sealing.forgetReaders()
+		}
 		d.judge(w.Withheld, changed)
 		d.noteReplacements()
 		d.sayAgain(m, expected)
