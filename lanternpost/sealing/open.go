@@ -31,6 +31,9 @@ type Opened struct {
 // A Letter is an entry that has been through the cryptography, and has yet to be judged by [Thread.Take].
 type Letter struct {
 	contents
+	// AfterGap is set by a source whose newsroom may no longer have had the audience entries before this one.
+	AfterGap bool
+
 	kind   Kind
 	format BodyFormat
 	origin origin

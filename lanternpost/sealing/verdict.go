@@ -165,9 +165,21 @@ func (th *Thread) nextSerial() uint32 {
 	return uint32(min(next, math.MaxUint32))
 }
 
+// maxStep is how far an editor's entry may raise the serial. After a gap the safe must still be able to step past it,
+// unless the program has seen no audience, since the gap may then hide the safe's own steps.
+func (s *State) maxStep(l *Letter) uint32 {
+	switch {
+	case !l.AfterGap:
+		return editorStep
+	case s.Audience.Serial > 0:
+		return recoveryStep - 1
+	}
+	return math.MaxUint32 / 2
+}
+
 func (s *State) setAudience(t *Trust, l *Letter) (applied bool) {
 	recovery := l.Signer == t.Recovery
-	if l.Serial <= s.Audience.Serial || !recovery && l.Serial-s.Audience.Serial > editorStep {
+	if l.Serial <= s.Audience.Serial || !recovery && l.Serial-s.Audience.Serial > s.maxStep(l) {
 		return false
 	}
 	named := parseAudience(l.Text)

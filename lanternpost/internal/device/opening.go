@@ -116,6 +116,7 @@ func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, tr
 	if d.Undecided && e.Own() {
 		th.Fixed = false
 	}
+	letter.AfterGap = e.Kind == format.Audience && d.Holed && d.audiencesFrom(e.Position) == format.KeptAudiences
 	opened := th.Take(trust, letter)
 	if d.bygone(e.Position) {
 		s.Thread.BeganSealed = th.BeganSealed
@@ -130,6 +131,16 @@ func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, tr
 	th.Heads = s.Thread.Heads // the device knows better what the newsroom has
 	s.Thread = th.State
 	return opened
+}
+
+// audiencesFrom counts the audience entries from a position on, up to as many as a newsroom keeps.
+func (d *Device) audiencesFrom(position int) (n int) {
+	for ; position < d.Entries && n < format.KeptAudiences; position++ {
+		if d.Entry(position).Kind == format.Audience {
+			n++
+		}
+	}
+	return n
 }
 
 // followsSealed reports whether an entry is shown after the first that was verified, if there is one.

@@ -183,3 +183,17 @@ func TestWhoeverWroteToATeamIsAskedOnBeginningAgain(t *testing.T) {
 	k.say("second")
 	k.sendsTo(0)
 }
+
+func TestAReturnFollowsTheAudiencesThatTheNewsroomHasKept(t *testing.T) {
+	withheld := welcome
+	withheld.Withheld = true
+	for _, kept := range []int{format.KeptAudiences, 1} {
+		k := newSealed(t, Route{Return: true})
+		k.state.Audience.Serial = 1000
+		for range kept {
+			k.hear(k.audience(ana.Identity()))
+		}
+		k.hear(withheld)
+		k.isRestricted(kept == format.KeptAudiences) // with fewer, none was dropped, and an editor has leapt ahead
+	}
+}
