@@ -50,6 +50,9 @@ func Sealing(m lanternpost.Masthead) *words.Phrase {
 	return words.New("This newsroom does not seal documents. Editors read your messages and documents on its servers, and so could whoever seizes one.")
 }
 
+// ToldSealed says whether the source has been told that documents are sealed. While that is so, [Client.Upload] sends none that is not.
+func (c *Client) ToldSealed(sealed bool) { c.mustSeal.Store(sealed) }
+
 // ChooseTeam takes one of [Readers.Choices].
 func (c *Client) ChooseTeam(ctx context.Context, number uint16) error {
 	o := c.unlocked()

@@ -106,3 +106,18 @@ func TestATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
 	v.press("send", "team", "0", "text", "a tip")
 	v.awaitInThread("Saved by the newsroom")
 }
+
+func TestADocumentThatWasReviewedAsSealedNeverGoesUnsealed(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	r.Seal()
+	v := visit(t, r, t.TempDir(), "")
+	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
+	review := v.choose("", "a.txt")
+	v.want(review, "Documents are sealed", `name="sealed"`)
+	r.SignMasthead(lanternpost.Masthead{Name: "The Daily Example"})
+	testnet.Eventually(t, "the masthead has come", func() bool { return !strings.Contains(v.settle(""), `name="sealed"`) })
+	v.want(v.press("document", "document", documentOn(review), "name", "a.txt", "sealed", "yes"), "has stopped sealing", "Check this document")
+	v.press("document", "document", documentOn(review), "name", "a.txt")
+	v.awaitInThread("Received in full")
+}

@@ -5,8 +5,22 @@ import (
 	"fmt"
 	"strings"
 
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 )
+
+// tellSealing says what the newsroom's servers can read, whenever that has changed. A script gave its yes
+// before it could be told, so nothing goes unsealed in a run that has once said otherwise.
+func (t *terminal) tellSealing(s *shown, m lanternpost.Masthead) {
+	said := source.Sealing(m).In(t.Language)
+	if said != s.sealing {
+		s.sealing = said
+		t.say(said)
+	}
+	if m.Seals() || t.console != nil {
+		t.client.ToldSealed(m.Seals())
+	}
+}
 
 // tellReaders says who will read, whenever that has changed.
 func (t *terminal) tellReaders(s *shown, r source.Readers) {

@@ -1,6 +1,8 @@
 package terminal
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -45,4 +47,21 @@ func TestChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
 	second.say("/show")
 	second.expect("│ thank you")
 	must.Succeed(t, second.end())
+}
+
+func TestAScriptThatWasToldOfSealingSendsNothingUnsealed(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	r.Seal()
+	document := filepath.Join(t.TempDir(), "minutes.txt")
+	must.Succeed(t, os.WriteFile(document, []byte("the minutes"), 0o600))
+	v := begin(t, r, t.TempDir())
+	v.noteCodename()
+	v.expect("Connected to the newsroom")
+	r.SignMasthead(lanternpost.Masthead{Name: "The Daily Example"})
+	v.expect("does not seal documents")
+	v.say("/send "+document, "yes")
+	if err := v.end(); err != lanternpost.ErrNotSealed {
+		t.Errorf("it ends with %v", err)
+	}
 }
