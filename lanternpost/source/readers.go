@@ -110,7 +110,7 @@ func describeReaders(l *words.Language, r *lanternpost.Readers) (said Readers) {
 			said.Teams = append(said.Teams, Choice(team))
 		}
 	}
-	if r.Undecided && r.Fixed && r.Team.Number != 0 && !slices.Contains(r.Teams, r.Team) {
+	if r.Undecided && r.Team.Number != 0 && !slices.Contains(r.Teams, r.Team) {
 		said.Teams = append(said.Teams, Choice{r.Team.Number, l.Say("A team or journalist that is no longer offered")})
 	}
 	if r.Undecided || ended || !r.Fixed && len(r.Teams) > 1 {

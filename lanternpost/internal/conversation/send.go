@@ -10,6 +10,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/readers"
 )
 
 const (
@@ -133,6 +134,9 @@ func (s *Step) welcome() {
 	if !s.Restored.IsZero() {
 		frames = format.Encode(s.restoredFrame())
 	}
+	if s.tellsTeams() {
+		frames = format.Append(frames, format.Teams(s.Teams))
+	}
 	welcome := format.Welcome{Conversation: s.ID, Withheld: s.NoHistory}
 	if !s.NoHistory {
 		welcome.Messages = uint32(s.Count[lanternpost.FromSource])
@@ -143,6 +147,16 @@ func (s *Step) welcome() {
 		s.Welcome = end
 		s.dirty = true
 	}
+}
+
+// tellsTeams is false for a conversation that every editor has. No answer could widen that, and whoever has the codename
+// need not learn that its source has written.
+func (s *Step) tellsTeams() bool {
+	stored := s.tx.Get(askKey)
+	_, size, _ := format.Decode(stored)
+	understands := size < len(stored) && stored[size] >= format.TeamsVersion
+	everyEditor := slices.Equal(s.Teams, []uint16{readers.AllEditors}) && !s.Restricted()
+	return understands && len(s.Teams) > 0 && !everyEditor
 }
 
 func (h *Head) restoredFrame() format.Restored { return format.Restored{Era: h.Era, Day: h.Restored} }

@@ -113,7 +113,7 @@ func (v *VisitStep) greet() error {
 	switch {
 	case frame == nil:
 		return err
-	case ok && hello.Version < format.Version:
+	case ok && hello.Version < format.Oldest:
 		v.tx.Write(v.Chat, format.Encode(format.Probe{})) // any frame that it does not know has it say that it is too old
 		v.abort(reasonOutdated)
 		return nil
@@ -121,7 +121,7 @@ func (v *VisitStep) greet() error {
 		return format.ErrMalformed
 	}
 	if hello.Return {
-		size, err := v.keepAsk(arrived[used:])
+		size, err := v.keepAsk(arrived[used:], hello.Version)
 		if size == 0 {
 			return err
 		}
@@ -138,15 +138,15 @@ func (v *VisitStep) greet() error {
 	return v.tx.Release(v.Chat, used)
 }
 
-// keepAsk saves the Ask at the start of some bytes, and returns its size, or zero if it is not all there.
-func (v *VisitStep) keepAsk(arrived []byte) (size int, err error) {
+// keepAsk saves the Ask at the start of some bytes, with the source's version after it. It returns the Ask's size, or zero if it is not all there.
+func (v *VisitStep) keepAsk(arrived []byte, version uint8) (size int, err error) {
 	frame, size, err := format.Decode(arrived)
-	ask, ok := frame.(format.Ask)
+	_, ok := frame.(format.Ask)
 	if frame != nil && !ok {
 		return 0, format.ErrMalformed
 	}
-	if len(ask) > 0 {
-		v.tx.Put(askKey, arrived[:size])
+	if ok {
+		v.tx.Put(askKey, append(slices.Clone(arrived[:size]), version))
 	}
 	return size, err
 }

@@ -113,6 +113,8 @@ type Head struct {
 	Unopened int `json:",omitempty"`
 	// Undecided says that another device may have fixed the team, and that no history has shown this one whether it has.
 	Undecided bool `json:",omitempty"`
+	// Teams are those that had the conversation at the last return, by the newsroom's word.
+	Teams format.Teams `json:",omitempty"`
 }
 
 // Sealing is where a device stands with a newsroom that seals.

@@ -45,6 +45,11 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 			d.Gap = &f
 			return nil
 		}
+	case format.Teams:
+		if returning {
+			d.Teams = f
+			return nil
+		}
 	case format.Restored:
 		if d.Restore == nil || d.Restore.Era != f.Era {
 			d.Restore = &Restore{f, d.Entries}

@@ -30,6 +30,8 @@ func (d *Device) ChooseTeam(team uint16) error {
 		return ErrReturning
 	case !d.offers(team):
 		return ErrNoSuchTeam
+	case d.ruledOut(team):
+		return ErrTeamFixed
 	case s == nil:
 		d.Undecided = false
 		return nil
@@ -40,8 +42,18 @@ func (d *Device) ChooseTeam(team uint16) error {
 	return nil
 }
 
+// offers reports whether a team is in the list, or else has this conversation already.
 func (d *Device) offers(team uint16) bool {
-	return team == 0 || slices.ContainsFunc(d.trust.Teams(), func(t sealing.Team) bool { return t.Number == team })
+	return listed(d.trust, team) || slices.Contains(d.Teams, team)
+}
+
+func listed(trust *sealing.Trust, team uint16) bool {
+	return team == 0 || slices.ContainsFunc(trust.Teams(), func(t sealing.Team) bool { return t.Number == team })
+}
+
+// ruledOut reports the newsroom's word that the conversation is another team's.
+func (d *Device) ruledOut(team uint16) bool {
+	return len(d.Teams) > 0 && !slices.Contains(d.Teams, team)
 }
 
 // Team returns who is to read.
@@ -58,7 +70,7 @@ func (d *Device) AsksForTeam(trust *sealing.Trust) bool {
 	switch {
 	case s == nil:
 		return false
-	case s.MustChoose:
+	case s.MustChoose, d.Undecided && d.ruledOut(s.Thread.Team):
 		return true
 	case !d.Undecided || s.Chosen:
 		return false
@@ -167,7 +179,12 @@ func (d *Device) NextReaders(trust *sealing.Trust) (thread sealing.State, asks b
 	if d.Denied() {
 		s.forgetReaders()
 	}
-	return s.Thread, s.MustChoose || d.AsksForTeam(trust)
+	asks = s.MustChoose || d.AsksForTeam(trust)
+	ended := slices.IndexFunc(d.Teams, func(team uint16) bool { return !listed(trust, team) })
+	if asks && !s.Thread.Fixed && ended >= 0 { // so that the person can be offered it
+		s.Thread.Team = d.Teams[ended]
+	}
+	return s.Thread, asks
 }
 
 // KnowDocumentKeys takes the masthead's keys for the documents of those teams that have their own.
@@ -184,7 +201,7 @@ func (d *Device) setTeam(team uint16) {
 	d.Sealing.Thread.Team = team
 }
 
-// askAgain follows a return that cannot show the team. What was written to all the editors by default has fixed nothing.
+// askAgain follows a return that cannot show the team. What was written here meanwhile has fixed nothing.
 func (d *Device) askAgain() {
 	if d.OpeningHistory() || !d.AsksForTeam(d.trust) {
 		return

@@ -197,3 +197,19 @@ func TestAReturnFollowsTheAudiencesThatTheNewsroomHasKept(t *testing.T) {
 		k.isRestricted(kept == format.KeptAudiences) // with fewer, none was dropped, and an editor has leapt ahead
 	}
 }
+
+func TestADeviceWithNoHistoryRefusesAnotherTeam(t *testing.T) {
+	withheld := welcome
+	withheld.Withheld = true
+	k := begun(t)
+	must.Succeed(t, k.ChooseTeam(5))
+	k.say("early")
+	k.comeBack(format.Teams{7}, withheld)
+	k.sendsTo()
+	k.refuses(ErrChooseTeam)
+	if got := []error{k.ChooseTeam(0), k.ChooseTeam(5), k.ChooseTeam(7)}; !slices.Equal(got, []error{ErrTeamFixed, ErrTeamFixed, nil}) {
+		t.Errorf("its answers give %v", got)
+	}
+	k.say("later")
+	k.sendsTo(7)
+}

@@ -118,6 +118,8 @@ func (r *reader) frame(kind byte) Frame {
 		sort := r.byte()
 		r.require(sort <= 2)
 		return Gap{sort == 1, sort == 2}
+	case kindTeams:
+		return r.teams()
 	case kindProbe:
 		return Probe{}
 	case kindRestored:
@@ -145,7 +147,7 @@ func (h Hello) appendBody(b []byte) []byte {
 func (r *reader) hello() Hello {
 	h := Hello{Version: r.byte()}
 	r.require(h.Version != 0)
-	if h.Version < Version {
+	if h.Version < Oldest {
 		r.rest = nil
 		return h
 	}
@@ -257,4 +259,19 @@ func (r Restored) appendBody(b []byte) []byte { return appendTime(order.AppendUi
 
 func (c Choice) appendBody(b []byte) []byte {
 	return order.AppendUint64(append(b, byte(c.Option)), uint64(c.Shown))
+}
+
+func (t Teams) appendBody(b []byte) []byte {
+	b = append(b, byte(len(t)))
+	for _, team := range t {
+		b = order.AppendUint16(b, team)
+	}
+	return b
+}
+
+func (r *reader) teams() (t Teams) {
+	for range r.byte() {
+		t = append(t, r.uint16())
+	}
+	return t
 }

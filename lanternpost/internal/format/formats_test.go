@@ -10,13 +10,14 @@ import (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	for _, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
-		for _, f := range samples {
+	byVersion := [][]Frame{samples, append([]Frame{Teams{0, 5}}, samples...)}
+	for i, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
+		for _, f := range byVersion[Version-Oldest] {
 			b = Append(b, f)
 		}
 		return b
 	}) {
-		for _, want := range samples {
+		for _, want := range byVersion[i] {
 			got, n, err := Decode(sample)
 			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("%+v is read as %+v, %v", want, got, err)

@@ -94,7 +94,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		frame, n, _ := Decode(b)
-		if hello, ok := frame.(Hello); ok && hello.Version < Version {
+		if hello, ok := frame.(Hello); ok && hello.Version < Oldest {
 			return
 		}
 		if frame != nil && !bytes.Equal(Encode(frame), b[:n]) {

@@ -40,6 +40,9 @@ func TestNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 	if strings.Contains(page, " checked") {
 		t.Error("a new device assumes a team")
 	}
+	for _, other := range []string{"0", "6"} {
+		v.want(v.press("send", "team", other, "text", "for others"), "already has its readers", "for others</textarea>")
+	}
 	v.press("send", "team", "5", "text", "for cy again")
 	testnet.Eventually(t, "it is sent", sent)
 	if got := office.Editor("cy").Read(r.Find(entrance.Codename)); !slices.Equal(got, []string{"verified: for cy", "verified: for cy again"}) {
