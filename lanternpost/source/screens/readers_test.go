@@ -120,7 +120,7 @@ func TestADocumentThatWasReviewedAsSealedNeverGoesUnsealed(t *testing.T) {
 	v.want(review, "Documents are sealed", `name="sealed"`)
 	r.SignMasthead(lanternpost.Masthead{Name: "The Daily Example"})
 	testnet.Eventually(t, "the masthead has come", func() bool { return !strings.Contains(v.settle(""), `name="sealed"`) })
-	v.want(v.press("document", "document", documentOn(review), "name", "a.txt", "sealed", "yes"), "has stopped sealing", "Check this document")
+	v.want(v.press("document", "document", documentOn(review), "name", "a.txt", "sealed", "yes"), "Check this document", "has stopped sealing")
 	v.press("document", "document", documentOn(review), "name", "a.txt")
 	v.awaitInThread("Received in full")
 }
