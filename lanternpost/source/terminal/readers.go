@@ -13,10 +13,10 @@ import (
 // before it could be told, so nothing goes unsealed in a run that has once said otherwise.
 func (t *terminal) tellSealing(s *shown, m lanternpost.Masthead) {
 	said := source.Sealing(m).In(t.Language)
-	if said != s.sealing {
-		s.sealing = said
+	if s.sealing != "" && said != s.sealing {
 		t.say(said)
 	}
+	s.sealing = said
 	if m.Seals() || t.console != nil {
 		t.client.ToldSealed(m.Seals())
 	}
