@@ -14,3 +14,6 @@ The test then still failed once in three under the race detector. By reading, `C
 **Cost.** A goroutine for one more round trip. The client's socket closes as soon as before.
 
 **Tried, and left.** By reading, two narrower cases remain: `serve` is killed between saving a stream's end and passing it on, or the client has left while the server's half is still open.
+
+**The first fix brought a bug,** which its tester found. It counted a connection as unanswered until its end was acknowledged, so a whole exchange was called cut if `serve` paused for 14 s.
+That wait now follows the count, and the end joins it last. `TestAWholeExchangeIsNotCalledCutWhileTheServiceIsSilent` shows it.

@@ -147,7 +147,7 @@ func carrying(t *testing.T, s *testservice.Service, pacing wick.Pacing) (f *forw
 	f = &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: pacing}))(t), class: wick.Bulk}
 	ours, client := connected(t)
 	f.queued.Add(1)
-	go f.carry(ours)
+	f.carriers.Go(func() { f.carry(ours) })
 	return f, client, must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
 }
 
@@ -572,4 +572,18 @@ func TestAConnectionThatSpeaksAfterTheServiceHasLeftIsCut(t *testing.T) {
 	if Splice(t.Context(), stream, ours) == nil {
 		t.Error("the connection does not count as cut")
 	}
+}
+
+func TestAWholeExchangeIsNotCalledCutWhileTheServiceIsSilent(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	must.Succeed(t, served.CloseWrite())
+	must.Get(io.ReadAll(client))(t)
+	s.Net.SetLoss(1)
+	sendAndClose(t, f, client, nil)
+	must.Succeed(t, f.awaitAnswers(30*time.Second))
+	s.Net.SetLoss(0)
+	must.Get(io.ReadAll(served))(t)
+	must.Succeed(t, f.end(testservice.Patience))
 }
