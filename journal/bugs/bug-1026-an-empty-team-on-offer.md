@@ -11,3 +11,6 @@
 **Test.** `TestANewEnrolmentKeyOffersNoTeamWithoutAKey`.
 
 **Cost.** None.
+
+**The first fix brought a bug,** which its tester found. An editor whom the new key dropped kept a seat that no page showed, even one that a thief had given them, and got it back when enrolled again.
+A new enrolment key now ends those seats. The test had demanded that the seat come back, and now demands that it does not.

@@ -182,8 +182,6 @@ func (p *Program) Restart(ctx context.Context, codes map[string]string, oldKey s
 			}
 			staying = append(staying, editor)
 		}
-		// The thief may also have promised teams to an account that has no key, which no page would show.
-		maps.DeleteFunc(r.personnel.Absent, func(account string, _ []uint16) bool { return !slices.Contains(accountsOf(staying), account) })
 		teams := map[string][]uint16{}
 		for _, editor := range r.present() {
 			teams[editor.Account] = r.teamsOf(editor.Identity)
@@ -191,6 +189,8 @@ func (p *Program) Restart(ctx context.Context, codes map[string]string, oldKey s
 				r.remove(editor)
 			}
 		}
+		// The thief may also have promised teams to an account that now has no key, which no page would show.
+		maps.DeleteFunc(r.personnel.Absent, func(account string, _ []uint16) bool { return !slices.Contains(accountsOf(staying), account) })
 		for i := range r.list.Editors {
 			r.list.Editors[i].Teams = nil
 		}

@@ -77,8 +77,8 @@ func TestANewEnrolmentKeyOffersNoTeamWithoutAKey(t *testing.T) {
 		t.Fatalf("without lena the teams are %s", teams)
 	}
 	mara.awaitReady().hire("lena", false)
-	if teams := fmt.Sprint(mara.keys().Teams[1:]); teams != "[{1 Lena [lena]} {2 Mara [mara]}]" {
-		t.Fatalf("with her new key the teams are %s", teams)
+	if teams := fmt.Sprint(mara.keys().Teams[1:]); teams != "[{2 Mara [mara]}]" {
+		t.Fatalf("a seat that nobody could check has come back: the teams are %s", teams)
 	}
 }
 
