@@ -14,3 +14,5 @@ The command counts a conversation as sealed only if the saved head then says so,
 **Test.** `TestSealingWaitsForAHistoryThatIsOnItsWayInTheClear`.
 
 **Cost.** Such a conversation counts as waiting until its source comes back, or the session ends.
+
+**Its test failed once under load.** By reading, the sealing came before the desk had written more than the source could save, so nothing was rightly left to wait for. The test now waits for that much first.

@@ -9,3 +9,5 @@
 **Test.** `TestAScriptsEmptyLineIsNoAnswer`.
 
 **Cost.** None.
+
+**The outside script** looked for the message before the empty line, which a stopped script keeps for its next run. With one such run added, it exits 0.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/yesterday"
@@ -157,7 +158,10 @@ func TestSealingWaitsForAHistoryThatIsOnItsWayInTheClear(t *testing.T) {
 		c.say(strings.Repeat(".", lanternpost.MaxText))
 	}
 	c.comeBack()
-	testnet.Eventually(t, "the history is being sent", func() bool { return c.head().Owed && c.head().Out.Next > 0 })
+	testnet.Eventually(t, "more of the history is on the chat than the source can save", func() bool {
+		h := c.head()
+		return h.Owed && h.Out.Next*lanternpost.MaxText > limits.InteractiveWindow
+	})
 	r.SealMessages(true).Publish(map[uint16][]string{0: {"ana"}})
 	awaitSealable(t, r.Rooms[0])
 	for range 2 {
