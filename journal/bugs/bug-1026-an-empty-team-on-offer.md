@@ -6,7 +6,7 @@
 
 **Cause.** `Restart` cleared the editors' teams by itself, and not through `revision.remove`.
 
-**Fix.** It removes whoever does not stay as any removal does, so her team comes back with her next key. No list is signed with a team that has no key, which also mends a published one at its daily renewal.
+**Fix.** It removes whoever does not stay as any removal does. No list is signed with a team that has no key, which also mends a published one at its daily renewal.
 
 **Test.** `TestANewEnrolmentKeyOffersNoTeamWithoutAKey`.
 
