@@ -219,7 +219,7 @@ func (w *newsroom) launch(program string, args ...string) *process {
 	w.t.Cleanup(func() {
 		p.stop()
 		if w.t.Failed() {
-			w.t.Log(program, args, "wrote:\n", p.output())
+			fmt.Fprintln(w.t.Output(), program, args, "wrote:\n", p.output())
 		}
 	})
 	return p

@@ -69,6 +69,11 @@ func openCellsOn(t *testing.T, cells, nodes int, archive newsroom.Archive) *camp
 
 func openCellsWith(t *testing.T, cells, nodes int, cfg newsroom.Config) *campus {
 	t.Parallel()
+	return startCells(t, cells, nodes, cfg)
+}
+
+// startCells is for a test that is parallel already.
+func startCells(t *testing.T, cells, nodes int, cfg newsroom.Config) *campus {
 	c := &campus{}
 	cfg.Intake.DialContext = c.dial
 	c.office = &office{Rig: rig.StartCells(t, cells, nodes, cfg), t: t}

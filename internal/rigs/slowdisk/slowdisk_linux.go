@@ -4,7 +4,9 @@ package slowdisk
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,13 +20,15 @@ import (
 type Disk struct {
 	delay  atomic.Int64
 	filter sync.Once
+	watch  atomic.Pointer[func(path string)]
 }
 
 // These are the kernel's seccomp_notif and seccomp_notif_resp.
 type (
 	stoppedCall struct {
-		id uint64
-		_  [72]byte
+		id   uint64
+		_    [24]byte
+		args [6]uint64
 	}
 	verdictOnCall struct {
 		id    uint64
@@ -44,6 +48,34 @@ func (d *Disk) Set(delay time.Duration) (err error) {
 		}
 	})
 	return err
+}
+
+// Synced runs fn, and returns the files and folders that this process has synced meanwhile, in order.
+func (d *Disk) Synced(fn func()) ([]os.FileInfo, error) {
+	if err := d.Set(0); err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var synced []os.FileInfo
+	watch := func(path string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if info, err := os.Stat(path); err == nil {
+			synced = append(synced, info)
+		}
+	}
+	d.watch.Store(&watch)
+	defer d.watch.Store(nil)
+	fn()
+	mu.Lock()
+	defer mu.Unlock()
+	return synced, nil
+}
+
+// Among reports whether the file or folder at path is one of those that were synced, under any name.
+func Among(synced []os.FileInfo, path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && slices.ContainsFunc(synced, func(one os.FileInfo) bool { return os.SameFile(one, info) })
 }
 
 // stopSyncs installs the filter on every thread, and returns the descriptor on which stopped calls are announced.
@@ -80,6 +112,9 @@ func (d *Disk) serve(listener uintptr) {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call)))
 		switch errno {
 		case 0:
+			if watch := d.watch.Load(); watch != nil {
+				(*watch)(fmt.Sprint("/proc/self/fd/", call.args[0]))
+			}
 			time.AfterFunc(time.Duration(d.delay.Load()), func() {
 				verdict := verdictOnCall{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 				// It fails only if the caller has been killed.

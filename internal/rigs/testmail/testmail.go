@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/emersion/go-sasl"
@@ -20,7 +21,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
-// The one account that it knows. It refuses any recipient that starts with "nobody".
+// The one account that it knows. It refuses any recipient that starts with "nobody", and puts off the first that starts with "later".
 const (
 	User     = "desk"
 	Password = "two words"
@@ -33,6 +34,8 @@ type Server struct {
 
 	mu       sync.Mutex
 	messages []string
+	reached  []string
+	putOff   atomic.Bool
 }
 
 // Start runs a server until the test ends.
@@ -56,13 +59,21 @@ func (s *Server) Messages() []string {
 	return slices.Clone(s.messages)
 }
 
+// Reached returns the recipients of all those messages, in order.
+func (s *Server) Reached() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.reached)
+}
+
 type session struct {
 	server   *Server
 	signedIn bool
+	to       []string
 }
 
 func (*session) AuthMechanisms() []string { return []string{sasl.Plain} }
-func (*session) Reset()                   {}
+func (s *session) Reset()                 { s.to = nil }
 func (*session) Logout() error            { return nil }
 
 func (s *session) Auth(string) (sasl.Server, error) {
@@ -82,10 +93,15 @@ func (s *session) Mail(string, *smtp.MailOptions) error {
 	return nil
 }
 
-func (*session) Rcpt(to string, _ *smtp.RcptOptions) error {
+func (s *session) Rcpt(to string, _ *smtp.RcptOptions) error {
 	if strings.HasPrefix(to, "nobody") {
 		return &smtp.SMTPError{Code: 550, Message: "no such user"}
 	}
+	if strings.HasPrefix(to, "later") && !s.server.putOff.Load() {
+		s.server.putOff.Store(true)
+		return &smtp.SMTPError{Code: 451, Message: "try again later"}
+	}
+	s.to = append(s.to, to)
 	return nil
 }
 
@@ -97,5 +113,6 @@ func (s *session) Data(r io.Reader) error {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
 	s.server.messages = append(s.server.messages, string(message))
+	s.server.reached = append(s.server.reached, s.to...)
 	return nil
 }

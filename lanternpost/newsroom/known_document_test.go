@@ -1,0 +1,65 @@
+//go:build slowbugs
+
+package newsroom_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// An interruptingFolder stops a source as soon as it is given a whole part.
+type interruptingFolder struct {
+	newsroom.Folder
+	source atomic.Pointer[rig.Source]
+}
+
+func (f *interruptingFolder) Put(ctx context.Context, name string, n int, part []byte) error {
+	if len(part) >= format.PartSize {
+		if s := f.source.Swap(nil); s != nil {
+			s.Close()
+		}
+	}
+	return f.Folder.Put(ctx, name, n, part)
+}
+
+// What is saved counts towards a conversation's limit, so a large document that is saved twice may never fit.
+func TestADocumentWhoseSessionEndsIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "K2", "the first sending still takes") {
+		return
+	}
+	ctx := testservice.Context(t)
+	folder := &interruptingFolder{Folder: newsroom.Folder(t.TempDir())}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	room := r.Rooms[0]
+	s := r.Begin()
+	folder.source.Store(s)
+	content := upload(t, s, 16*format.PartSize)
+	testnet.Eventually(t, "a part is saved", func() bool {
+		d := document(t, room, s.ID, 0).Document
+		return d != nil && d.Saved > 0
+	})
+	must.Get(comeBack(t, r, s))(t).Close()
+	s.Resume()
+	testnet.Eventually(t, "the session's end", func() bool { return s.Session().Err() != nil })
+	must.Succeed(t, s.Reconnect(ctx))
+	must.Succeed(t, s.WaitSent(ctx))
+
+	if document(t, room, s.ID, 1).Document == nil {
+		download(t, room, s.ID, 0, content)
+		return
+	}
+	download(t, room, s.ID, 1, content)
+	if saved := document(t, room, s.ID, 0).Document.Saved; saved > 0 {
+		t.Errorf("the document has been sent again from nothing, and the first sending still takes %d bytes", saved)
+	}
+}
