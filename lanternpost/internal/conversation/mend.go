@@ -304,6 +304,7 @@ func (s *Step) mendSent(sound bool) {
 			}
 		}
 	}
+	s.saveMovedSpans()
 }
 
 // mendDocuments counts the documents that the head does not know of, and gives up those that cannot go on

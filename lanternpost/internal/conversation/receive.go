@@ -34,6 +34,7 @@ func (s *Step) receive() (err error) {
 		}
 	}
 	s.fileMessages(&run)
+	s.saveMovedSpans()
 	if used == 0 {
 		return err
 	}
@@ -128,7 +129,15 @@ func (s *Step) noteSent(id format.EntryID) {
 		s.moved = append(s.movedSpans(), s.Sent...)
 		s.SentMoved = len(s.moved)
 		s.Sent = nil
-		s.tx.Put(sentKey, encode(func(c *codec) { c.spans(&s.moved) }))
+		s.movedMore = true
 	}
 	s.Sent = append(s.Sent, format.Span{First: id, Count: 1})
+}
+
+// saveMovedSpans follows a whole series of calls of noteSent. Each writing counts towards the step's limit, and a stranger can bring hundreds about.
+func (s *Step) saveMovedSpans() {
+	if s.movedMore {
+		s.tx.Put(sentKey, encode(func(c *codec) { c.spans(&s.moved) }))
+		s.movedMore = false
+	}
 }

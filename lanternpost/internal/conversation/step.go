@@ -102,6 +102,7 @@ type Step struct {
 	fetched   *Page         // a segment that a returning source waits for
 	spooled   int64         // bytes of documents that it has turned into records
 	moved     []format.Span // see movedSpans
+	movedMore bool          // their record is behind
 	lastReply ReplyKey      // see replyKey
 	asker     Asker
 }
