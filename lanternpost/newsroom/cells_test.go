@@ -313,3 +313,14 @@ func TestAnIDNeverNamesAnotherConversation(t *testing.T) {
 	}
 	agree(t, r.Rooms[0], anew, []string{"new"}, nil)
 }
+
+// An earlier release's backup has a conversation in another box, if its source has returned since.
+func TestAConversationIsFoundThatARestoreHasPutInAnotherBox(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	s := r.BeginIn(0)
+	former := s.Box()
+	former[5]++
+	newsroom.Remember(r.Rooms[1], s.ID, former)
+	must.Get(r.Rooms[1].Look(t.Context(), s.ID))(t)
+}
