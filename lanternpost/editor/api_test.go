@@ -1,13 +1,16 @@
 package editor
 
 import (
+	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -114,5 +117,40 @@ func TestARestrictionIsNotUnread(t *testing.T) {
 	mara.call(204, "PATCH", path(s), object{"read": true, "length": 2})
 	if got := string(mara.call(200, "GET", path(s), nil)); !strings.Contains(got, `"unread":1,`) {
 		t.Errorf("one message came after that length: %.200s", got)
+	}
+}
+
+func TestAnExportHasOneLineInTheAuditLogWithItsOutcome(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "a tip")
+	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
+	w.say(s)
+	lines := func() string {
+		var got []string
+		for _, e := range must.Get(mara.program.Audit(mara.context(), screens.AuditQuery{}))(t).Events {
+			if len(e.Conversations) > 0 {
+				got = append(got, e.Action+": "+e.Outcome)
+			}
+		}
+		return strings.Join(got, ", ")
+	}
+	mara.call(200, "GET", path(s)+"/export", nil)
+	w.until("exported: done", lines)
+	mara.desks.document.Store(new("other bytes"))
+	mara.try("GET", path(s)+"/export", nil)
+	w.until("exported: "+screens.OutcomePartly+", exported: done", func() string { return strings.Join(slices.Compact(strings.Split(lines(), ", ")), ", ") })
+
+	target := screens.Target{ID: s.ID}
+	other := screens.Target{ID: w.tip(0, "another").ID}
+	must.Succeed(t, mara.desks.Export(mara.context(), target, func(ctx context.Context) error {
+		must.Get(s.Upload(ctx, "", "later.txt", strings.NewReader("more figures")))(t)
+		w.say(s)
+		must.Get(mara.desks.Look(ctx, screens.Looking{Target: other}))(t)
+		_, content, err := mara.desks.Document(ctx, screens.Part{Target: target, Position: 2})
+		must.Succeed(t, err)
+		return content.Close()
+	}))
+	if got := lines(); !strings.Contains(got, "downloaded") || !strings.Contains(got, "read") {
+		t.Errorf("an export's line stands for what it did not have: %s", got)
 	}
 }

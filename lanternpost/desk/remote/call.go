@@ -133,6 +133,9 @@ func (c *Client) post(ctx context.Context, url string, body []byte) (*http.Respo
 	if token := screens.CallerOf(ctx).Token; token != "" {
 		r.Header.Set("Authorization", "Bearer "+token)
 	}
+	if ticket := screens.CallerOf(ctx).Ticket; ticket != "" {
+		r.Header.Set(ticketHeader, ticket)
+	}
 	return c.http.Do(r)
 }
 

@@ -128,10 +128,14 @@ func (c *Client) Document(ctx context.Context, p screens.Part) (lanternpost.Docu
 }
 
 func (c *Client) Export(ctx context.Context, t screens.Target, pack func(context.Context) error) error {
-	if err := export.do(ctx, c, t); err != nil {
+	ticket, err := beginExport.call(ctx, c, t)
+	if err != nil {
 		return err
 	}
-	return pack(ctx)
+	ctx = withTicket(ctx, ticket)
+	err = pack(ctx)
+	endExport.do(context.WithoutCancel(ctx), c, exportEnd{t.ID, err == nil}) // if this fails, the log says "unknown"
+	return err
 }
 
 func (c *Client) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {

@@ -50,7 +50,8 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	bulk.serve(h, store.Bulk)
 	h.HandleFunc(Path+edition+document.name, h.document)
 	deleteDocument.serve(h, unanswered(store.DeleteDocument))
-	export.serve(h, unanswered(h.export))
+	beginExport.serve(h, h.beginExport)
+	endExport.serve(h, unanswered(h.endExport))
 
 	keyStore.serve(h, unasked(vault.KeyStore))
 	addToKeyStore.serve(h, unanswered(vault.AddToKeyStore))
@@ -61,7 +62,9 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	})
 
 	h.HandleFunc(Path, func(w http.ResponseWriter, _ *http.Request) { reply(w, any(nil), errEdition) })
-	return h
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h.ServeHTTP(w, r.WithContext(withTicket(r.Context(), r.Header.Get(ticketHeader))))
+	})
 }
 
 func unasked[A any](fn func(context.Context) (A, error)) func(context.Context, none) (A, error) {
@@ -131,9 +134,23 @@ func (h handler) look(ctx context.Context, l screens.Looking) (conversation, err
 	return conversation{*c, pack(c.Items)}, nil
 }
 
-// export only puts one in the audit log. The program packs it.
-func (h handler) export(ctx context.Context, t screens.Target) error {
-	return h.store.Export(ctx, t, func(context.Context) error { return nil })
+// beginExport only puts one in the audit log. The program packs it.
+func (h handler) beginExport(ctx context.Context, t screens.Target) (ticket string, err error) {
+	err = h.store.Export(ctx, t, func(ctx context.Context) error {
+		ticket = screens.CallerOf(ctx).Ticket
+		return screens.ErrPackedElsewhere
+	})
+	return ticket, err
+}
+
+// endExport never calls one failed, since a desk cannot know that the program has taken nothing.
+func (h handler) endExport(ctx context.Context, end exportEnd) error {
+	return h.store.Export(ctx, screens.Target{ID: end.ID}, func(context.Context) error {
+		if !end.Whole {
+			return screens.ErrStoppedShort
+		}
+		return nil
+	})
 }
 
 func (h handler) document(w http.ResponseWriter, r *http.Request) {

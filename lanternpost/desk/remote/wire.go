@@ -6,6 +6,7 @@
 package remote
 
 import (
+	"context"
 	"time"
 
 	"example.org/wick"
@@ -79,7 +80,8 @@ var (
 	bulk           = once[screens.Bulk, screens.Tally]("BulkSeen")
 	document       = method[screens.Part, lanternpost.Document]{name: "Document", repeatable: true}
 	deleteDocument = once[screens.Part, none]("DeleteDocument")
-	export         = repeatable[screens.Target, none]("Export")
+	beginExport    = repeatable[screens.Target, string]("BeginExport")
+	endExport      = repeatable[exportEnd, none]("EndExport")
 
 	keyStore      = repeatable[none, filing.KeyStore]("KeyStore")
 	addToKeyStore = repeatable[filing.KeyStore, none]("AddToKeyStore")
@@ -92,6 +94,20 @@ var (
 type answer[A any] struct {
 	Value   A
 	Problem screens.Problem `json:",omitzero"`
+}
+
+// ticketHeader carries a caller's Ticket.
+const ticketHeader = "Lanternpost-Ticket"
+
+func withTicket(ctx context.Context, ticket string) context.Context {
+	caller := screens.CallerOf(ctx)
+	caller.Ticket = ticket
+	return screens.WithCaller(ctx, caller)
+}
+
+type exportEnd struct {
+	ID    lanternpost.ID
+	Whole bool
 }
 
 type publication struct{ Signed, Personnel []byte }

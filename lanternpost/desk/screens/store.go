@@ -2,6 +2,7 @@ package screens
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"example.org/wick/lanternpost"
@@ -60,12 +61,18 @@ type Conversations interface {
 	Export(ctx context.Context, t Target, pack func(context.Context) error) error
 }
 
+// ErrPackedElsewhere, from an export's pack, has a desk leave the outcome open. The context that pack was given has a
+// Ticket, and a second call of Export with that gives the outcome.
+var ErrPackedElsewhere = errors.New("the export is packed by an editors' program")
+
 // A Caller is who makes a call.
 type Caller struct {
 	Token string
 	From  string // the address, as the desk itself sees it
 	// Operator lets the token be a signature by the desk's key, for a survey or a purge.
 	Operator bool
+	// Ticket is a desk's word that the call is part of an export: see [ErrPackedElsewhere].
+	Ticket string
 }
 
 type callerKey struct{}
