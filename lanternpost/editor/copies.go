@@ -3,8 +3,10 @@ package editor
 // An entry is signed for its source, and not for a conversation's ID. So a desk can copy a restricted conversation under
 // another ID, and leave out its audience entries, or put in those of an editor who is shut out. What is signed in the copy
 // also holds in the original. So the program keeps, for each source that has had an audience, the one ID in which it may write.
+// Another ID with the very same audience adds no reader. Voiding makes one of a conversation from before sealing.
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 
 	"example.org/wick/lanternpost"
@@ -18,6 +20,19 @@ var errCopy = conflict("This source has had a restriction in another conversatio
 type claim struct {
 	ID     lanternpost.ID
 	Serial uint32 // the greatest; zero if there has been no audience
+	// Audience is the digest of the one that stands under ID.
+	Audience lanternpost.Hash `json:",omitzero"`
+}
+
+func (c *conversation) audienceDigest() lanternpost.Hash {
+	a := c.thread.Audience
+	a.HandedOver = false // that depends on when it was fetched
+	return sha256.Sum256(encoded([]any{c.thread.Team, a}))
+}
+
+// covers reports whether a conversation is the one that has the claim, or has the same team and audience.
+func (kept claim) covers(c *conversation) bool {
+	return kept.Serial == 0 || kept.ID == c.row.ID || kept.Audience == c.audienceDigest()
 }
 
 func claimName(c *conversation) string { return "audience " + c.thread.Anchor.String() }
@@ -32,7 +47,7 @@ func (p *Program) claimOn(c *conversation) (kept claim) {
 func (p *Program) recallClaim(c *conversation) (disputed bool) {
 	kept := p.claimOn(c)
 	c.thread.Seen = max(c.thread.Seen, kept.Serial)
-	return kept.Serial > 0 && kept.ID != c.row.ID
+	return !kept.covers(c)
 }
 
 // noteClaim follows a change of a conversation's audience. Only one that this editor has chosen ends a dispute.
@@ -44,8 +59,8 @@ func (p *Program) noteClaim(c *conversation, chosen bool) {
 	defer p.claiming.Unlock()
 	kept := p.claimOn(c)
 	next := claim{Serial: max(kept.Serial, c.thread.Audience.Serial)}
-	if chosen || kept.Serial == 0 || kept.ID == c.row.ID {
-		next = claim{c.row.ID, c.thread.Audience.Serial}
+	if chosen || kept.covers(c) {
+		next = claim{c.row.ID, c.thread.Audience.Serial, c.audienceDigest()}
 	}
 	p.cache.mu.Lock()
 	defer p.cache.mu.Unlock()

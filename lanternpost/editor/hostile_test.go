@@ -27,13 +27,21 @@ import (
 
 func (l *laptop) browse(path string) string {
 	l.t.Helper()
+	_, page := l.submit("GET", path, nil)
+	return page
+}
+
+// submit returns where a form leads, and its page.
+func (l *laptop) submit(method, path string, form url.Values) (location, page string) {
+	l.t.Helper()
 	pages := must.Get(url.Parse(l.pages))(l.t)
-	r := must.Get(http.NewRequest("GET", "http://127.0.0.1:"+pages.Port()+path, nil))(l.t)
+	r := must.Get(http.NewRequest(method, "http://127.0.0.1:"+pages.Port()+path, strings.NewReader(form.Encode())))(l.t)
 	r.Host = pages.Host
+	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	r.AddCookie(&http.Cookie{Name: "lanternpost-editor", Value: l.token})
 	response := must.Get(scripts.Transport.RoundTrip(r))(l.t)
 	defer response.Body.Close()
-	return string(must.Get(io.ReadAll(response.Body))(l.t))
+	return response.Header.Get("Location"), string(must.Get(io.ReadAll(response.Body))(l.t))
 }
 
 func (w *world) history(s *rig.Source) []lanternpost.Entry {
@@ -223,4 +231,23 @@ func TestARestrictionFromBeforeTheSourcesKeyIsSetAgain(t *testing.T) {
 	if got := omar.opens(s); slices.Contains(got, "the names") {
 		t.Errorf("an editor who is shut out opens %q", got)
 	}
+}
+
+// Voiding gives a conversation from before the spool's level 5 another ID.
+func TestARestrictedConversationUnderANewIDIsNoCopy(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "for all")
+	mara.restrict(s, "mara")
+	history := w.history(s)
+	renamed := w.tip(0, "stands in", "for those two")
+	mara.stop()
+	must.Succeed(t, os.Remove(filepath.Join(mara.dir, "index")))
+	mara.desks.lie(func(l *filing.Log) { l.Gone = l.Summary.ID == renamed.ID })
+	mara.start()
+	mara.awaitReady()
+	mara.desks.lie(func(l *filing.Log) {
+		l.Gone = l.Summary.ID == s.ID
+		l.Entries = slices.Clone(history)
+	})
+	mara.call(200, "POST", path(renamed)+"/messages", object{"id": "a", "text": "a note", "note": true})
 }
