@@ -76,8 +76,11 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 		return n.moveSpooled(ctx, box, name)
 	}
 	decision, isMemo := c.Memo()
+	if decision != nil && strings.HasSuffix(name, conversation.RepeatSuffix) {
+		return n.recordForEveryCell(ctx, *decision)
+	}
 	if decision != nil {
-		if err := n.recordDecision(ctx, *decision); err != nil {
+		if err := n.recordDecision(ctx, box, name, *decision); err != nil {
 			return err
 		}
 	}

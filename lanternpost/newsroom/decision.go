@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -104,13 +105,35 @@ func (n *Newsroom) turnRatchets(ctx context.Context, theirs []conversation.Ratch
 	return n.saveRatchets(ctx, all, e)
 }
 
-// recordDecision puts a decision in the archive. It then tells the other cells, since one that has just been
-// restored may have looked there already. One that is silent looks when it is restored.
-func (n *Newsroom) recordDecision(ctx context.Context, d conversation.Decision) error {
+var errUnheard = errors.New("a source's choice waits for a cell that has yet to answer this one")
+
+// lacksACell reports that some cell's ratchet is not among these, as just after a conversion.
+func (n *Newsroom) lacksACell(rs conversation.Ratchets) bool { return len(rs) < len(n.cells.All()) }
+
+// recordDecision waits for no other cell. If it lacks one's ratchet, it leaves a chore for later.
+func (n *Newsroom) recordDecision(ctx context.Context, box wick.SessionID, memo string, d conversation.Decision) error {
 	rs, _, err := n.ratchets(ctx)
+	if err == nil && n.lacksACell(rs) {
+		err = callOwe.tell(ctx, n, box, conversation.Errand{Name: memo + conversation.RepeatSuffix, Chore: d.Chore()})
+	}
 	if err != nil {
 		return err
 	}
+	return n.putDecision(ctx, rs, d)
+}
+
+// recordForEveryCell fails until this cell has the ratchet of every other.
+func (n *Newsroom) recordForEveryCell(ctx context.Context, d conversation.Decision) error {
+	rs, _, err := n.ratchets(ctx)
+	if err != nil || n.lacksACell(rs) {
+		return cmp.Or(err, errUnheard)
+	}
+	return n.putDecision(ctx, rs, d)
+}
+
+// putDecision puts a decision in the archive. It then tells the other cells, since one that has just been
+// restored may have looked there already. One that is silent looks when it is restored.
+func (n *Newsroom) putDecision(ctx context.Context, rs conversation.Ratchets, d conversation.Decision) error {
 	number, part := rs.Seal(d, n.clock())
 	if err := n.archive.Put(ctx, conversation.DecisionsName, number, part); err != nil {
 		return err
@@ -160,10 +183,8 @@ func (n *Newsroom) readDecisions(ctx context.Context) (map[lanternpost.ID][]conv
 		return nil, err
 	}
 	found := map[lanternpost.ID][]conversation.Decision{}
-	for number, part := range parts {
-		if d, ok := rs.Open(number, part); ok {
-			found[d.Lookup] = append(found[d.Lookup], d)
-		}
+	for _, d := range rs.OpenAll(parts) {
+		found[d.Lookup] = append(found[d.Lookup], d)
 	}
 	return found, nil
 }

@@ -142,3 +142,18 @@ func TestAVoidingThatFollowsADeletionOutlastsARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAChoiceHoldsInACellWhoseRatchetCameLate(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	folder := newsroom.Folder(t.TempDir())
+	r := startSharing(t, 2, folder)
+	sources, restore := tipAndBackUp(t, r, 1)
+	again := beginAgain(ctx, t, r, sources[0], 1)
+	r.Stop(0)
+	must.Succeed(t, r.Rooms[1].DrawRatchet())
+	r.Restart(1)
+	must.Succeed(t, again.Void(ctx))
+	restore()
+	testnet.Eventually(t, "the earlier conversation is void", func() bool { return must.Get(r.Rooms[0].Look(ctx, sources[0].ID))(t).Void })
+}

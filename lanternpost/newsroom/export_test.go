@@ -28,3 +28,12 @@ var (
 	LoadDay   = loadDay
 	SegmentOf = segmentOf
 )
+
+// DrawRatchet leaves the cell with one that no other has, as a conversion does.
+func (n *Newsroom) DrawRatchet() error {
+	_, e, _ := n.ratchets(n.ctx)
+	return n.saveRatchets(n.ctx, conversation.NewRatchets(n.oldestPeriod()), e)
+}
+
+// Remember has a node believe that a conversation is in some box.
+var Remember = (*Newsroom).remember

@@ -131,7 +131,7 @@ func (n *Newsroom) voidIfAsked(ctx context.Context, session wick.SessionID, look
 		return false, err
 	}
 	if n.HasArchive() { // without one, no voiding is recorded outside the spool
-		err = n.recordDecision(ctx, conversation.Decision{Lookup: lookup, Option: format.Void, Time: n.now()})
+		err = n.recordForEveryCell(ctx, conversation.Decision{Lookup: lookup, Option: format.Void, Time: n.now()})
 	}
 	return err == nil, err
 }

@@ -16,7 +16,6 @@ import (
 // TestWhatEarlierCommitsStoredOpens follows docs/upgrades.md, with the real programs, from each way of having stored a tip line.
 func TestWhatEarlierCommitsStoredOpens(t *testing.T) {
 	t.Parallel()
-	this := buildThis(t)
 	for _, c := range []struct {
 		commit, way string
 		open        func(*testing.T, *fixture.World)
@@ -33,14 +32,7 @@ func TestWhatEarlierCommitsStoredOpens(t *testing.T) {
 	} {
 		t.Run(c.commit+" "+c.way, func(t *testing.T) {
 			t.Parallel()
-			w := fixture.Open(t, c.commit)
-			w.Programs = this.dir
-			must.Get(w.Run(w.Path("cell0"), "wick", "key", "cells", "../root.key", "service.key", "--add", "0,1"))(t)
-			w.Renew()
-			w.StartBucket()
-			w.StartNetwork()
-			c.open(t, w)
-			w.AwaitDesks()
+			w := openWithThis(t, c.commit, c.open)
 			ann := compareAnswers(t, w)
 			editorsGoOn(t, w, ann)
 			if c.sources != nil {
@@ -48,6 +40,20 @@ func TestWhatEarlierCommitsStoredOpens(t *testing.T) {
 			}
 		})
 	}
+}
+
+// openWithThis has this commit's programs serve what an earlier one stored.
+func openWithThis(t *testing.T, commit string, open func(*testing.T, *fixture.World)) *fixture.World {
+	this := buildThis(t)
+	w := fixture.Open(t, commit)
+	w.Programs = this.dir
+	must.Get(w.Run(w.Path("cell0"), "wick", "key", "cells", "../root.key", "service.key", "--add", "0,1"))(t)
+	w.Renew()
+	w.StartBucket()
+	w.StartNetwork()
+	open(t, w)
+	w.AwaitDesks()
+	return w
 }
 
 func finishUpgrade(t *testing.T, w *fixture.World) {

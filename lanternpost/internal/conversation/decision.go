@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	RatchetsKey = "conversation-ratchets"
 	// DecisionsName is the name in the archive whose parts are sealed decisions.
 	DecisionsName = "decisions" + MemoSuffix
+	// RepeatSuffix, after a memo's name, names the chore that records its decision again once every cell's ratchet is known.
+	RepeatSuffix = "-again"
 
 	ratchetPeriod = 10 * time.Minute
 	// A sealed decision's number is its period, and then so many random bits.
@@ -102,14 +105,30 @@ func (rs Ratchets) Open(number int, part []byte) (d Decision, ok bool) {
 	return Decision{}, false
 }
 
+// OpenAll is Open for many parts, by number. It hashes through the years once, and not for each.
+func (rs Ratchets) OpenAll(parts map[int][]byte) (decisions []Decision) {
+	near := rs
+	for _, number := range slices.Sorted(maps.Keys(parts)) {
+		d, ok := near.Open(number, parts[number])
+		if !ok { // its number may be ahead of a sealing, by another cell's clock
+			d, ok = rs.Open(number, parts[number])
+		}
+		if ok {
+			decisions = append(decisions, d)
+			near = near.At(number >> randomBits)
+		}
+	}
+	return decisions
+}
+
 // Binds reports that a decision is still to be made for a conversation. One that began later is its source's
 // fresh start.
 func (d Decision) Binds(h *Head) bool {
 	return h.Leads(d.Lookup) && !h.Opened.After(d.Time) && !h.HasChosen(d.Option)
 }
 
-// chore returns the [ChoreMemo] that also records the decision.
-func (d Decision) chore() Chore { return ChoreMemo + Chore(marshal(d)) }
+// Chore returns the [ChoreMemo] that also records the decision.
+func (d Decision) Chore() Chore { return ChoreMemo + Chore(marshal(d)) }
 
 // Memo reports whether a chore is a [ChoreMemo], and returns its decision if it has one.
 func (c Chore) Memo() (d *Decision, is bool) {

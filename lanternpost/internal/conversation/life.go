@@ -136,7 +136,7 @@ func (h *Head) Rest(now time.Time) time.Duration {
 func (s *Step) choose(c format.Choice) {
 	chore := ChoreMemo
 	if !s.HasChosen(c.Option) && s.Leads(s.Lookup) {
-		chore = Decision{s.Lookup, c.Option, s.world.Now()}.chore()
+		chore = Decision{s.Lookup, c.Option, s.world.Now()}.Chore()
 	}
 	s.apply(c, chore)
 }

@@ -4,6 +4,7 @@ package conversation
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"time"
 
 	"example.org/wick"
@@ -17,6 +18,19 @@ func (h *Head) Mask(position int, t time.Time) (days int, hour int64) { return h
 // gives it the same one, so that a backup finds the memos of later choices. It is no secret, and seals nothing.
 func NamingKey(box wick.SessionID) Key {
 	return sha256.Sum256(append([]byte("lanternpost 1 naming key "), box[:]...))
+}
+
+// RatchetsFrom returns the ratchet of a cell that had a salt before level 5. It stands before any decision was made.
+func RatchetsFrom(salt []byte) Ratchets {
+	first := Ratchet{PeriodOf(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)), sha256.Sum256(append([]byte("lanternpost 1 first ratchet "), salt...))}
+	name := first.derive("name")
+	return Ratchets{hex.EncodeToString(name[:16]): first}
+}
+
+// Salt returns one for pointers, which gives away neither the ratchet nor what that came from.
+func (r Ratchet) Salt() []byte {
+	salt := r.derive("salt")
+	return salt[:]
 }
 
 // Judge returns the verdict on a document whose bytes have all been sealed.

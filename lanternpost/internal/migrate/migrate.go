@@ -10,6 +10,7 @@
 //	level1.go   the log of level 1, which had no pages
 //	copies.go   first step: drop the copies that returns have left
 //	session.go  second step: rewrite each session; streams.go files what it had only acknowledged, and log.go adds entries
+//	ratchet.go  give the cell the ratchet that its earlier backups will get too
 //	pointers.go last step: give each codename one conversation
 //	salvage.go  what a salvage with losses needs before that
 //	archive.go  the parts of level 1
@@ -44,6 +45,7 @@ func Conversion(ctx context.Context, archive *Archive) rewrite.Conversion {
 			{"drop copies", dropCopies},
 			{"rewrite sessions", func(w *rewrite.Rewrite) error { return w.EachSession(convert) }},
 			{"divide parts", divideParts},
+			{"write ratchet", writeRatchet},
 			{"write pointers", writePointers},
 			{"rewrite parts", func(w *rewrite.Rewrite) error { return archive.rewriteParts(ctx, w) }},
 			{"mend entries", mendEntries},

@@ -3,7 +3,6 @@ package migrate
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,7 +52,7 @@ func writePointers(w *rewrite.Rewrite) error {
 			return err
 		}
 	}
-	salt, err := saltOf(w)
+	salt, err := replaceSalt(w)
 	if err != nil {
 		return err
 	}
@@ -121,13 +120,4 @@ func yield(w *rewrite.Rewrite, stored *rewrite.Stored, salvaged bool) (err error
 	s.setApart(fmt.Sprintf(noteApart, s.head.ID))
 	s.save()
 	return nil
-}
-
-// saltOf returns the cell's salt. Level 1 had none.
-func saltOf(w *rewrite.Rewrite) ([]byte, error) {
-	for e, err := range w.Entries(conversation.SaltKey) {
-		return e.Value, err
-	}
-	salt := []byte(rand.Text())
-	return salt, w.PutEntry(conversation.SaltKey, salt)
 }

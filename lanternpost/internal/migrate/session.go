@@ -65,6 +65,7 @@ func (s *session) convert() (err error) {
 	if h.Key == (conversation.Key{}) {
 		h.Key = conversation.NamingKey(s.ID)
 	}
+	s.oweDecision()
 	s.save()
 	return nil
 }

@@ -111,7 +111,8 @@ func TestWhatWasOnlyAcknowledgedIsFiled(t *testing.T) {
 			t.Errorf("%s is %v", d.Document.Name, d.Document.Verdict)
 		}
 	}
-	if !bytes.HasPrefix(b.Spooled, large) || !slices.Contains(b.Chores, conversation.ChoreMove) || !slices.Contains(b.Chores, conversation.ChoreMemo) {
+	withheld := conversation.Decision{Lookup: b.Head.Lookup, Option: format.NoHistory, Time: b.Head.Opened}
+	if !bytes.HasPrefix(b.Spooled, large) || !slices.Contains(b.Chores, conversation.ChoreMove) || !slices.Contains(b.Chores, withheld.Chore()) {
 		t.Errorf("the spool has %d bytes of documents, and the chores %q", len(b.Spooled), b.Chores)
 	}
 }

@@ -1,0 +1,64 @@
+//go:build linux
+
+package upgrade
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/fixture"
+	"example.org/wick/internal/rigs/must"
+)
+
+func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
+	t.Parallel()
+	w := openWithThis(t, fixture.Level4, finishUpgrade)
+	source := w.Sources["answered"]
+	var ann *fixture.Editor
+	w.Eventually("a sign-in", func() (err error) {
+		ann, err = w.TrySignIn("ann")
+		return err
+	})
+	w.Eventually("the deletion", func() error {
+		read, err := ann.Read(source.ID)
+		if err != nil {
+			return err
+		}
+		return ann.Ask("DELETE", "/api/conversations/"+source.ID+"?version="+read.Version, nil, nil)
+	})
+	d := w.Chat(w.Folder("answered"), source.Codename)
+	d.Await("Type /reconnect")
+	d.Type("/reconnect")
+	d.Await("no conversation under")
+	d.Type("anew")
+	d.Await("Saved by the newsroom: “anew")
+	before := memosIn(w)
+	d.Type("/nohistory", "yes", "after the choice")
+	d.Await("Saved by the newsroom: “after the choice")
+	w.Eventually("the choice's memo", func() error {
+		if len(memosIn(w)) == len(before) {
+			return errors.New("there is no new one")
+		}
+		return nil
+	})
+	must.Succeed(t, d.Kill())
+
+	w.StopDesks()
+	restoreBackup(t, w)
+	w.AwaitDesks()
+	d = w.Chat(t.TempDir(), source.Codename)
+	d.Await("a reply that waits for answered")
+	if screen := d.Screen(); strings.Contains(screen, "the first tip of answered") {
+		t.Errorf("a history that was withheld has come back:\n%s", screen)
+	}
+}
+
+func memosIn(w *fixture.World) (names []string) {
+	for name := range w.Objects() {
+		if strings.HasSuffix(name, "-memo/0") {
+			names = append(names, name)
+		}
+	}
+	return names
+}
