@@ -32,7 +32,10 @@ type oldHead struct {
 		Cancelled bool
 	}
 	Choices map[format.Option]int64
-	Tally   struct{ Session [16]byte }
+	Tally   struct {
+		Session [16]byte
+		Live    int // replies that came after the history
+	}
 }
 
 // An OldEntry is an entry of a folder of version 1 to 3.
@@ -98,6 +101,9 @@ func Convert(old Map, left Leftovers, tries []Map, placeOf func(session [16]byte
 	for _, o := range log {
 		d.convert(o, o.Seq < h.Out.Saved)
 	}
+	if _, withheld := h.Choices[format.NoHistory]; withheld {
+		d.nameArrivals(h, first)
+	}
 	for _, try := range tries {
 		if err := d.convertTry(try); err != nil {
 			return nil, err
@@ -155,6 +161,17 @@ func (d *Device) convert(o OldEntry, saved bool) Entry {
 		d.index(deleted, e.Position)
 	}
 	return e
+}
+
+// nameArrivals has the last session's replies, from a position on, also be found by their [format.ArrivalID].
+func (d *Device) nameArrivals(h oldHead, first int) {
+	place := h.Tally.Live
+	for position := d.Entries - 1; position >= first; position-- {
+		if d.Entry(position).Kind == format.Reply {
+			place--
+			d.index(idKey(format.ArrivalID(h.Tally.Session, place, d.Body(position))), position)
+		}
+	}
 }
 
 // convertTry adds the replies that only a try has. Those of a history that was not withheld will come again.

@@ -90,6 +90,10 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 		return format.ErrMalformed
 	}
 	e, known := d.find(f.ID)
+	if !known && f.Kind == format.Reply && f.Format == format.Plain && f.Refers.Legacy() { // see [format.ArrivalID]
+		e, known = d.find(f.Refers)
+		f.Refers = 0
+	}
 	switch {
 	case known && e.Kind != f.Kind:
 		return format.ErrMalformed

@@ -120,6 +120,23 @@ func TestRepliesAreToldApartByTheirIDsAlone(t *testing.T) {
 	}
 }
 
+func TestAConvertedFolderWithNoHistoryKnowsItsRepliesByTheirPlaces(t *testing.T) {
+	old := Map{oldHeadKey: []byte(`{"Entries":2,"Choices":{"1":0},"Tally":{"Session":[7],"Live":1}}`)}
+	for seq := range 2 {
+		old[keyAt(oldLogPrefix, seq)] = must.Get(json.Marshal(OldEntry{Kind: 1, Seq: seq, Text: []byte("yes")}))(t)
+	}
+	records := must.Get(Convert(old, Leftovers{}, nil, func([16]byte) Place { return Place{} }))(t)
+	k := &tale{Device: must.Get(Load(records, [32]byte{1}))(t), t: t}
+	again := func(place int) format.Entry {
+		text := []byte("yes")
+		return format.Entry{ID: format.LegacyID(format.Reply, 40+place, text), Kind: format.Reply, Refers: format.ArrivalID([16]byte{7}, place, text), Body: text}
+	}
+	for range 2 {
+		k.comeBack(again(-1), again(0), again(1), format.Welcome{Conversation: welcome.Conversation, Withheld: true})
+		k.want("yes arrived, yes arrived, yes arrived")
+	}
+}
+
 func TestWhatAGapLeftOutTakesItsPlaceLater(t *testing.T) {
 	k := begin(t)
 	k.comeBack(format.Gap{Unavailable: true}, reply(3, "c"), welcome)

@@ -33,6 +33,12 @@ func LegacyID(kind Kind, number int, content []byte) EntryID {
 	return EntryID(order.Uint64(sum[:]) | entry.LegacyBit)
 }
 
+// ArrivalID is a second name for a reply from before version 3, since a source with no history never had its number. It goes by
+// the reply's place in a session: zero for the first after the history, and negative within that.
+func ArrivalID(session [16]byte, place int, text []byte) EntryID {
+	return LegacyID(Reply, place, slices.Concat(session[:], text))
+}
+
 // A Span is IDs that follow each other.
 type Span struct {
 	First EntryID

@@ -126,3 +126,27 @@ func (s *session) add(position int, r conversation.Run, at time.Time) {
 	_, after := s.open.Measure()
 	s.head.Unfolded += after - before
 }
+
+// nameArrivals has each unsaved reply of a withheld history refer to the name by which its source may have it already.
+func (s *session) nameArrivals() {
+	h := &s.head
+	if !h.NoHistory || h.Out.Saved == h.Count[lanternpost.FromEditor] {
+		return
+	}
+	name := func(p *conversation.Page) {
+		for i, r := range p.Runs {
+			if r.Kind == lanternpost.FromEditor && r.Seq >= h.Out.Saved && len(r.Texts) > 0 { // a reply is a run by itself
+				p.Runs[i].Refers = format.ArrivalID(s.ID, r.Seq-h.Replayed, r.Texts[0])
+			}
+		}
+	}
+	for _, key := range s.Keys(conversation.LogTable) {
+		if p, err := conversation.DecodePage(s.Get(key)); err == nil {
+			name(&p)
+			s.Put(key, p.Encode())
+		}
+	}
+	if s.open != nil {
+		name(s.open)
+	}
+}

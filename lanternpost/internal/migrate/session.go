@@ -61,6 +61,7 @@ func (s *session) convert() (err error) {
 			s.setApart(noteVoid)
 		}
 	}
+	s.nameArrivals()
 	h.Head = s.current(*h)
 	if h.Key == (conversation.Key{}) {
 		h.Key = conversation.NamingKey(s.ID)

@@ -117,6 +117,15 @@ func TestWhatWasOnlyAcknowledgedIsFiled(t *testing.T) {
 	}
 }
 
+func TestAnUnsavedReplyOfAWithheldHistoryIsNamedByItsPlace(t *testing.T) {
+	const waiting = "a reply that waits for withheld"
+	entries, id := cellWith(t, waiting)
+	b := convertWith(t, entries, id, func(*rewrite.Stored) {})[id]
+	if last := b.Entries[len(b.Entries)-1]; format.EntryID(last.Refers) != format.ArrivalID(id, 1, []byte(waiting)) {
+		t.Errorf("it is %+v", last)
+	}
+}
+
 func TestAVoidingThatWasOnlyAcknowledgedHolds(t *testing.T) {
 	t.Parallel()
 	entries, id := cellWith(t, "the first tip of unsent")
