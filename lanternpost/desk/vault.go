@@ -43,6 +43,10 @@ func (d vault) Changes(ctx context.Context, cursor string) (filing.Changes, erro
 	return answer(ctx, d.Desk, editors, func(v *visit, cursor string) (filing.Changes, error) { return d.room.Changes(v.ctx, cursor) }, cursor)
 }
 
+func (d vault) ChangesNow(ctx context.Context, cursor string) (filing.Changes, error) {
+	return answer(ctx, d.Desk, editors, func(v *visit, cursor string) (filing.Changes, error) { return d.room.ChangesNow(v.ctx, cursor) }, cursor)
+}
+
 func (d vault) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {
 	return answer(ctx, d.Desk, editors, func(v *visit, wanted []filing.From) ([]filing.Log, error) {
 		if !d.room.Sealed() { // or it would be a way to read with no line in the audit log

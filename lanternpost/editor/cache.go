@@ -92,10 +92,10 @@ func (p *Program) with(id lanternpost.ID, fn func(*conversation) error) error {
 	if c.relist && c.listed {
 		row := c.listing()
 		row.Editors = c.signedOf(p.keyring.Load(), row.Editors)
-		p.index.List(row)
 		c.relist = false
 		c.dirty = true
-		p.cache.account(c)
+		p.cache.account(c) // first, so that whoever sees the row and then saves has saved it
+		p.index.List(row)
 	}
 	if c.thread.Audience.Serial > serial || c.thread.Anchor != anchor {
 		p.noteClaim(c, false)

@@ -82,6 +82,11 @@ func (c *conversation) takeLog(k *keyring, from int, log filing.Log) outcome {
 	c.rejudge(k)
 	had := len(c.items)
 	fits := c.merge(k, log.Documents) && c.merge(k, log.Entries)
+	if len(log.Entries) == 0 && from < len(c.items) && log.Shredded > c.row.Shredded { // the answer was full, and lacks the last entry
+		c.row.Stamp = 0
+		return unanswered
+	}
+	c.row.Shredded = log.Shredded
 	if result := c.outcome(); result != partial || len(c.items) != had || !fits && from > 0 {
 		return result
 	}

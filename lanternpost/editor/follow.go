@@ -27,6 +27,8 @@ const (
 // A backlog is the conversations that are to be fetched.
 type backlog struct {
 	added signal
+	// followed is what the index will have once they all are.
+	followed followed
 
 	mu      sync.Mutex
 	waiting map[lanternpost.ID]errand
@@ -191,6 +193,7 @@ func (p *Program) note(f *feed, changes filing.Changes) {
 	if changes.Keys != f.keys {
 		p.keysDue.raise()
 	}
+	p.backlog.followed.take(changes)
 	f.cursor = changes.Cursor
 	f.keys = changes.Keys
 	if changes.Begins {
@@ -198,16 +201,17 @@ func (p *Program) note(f *feed, changes filing.Changes) {
 	}
 	for _, c := range changes.Changed {
 		place := filing.Place{Active: c.Active, ID: c.ID}
-		if c.Stamp == 0 {
+		row := p.index.Row(c.ID)
+		if c.Stamp == 0 || row != nil && row.Shredded < c.Shredded {
 			place.Active = math.MaxInt64 // what is gone should not stay behind a long backlog
 		}
 		if f.named != nil {
 			f.named[c.ID] = true
 		}
-		switch row := p.index.Row(c.ID); {
+		switch {
 		case f.named == nil && f.live:
 			p.backlog.addSince(place, time.Now())
-		case f.named == nil || row == nil || row.Stamp != c.Stamp || c.Stamp == 0:
+		case f.named == nil || row == nil || row.Stamp != c.Stamp || row.Shredded != c.Shredded || c.Stamp == 0:
 			p.backlog.add(place)
 		}
 	}

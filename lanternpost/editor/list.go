@@ -25,29 +25,35 @@ func (p *Program) allRows() iter.Seq[*folder.Row] {
 // A listing is one request's way through the index.
 type listing struct {
 	index    *folder.Index
+	save     func() error
+	visible  *visibility
 	editor   string
 	roster   screens.Roster
 	deadline time.Time
 }
 
-// List answers from the index. A desk is asked only how the newsroom stands, and is told that there was a search.
+// List takes its rows from the index. A desk is asked only how the newsroom stands, and is told that there was a search.
 func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Page, error) {
 	q := req.Query
-	l := listing{index: p.index, editor: p.folder.secrets().Account, deadline: time.Now().Add(searchTime)}
-	said, err := p.desks.List(ctx, screens.ListRequest{Inbox: req.Inbox, Searched: q.Search != ""})
-	if err == nil && q.Search != "" {
-		err = local(p.save())
-	}
+	deadline := time.Now().Add(searchTime)
+	visible, err := p.visibility(ctx)
 	if err != nil {
 		return screens.Page{}, err
 	}
-	l.roster = said.Roster
+	said, err := p.desks.List(ctx, screens.ListRequest{Inbox: req.Inbox, Searched: q.Search != ""}) // second, so that its counts are no older
+	if err != nil {
+		return screens.Page{}, err
+	}
+	l := listing{index: p.index, save: p.save, visible: visible, editor: p.folder.secrets().Account, roster: said.Roster, deadline: deadline}
 	k := p.keyring.Load()
-	page := screens.Page{Stranded: said.Stranded, Silent: said.Silent, Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.notices(k)}
+	page := screens.Page{Stranded: said.Stranded, Silent: visible.silence(said.Silent), Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.notices(k)}
 	current, progress := p.backlog.standing()
-	page.Incomplete = !current || said.Incomplete
-	if k.checkReader(p.me.Identity()) == nil {
+	switch k.checkReader(p.me.Identity()) {
+	case nil:
 		page.Progress = progress
+	case errFormer:
+		page.Incomplete = true
+		return page, nil
 	}
 	rows, err := l.page(q, req.Limit, &page)
 	for _, row := range rows {
@@ -57,12 +63,14 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 		page.Warnings = append(page.Warnings, l.unsearched(q)...)
 	}
 	if req.Counted {
-		page.Counts, page.Labels = l.counts()
+		page.Counts = said.Counts
+		page.Labels = said.Labels
 	}
 	if req.Inbox && q.Search != "" && len(rows) == 0 && q.After == "" && q.View.Key != screens.ViewSpam {
 		spam, _, _ := l.find(screens.Query{View: screens.View{Key: screens.ViewSpam}, Search: q.Search}, top, 1) // it is only a hint
 		page.InSpam = len(spam) > 0
 	}
+	page.Incomplete = page.Incomplete || !current || said.Incomplete || visible.incomplete
 	return page, local(err)
 }
 
@@ -87,7 +95,7 @@ func (l listing) page(q screens.Query, limit int, page *screens.Page) ([]*folder
 	if next != "" {
 		page.Next += "~" + above
 	} else if continued {
-		page.Incomplete = page.Incomplete || l.mayMatchAbove(q, above)
+		page.Incomplete = l.mayMatchAbove(q, above)
 	}
 	return rows, nil
 }
@@ -123,7 +131,14 @@ func (l listing) mayMatchAbove(q screens.Query, cursor string) bool {
 }
 
 func (l listing) shown(q screens.Query, after filing.Place) iter.Seq[*folder.Row] {
-	return l.index.Rows(after, func(f filing.Filing) bool { return q.Shows(l.editor, l.roster.Filing(f)) })
+	rows := l.index.Rows(after, func(f filing.Filing) bool { return q.Shows(l.editor, l.roster.Filing(f)) })
+	return func(yield func(*folder.Row) bool) {
+		for row := range rows {
+			if l.visible.shows(row) && !yield(row) {
+				return
+			}
+		}
+	}
 }
 
 func searchOf(q screens.Query) search.Search {
@@ -143,7 +158,11 @@ func (l listing) find(q screens.Query, after filing.Place, limit int) (found []*
 			}
 		}
 	} else if s := searchOf(q); len(s.Terms) > 0 { // a search for "$$$" must not find everything, to be marked as spam
-		found, stopped, err = l.index.Find(l.shown(q, after), s, limit, l.deadline)
+		rows := l.shown(q, after)
+		if err := l.save(); err != nil { // so that the texts are no older than those rows
+			return nil, "", err
+		}
+		found, stopped, err = l.index.Find(rows, s, limit, l.deadline)
 	}
 	if len(found) > limit && limit > 0 {
 		stopped = found[limit-1]
@@ -152,8 +171,4 @@ func (l listing) find(q screens.Query, after filing.Place, limit int) (found []*
 		next = screens.CursorOf(stopped.Place())
 	}
 	return found[:min(len(found), limit)], next, err
-}
-
-func (l listing) counts() (byView, byLabel map[string]int) {
-	return screens.Counts(l.editor, l.roster, l.index.Tally())
 }

@@ -52,6 +52,7 @@ type world struct {
 	t         testing.TB
 	desk      atomic.Pointer[desk.Desk]
 	stopDesk  func()
+	archive   newsroom.Folder
 	url       string
 	recovery  sealing.Seed
 	enrolment [32]byte
@@ -60,12 +61,18 @@ type world struct {
 }
 
 // unsealed returns a world whose masthead is still to be signed.
-func unsealed(t testing.TB) *world {
-	w := &world{Rig: rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir())}), t: t, recovery: sealing.NewSeed(), documents: must.Get(age.GenerateX25519Identity())(t), stopDesk: func() {}}
+func unsealed(t testing.TB) *world { return unsealedOn(t, rig.StartWithRoster) }
+
+func unsealedOn(t testing.TB, start func(testing.TB, newsroom.Config) *rig.Rig) *world {
+	archive := newsroom.Folder(t.TempDir())
+	w := &world{Rig: start(t, newsroom.Config{Archive: archive}), archive: archive, t: t, recovery: sealing.NewSeed(), documents: must.Get(age.GenerateX25519Identity())(t), stopDesk: func() {}}
 	server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { w.desk.Load().ServeHTTP(rw, r) }))
 	t.Cleanup(server.Close)
 	w.url = server.URL
 	w.startDesk()
+	for _, room := range w.Rooms[1:] {
+		go desk.New(room, deskConfig).Run(t.Context())
+	}
 	return w
 }
 
@@ -79,9 +86,11 @@ func sealed(t *testing.T) (*world, *laptop) {
 	return w, mara
 }
 
+var deskConfig = desk.Config{Key: desk.Key{1}, Log: slog.New(slog.DiscardHandler)}
+
 func (w *world) startDesk() {
 	w.stopDesk()
-	d := desk.New(w.Rooms[0], desk.Config{Key: desk.Key{1}, Log: slog.New(slog.DiscardHandler)})
+	d := desk.New(w.Rooms[0], deskConfig)
 	ctx, stop := context.WithCancel(w.t.Context())
 	w.stopDesk = stop
 	go d.Run(ctx)
@@ -145,6 +154,8 @@ type liar struct {
 	edit     atomic.Pointer[func(*filing.Log)]
 	document atomic.Pointer[string]
 	quiet    atomic.Bool                                 // about changes
+	failing  atomic.Bool                                 // to give logs
+	deaf     atomic.Bool                                 // to the program's waits for changes
 	holding  atomic.Bool                                 // lists
 	look     atomic.Pointer[func(*screens.Conversation)] // edits only the pages
 }
@@ -152,6 +163,9 @@ type liar struct {
 func (l *liar) lie(edit func(*filing.Log)) { l.edit.Store(&edit) }
 
 func (l *liar) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {
+	if l.failing.Load() {
+		return nil, errSilent
+	}
 	edit := l.edit.Load()
 	if edit == nil {
 		return l.Desks.Logs(ctx, wanted)
@@ -175,6 +189,9 @@ func (l *liar) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, er
 
 func (l *liar) Changes(ctx context.Context, cursor string) (filing.Changes, error) {
 	changes, err := l.Desks.Changes(ctx, cursor)
+	if l.deaf.Load() {
+		return filing.Changes{}, errSilent
+	}
 	if l.quiet.Load() {
 		changes.Changed = nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 )
 
@@ -20,6 +21,8 @@ type Vault interface {
 	// Changes returns what has changed since a cursor. It waits up to [ChangesWait] if nothing has.
 	// Any cursor that it cannot go on from, such as the empty one, begins a census.
 	Changes(ctx context.Context, cursor string) (Changes, error)
+	// ChangesNow does not wait for news. Each cell first learns all that it had saved when the call began.
+	ChangesNow(ctx context.Context, cursor string) (Changes, error)
 	// Logs returns one Log for each of up to [MaxLogs] conversations, in the same order.
 	Logs(ctx context.Context, wanted []From) ([]Log, error)
 }
@@ -68,6 +71,9 @@ type Changes struct {
 	Begins, Ends bool `json:",omitempty"`
 	// Silent names the cells that did not answer. No census ends until they have.
 	Silent []int `json:",omitempty"`
+	// Current names the cells that have no further change to tell. More says that one which answered has, or has more of a census.
+	Current []wick.Cell `json:",omitempty"`
+	More    bool        `json:",omitempty"`
 	// Keys changes whenever the [KeyStore] does.
 	Keys string
 }
@@ -78,7 +84,10 @@ type Changed struct {
 	// Stamp is as in a [Log], which need not be fetched again if it has the same. It is zero if the conversation seems gone.
 	Stamp uint64 `json:",omitempty"`
 	// Active is as in its [Place].
-	Active int64 `json:",omitempty"`
+	Active int64     `json:",omitempty"`
+	Cell   wick.Cell `json:",omitempty"`
+	// Shredded counts its deleted documents.
+	Shredded int32 `json:",omitempty"`
 }
 
 // From asks for a conversation's summary, and its entries from a position on.
@@ -95,6 +104,8 @@ type Log struct {
 	Summary      Summary
 	// Stamp is a checksum of the summary. It also changes when a document gets its verdict or is deleted.
 	Stamp uint64
+	// Shredded is as in [Changed].
+	Shredded int32 `json:",omitempty"`
 	// Entries may stop short of the summary's count, so that one answer stays small: ask for the rest.
 	// One of the kind Unavailable is to be asked for again.
 	Entries []lanternpost.Entry `json:",omitempty"`

@@ -82,6 +82,7 @@ type changesQuestion struct {
 	Editor string
 	Closed conversation.Closed `json:",omitempty"`
 	Cursor cellCursor
+	Now    bool `json:",omitempty"` // see [Newsroom.ChangesNow]
 }
 
 // A changesPage is one cell's answer.
@@ -90,6 +91,8 @@ type changesPage struct {
 	Cursor  cellCursor
 	// Afresh says that its census has begun again.
 	Afresh bool `json:",omitempty"`
+	// Behind says that its feed has more.
+	Behind bool `json:",omitempty"`
 
 	woken <-chan struct{}
 }
@@ -101,7 +104,9 @@ func (n *Newsroom) changesHere(ctx context.Context, q changesQuestion) (changesP
 	ctx, cancel := context.WithTimeout(ctx, fanout.Patience)
 	defer cancel()
 	err := n.cells.CheckMajority(ctx)
-	if err == nil && len(q.Cursor.Feeds) == 0 { // only then, or a node whose cards lag in a flood would tell nothing at all
+	// A node that takes over must not tell an older state than the last one did. Otherwise it does not
+	// wait unasked, or one whose cards lag in a flood would tell nothing at all.
+	if err == nil && (q.Now || !n.catalogue.answeredLast(q.Cursor)) {
 		err = n.node.CatchUp(ctx, tableOf(conversation.HeadKey))
 	}
 	if err != nil {
@@ -123,7 +128,7 @@ func (n *Newsroom) Changes(ctx context.Context, from string) (filing.Changes, er
 	enough := time.After(filing.ChangesWait)
 	for {
 		was := c
-		answer, woken := n.gatherChanges(ctx, &c)
+		answer, woken := n.gatherChanges(ctx, &c, false)
 		if len(answer.Changed) > 0 || answer.Begins || answer.Ends || c.Keys != was.Keys || !slices.Equal(c.Silent, was.Silent) {
 			return answer, ctx.Err()
 		}
@@ -138,8 +143,14 @@ func (n *Newsroom) Changes(ctx context.Context, from string) (filing.Changes, er
 	}
 }
 
+// ChangesNow implements [filing.Vault].
+func (n *Newsroom) ChangesNow(ctx context.Context, from string) (filing.Changes, error) {
+	answer, _ := n.gatherChanges(ctx, new(parseCursor(from)), true)
+	return answer, ctx.Err()
+}
+
 // gatherChanges asks every cell once, and moves the cursor on.
-func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor) (all filing.Changes, woken <-chan struct{}) {
+func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor, now bool) (all filing.Changes, woken <-chan struct{}) {
 	closed := n.closedTo(ctx)
 	if !slices.Equal(closed, c.Closed) {
 		*c = cursor{Closed: closed}
@@ -149,7 +160,7 @@ func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor) (all filing.Cha
 	next := map[wick.Cell]cellCursor{}
 	for _, cell := range cells {
 		next[cell] = c.Cells[cell]
-		q := changesQuestion{editorOf(ctx), closed, c.Cells[cell]}
+		q := changesQuestion{editorOf(ctx), closed, c.Cells[cell], now}
 		go func() { answers <- n.changesIn(ctx, cell, q) }()
 	}
 	var afresh []wick.Cell
@@ -159,7 +170,7 @@ func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor) (all filing.Cha
 			all.Silent = append(all.Silent, int(a.Cell))
 			continue
 		}
-		all.Changed = append(all.Changed, a.Value.Changed...)
+		a.Value.addTo(&all, a.Cell)
 		next[a.Cell] = a.Value.Cursor
 		if a.Value.Afresh {
 			afresh = append(afresh, a.Cell)
@@ -170,11 +181,23 @@ func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor) (all filing.Cha
 	}
 	slices.Sort(all.Silent)
 	all.Begins, all.Ends = c.moveTo(next, afresh)
+	all.More = all.More || slices.ContainsFunc(all.Current, func(cell wick.Cell) bool { return c.Cells[cell].Census != nil })
 	all.Keys = n.keys.Digest()
 	c.Keys = all.Keys
 	c.Silent = all.Silent
 	all.Cursor = c.String()
 	return all, woken
+}
+
+func (page changesPage) addTo(all *filing.Changes, cell wick.Cell) {
+	for _, changed := range page.Changed {
+		changed.Cell = cell
+		all.Changed = append(all.Changed, changed)
+	}
+	if !page.Behind {
+		all.Current = append(all.Current, cell)
+	}
+	all.More = all.More || page.Behind
 }
 
 func (n *Newsroom) changesIn(ctx context.Context, cell wick.Cell, q changesQuestion) (a fanout.Answer[changesPage]) {

@@ -45,7 +45,14 @@ func (f *feed) add(id lanternpost.ID, was *Card) {
 }
 
 func (c *Card) changed() filing.Changed {
-	return filing.Changed{ID: c.ID, Stamp: c.stamp, Active: c.Active}
+	return filing.Changed{ID: c.ID, Stamp: c.stamp, Active: c.Active, Shredded: c.Shredded}
+}
+
+// answeredLast reports whether this node gave a cursor's latest place.
+func (c *Catalogue) answeredLast(cursor cellCursor) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.feed != nil && len(cursor.Feeds) > 0 && cursor.Feeds[0].Name == c.feed.name
 }
 
 // changes returns the next page, and a channel that is closed at the next change.
@@ -71,6 +78,7 @@ func (c *Catalogue) changes(from cellCursor, admits func(Filing) bool) (page cha
 	}
 	page.Changed, next = c.readFeed(next, admits)
 	page.Cursor.advance(f.name, next)
+	page.Behind = next < f.next
 	if page.Cursor.Census != nil {
 		c.takeCensus(&page, admits)
 	}

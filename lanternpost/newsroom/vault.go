@@ -97,7 +97,7 @@ func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.In
 	}
 	readers <- struct{}{}
 	defer func() { <-readers }()
-	log = filing.Log{Summary: h.Shown(), Stamp: h.Stamp()}
+	log = filing.Log{Summary: h.Shown(), Stamp: h.Stamp(), Shredded: int32(h.Shredded)}
 	if from.Position > 0 && h.Count[lanternpost.Upload] > 0 {
 		log.Documents, err = n.documentsBefore(ctx, box, from.Position)
 	}

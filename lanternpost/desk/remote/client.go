@@ -109,6 +109,10 @@ func (c *Client) Changes(ctx context.Context, cursor string) (filing.Changes, er
 	return changes.call(ctx, c, cursor)
 }
 
+func (c *Client) ChangesNow(ctx context.Context, cursor string) (filing.Changes, error) {
+	return changesNow.call(ctx, c, cursor)
+}
+
 func (c *Client) PublishList(ctx context.Context, signed, personnel []byte) error {
 	return publishList.do(ctx, c, publication{signed, personnel})
 }

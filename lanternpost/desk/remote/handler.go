@@ -57,6 +57,7 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	addToKeyStore.serve(h, unanswered(vault.AddToKeyStore))
 	publishList.serve(h, unanswered(func(ctx context.Context, p publication) error { return vault.PublishList(ctx, p.Signed, p.Personnel) }))
 	changes.serve(h, vault.Changes)
+	changesNow.serve(h, vault.ChangesNow)
 	logs.serve(h, func(ctx context.Context, wanted []filing.From) ([]log, error) {
 		return packLogs(vault.Logs(ctx, wanted))
 	})

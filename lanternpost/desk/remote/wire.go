@@ -87,6 +87,7 @@ var (
 	addToKeyStore = repeatable[filing.KeyStore, none]("AddToKeyStore")
 	publishList   = repeatable[publication, none]("PublishList")
 	logs          = repeatable[[]filing.From, []log]("Logs")
+	changesNow    = repeatable[string, filing.Changes]("ChangesNow")
 	// A program always has one of these open, so its short limit finds a desk that hangs.
 	changes = method[string, filing.Changes]{name: "Changes", repeatable: true, limit: 2 * filing.ChangesWait}
 )

@@ -23,6 +23,8 @@ type Row struct {
 	// Held counts the entries that need not be fetched again. Stamp is the log's, once that is all of them.
 	Held  int
 	Stamp uint64
+	// Shredded counts the deleted documents whose names the index no longer has.
+	Shredded int32 `json:",omitempty"`
 	// Doubtful says that some entry did not verify, and Judged names the keys and the list with which that was tried.
 	Doubtful bool   `json:",omitempty"`
 	Judged   uint64 `json:",omitempty"`
@@ -127,19 +129,5 @@ func (t *rows) Rows(after filing.Place, wanted func(filing.Filing) bool) iter.Se
 		instant.AscendGreaterOrEqual(&Row{place: after}, func(r *Row) bool {
 			return len(filings) > 0 && (filings[r.filing] == 0 || r.place == after || yield(r))
 		})
-	}
-}
-
-// Tally yields each filing that is in use, and how many conversations have it.
-func (t *rows) Tally() iter.Seq2[filing.Filing, int] {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	tally := maps.Clone(t.tally)
-	return func(yield func(filing.Filing, int) bool) {
-		for f, count := range tally {
-			if !yield(f.Value(), count) {
-				return
-			}
-		}
 	}
 }
