@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,11 +27,15 @@ func TestEveryNodeMayRestartAtOnceWithNoAuthority(t *testing.T) {
 }
 
 // Whatever the file says, it gives the next epoch the authorities' keys, or none.
+// Each fuzzing process draws its own keys, so an input is an edit of that process's file. It may replace all of it.
 func FuzzSavedBooks(f *testing.F) {
 	o := newOutage(f)
-	f.Add(encodeBooks(o.gateway.books))
+	sound := encodeBooks(o.gateway.books)
+	f.Add(uint(0), uint(0), []byte{})
 	next := o.network.Epoch(o.now) + 1
-	f.Fuzz(func(t *testing.T, text []byte) {
+	f.Fuzz(func(t *testing.T, at, cut uint, insert []byte) {
+		at %= uint(len(sound))
+		text := slices.Concat(sound[:at], insert, sound[at+min(cut, uint(len(sound))-at):])
 		held, _ := decodeBooks(o.network, text)
 		for seat, b := range held {
 			if b == nil {
