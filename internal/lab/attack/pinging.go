@@ -224,8 +224,8 @@ func (p *pursuit) upload() []Finding {
 		uploads.Go(func() {
 			time.Sleep(20*time.Second + rand.N(120*time.Second))
 			stream := must.Get(q.session.OpenStream(p.ctx, wick.Bulk))(p.t)
-			must.Get(stream.Write(make([]byte, size)))(p.t)
 			began := time.Now()
+			must.Get(stream.Write(make([]byte, size)))(p.t)
 			ctx, giveUp := context.WithTimeout(p.ctx, time.Duration(4*minutes)*time.Minute) // on the slowest link
 			defer giveUp()
 			if stream.WaitSaved(ctx) != nil {
