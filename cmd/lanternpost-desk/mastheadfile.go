@@ -27,9 +27,9 @@ type mastheadFile struct {
 	Unsealed bool              `toml:"unsealed"`
 	Words    map[string]string `toml:"words"`
 
-	// Enrolment and Recovery are public keys. With them, messages are sealed.
-	Enrolment string `toml:"enrolment"`
-	Recovery  string `toml:"recovery"`
+	// Enrolment and Recovery are public keys. With them, messages are sealed. An empty one is a mistake, such as a command that failed, and not a choice.
+	Enrolment *string `toml:"enrolment"`
+	Recovery  *string `toml:"recovery"`
 	// Allows a new newsroom to have neither, so that editors need only a browser; the gain was not measured. Off because whoever takes a desk
 	// can then read every message, and answer sources. Set it only if editors cannot run a program. See journal/end-to-end.md.
 	UnsealedMessages bool `toml:"unsealed_messages"`
@@ -88,7 +88,7 @@ func pastOf(rootFile string, nodesFiles []string) (past, error) {
 
 // sealing returns what the root is to sign about messages, which is nothing if they are not to be sealed.
 func (f mastheadFile) sealing(p past, now time.Time) (s *lanternpost.Sealing, enrolment [32]byte, err error) {
-	keyed := f.Enrolment != "" || f.Recovery != ""
+	keyed := f.Enrolment != nil || f.Recovery != nil
 	switch {
 	case keyed && f.UnsealedMessages:
 		return nil, enrolment, errors.New("it has both keys for sealing messages and unsealed_messages = true: remove one")
@@ -99,16 +99,23 @@ func (f mastheadFile) sealing(p past, now time.Time) (s *lanternpost.Sealing, en
 	case !keyed:
 		return nil, enrolment, nil
 	}
-	key, err := hex.DecodeString(strings.TrimSpace(f.Enrolment))
+	key, err := hex.DecodeString(trimmed(f.Enrolment))
 	if err != nil || len(key) != len(enrolment) || [32]byte(key) == enrolment {
 		return nil, enrolment, errors.New("enrolment must be the 64 characters that `lanternpost-editor enrolment-key` prints")
 	}
 	s = &lanternpost.Sealing{Converted: f.converted(p, now)}
-	if s.Recovery.UnmarshalText([]byte(strings.TrimSpace(f.Recovery))) != nil {
+	if s.Recovery.UnmarshalText([]byte(trimmed(f.Recovery))) != nil {
 		return nil, enrolment, errors.New("recovery must be the line that `lanternpost-editor recovery-key FILE` prints, and never what is in that file")
 	}
 	s.Documents, err = f.documents()
 	return s, [32]byte(key), err
+}
+
+func trimmed(setting *string) string {
+	if setting == nil {
+		return ""
+	}
+	return strings.TrimSpace(*setting)
 }
 
 // converted returns the last day on which the newsroom ran unsealed, or zero.

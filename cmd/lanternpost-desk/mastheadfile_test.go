@@ -26,6 +26,7 @@ func TestANewNewsroomSealsItsMessages(t *testing.T) {
 		"a new one":                       {[]string{keys}, "sealed"},
 		"a new one with no keys":          {[]string{""}, "or add unsealed_messages"},
 		"a new one that opts out":         {[]string{"unsealed_messages = true"}, "plain"},
+		"one whose keys came out empty":   {[]string{certify, "enrolment = ''\nrecovery = ''"}, "enrolment must be"},
 		"one that has served":             {[]string{certify, ""}, "plain"},
 		"one that is converted":           {[]string{certify, keys}, "converted"},
 		"one that ran on the root":        {[]string{"unsealed_messages = true", keys}, "converted"},
