@@ -290,7 +290,8 @@ func (w *world) build() {
 	}
 	switch w.archive {
 	case "folder":
-		settings += fmt.Sprintf("documents = %q\n", w.bucket.dir)
+		must(os.Symlink(w.dir, "/run/record")) // hosts.toml takes no folder under /tmp, which a desk's unit would hide
+		settings += "documents = \"/run/record/archive\"\n"
 	case "bucket":
 		settings += "[desk.bucket]\nurl = \"http://" + router + ":9000/tips\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n"
 	}
