@@ -53,6 +53,9 @@ func (p *Program) look(ctx context.Context, l screens.Looking) (*screens.Convers
 			err = p.with(l.ID, reveal)
 		}
 	}
+	if err == nil {
+		err = p.warnOfSameSource(ctx, shown)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -211,10 +214,22 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 	if n := len(c.Vanished); n > 0 && c.firstHole() < 0 {
 		warnings = append(warnings, fmt.Sprintf("Lost at the newsroom: the desk no longer has %d of the entries that this program had verified.", n))
 	}
-	for _, other := range p.index.Anchored(c.thread.Anchor) {
-		if other != c.row.ID {
-			return append(warnings, "The conversation "+other.String()+" has the same source. Either the source began again under one codename, or a desk has made a copy.")
-		}
-	}
 	return warnings
+}
+
+// warnOfSameSource names another conversation of a source, if the editor may still see that.
+func (p *Program) warnOfSameSource(ctx context.Context, shown *screens.Conversation) error {
+	others := slices.DeleteFunc(p.index.Anchored(shown.Fingerprint), func(id lanternpost.ID) bool { return id == shown.ID })
+	if len(others) == 0 {
+		return nil
+	}
+	visible, err := p.visibility(ctx)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(others, func(id lanternpost.ID) bool { return visible.wordOn(id) != absent }); i >= 0 {
+		warning := "The conversation " + others[i].String() + " has the same source. Either the source began again under one codename, or a desk has made a copy."
+		shown.Reading.Warnings = append(shown.Reading.Warnings, warning)
+	}
+	return nil
 }
