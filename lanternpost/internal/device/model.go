@@ -99,7 +99,7 @@ type Head struct {
 	Census Census `json:",omitzero"` // at the stage Returning
 	// Stale says that the newsroom has denied this session under an older charter than the source's.
 	Stale bool `json:",omitempty"`
-	// Gap is what the last return left out. Holed says that any return has left something out.
+	// Gap is what the last return left out, until a later one has brought it. Holed says that any return has left something out.
 	Gap   *format.Gap `json:",omitempty"`
 	Holed bool        `json:",omitempty"`
 	// Restore is the last that the newsroom has told of.
@@ -269,6 +269,8 @@ type Census struct {
 	Spanned int `json:",omitempty"`
 	// Restored says that it has told of a restore which is new to this device.
 	Restored bool `json:",omitempty"`
+	// Gap is what it has left out so far.
+	Gap *format.Gap `json:",omitempty"`
 	// Run is how many new entries have come since the last that this device had.
 	Run int `json:",omitempty"`
 }

@@ -40,8 +40,10 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 		}
 	case format.Gap:
 		if returning {
-			f.Unavailable = f.Unavailable || d.Gap != nil && d.Gap.Unavailable
-			f.Stored = f.Stored || d.Gap != nil && d.Gap.Stored
+			earlier := d.Census.Gap
+			f.Unavailable = f.Unavailable || earlier != nil && earlier.Unavailable
+			f.Stored = f.Stored || earlier != nil && earlier.Stored
+			d.Census.Gap = &f
 			d.Gap = &f
 			return nil
 		}

@@ -46,7 +46,6 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	}
 	d.Stage = Returning
 	d.doubtTeam()
-	d.Gap = nil
 	d.Teams = nil
 	d.Weight = [kinds]int64{}
 	hello.Return = true

@@ -146,6 +146,19 @@ func TestWhatAGapLeftOutTakesItsPlaceLater(t *testing.T) {
 	k.want("a arrived, b arrived, c arrived, d arrived, e arrived")
 }
 
+func TestAGapIsToldOfUntilAReturnHasFilledIt(t *testing.T) {
+	k := begin(t)
+	k.comeBack(format.Gap{Unavailable: true}, reply(2, "b"), welcome)
+	k.comeBack()
+	if k.Gap == nil {
+		t.Error("a return that has only begun has ended the notice")
+	}
+	k.comeBack(reply(1, "a"), reply(2, "b"), welcome)
+	if k.Gap != nil {
+		t.Error("the notice outlasts a whole history")
+	}
+}
+
 func TestAMessageInAGapDoesNotPassForOneThatNeverArrived(t *testing.T) {
 	k := begin(t)
 	first := k.say("yes")

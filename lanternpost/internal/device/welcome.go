@@ -13,6 +13,7 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 	known := d.Conversation != ConversationID{}
 	changed := known && d.Conversation != w.Conversation
 	if d.Stage == Returning {
+		d.Gap = d.Census.Gap
 		expected := d.expectedBeforeVoiding(changed)
 		if changed || !known && d.Early {
 			d.Held = d.Entries
@@ -218,6 +219,7 @@ func (d *Device) deny(at Place, u format.Unknown) {
 	u.Voided = u.Voided || d.Denial != nil && d.Denial.Voided // editors may have deleted it since
 	d.Denial = &u
 	d.Restore = nil
+	d.Gap = nil
 	d.Held = d.Entries
 	d.Early = false
 	d.Unconfirmed = nil
