@@ -143,6 +143,7 @@ func TestTheHomeFolderIsFoundWhateverTouchesIt(t *testing.T) {
 		`“/home/ada l/memo.pdf”`:              true,
 		`50% Link:file:///home/ada%20l/a.pdf`: true,
 		`It is in /home/ada l.`:               true,
+		`See /home/ada l-guide`:               false,
 		`He uses /home/ada lovelace/ for it.`: false,
 	} {
 		if showsPath(typed) != want {
@@ -188,5 +189,15 @@ func TestAScriptsEmptyLineIsNoAnswer(t *testing.T) {
 	script := &terminal{screen: screen, Language: words.English}
 	if _, err := script.confirm(t.Context(), "Send it?"); err != errNoAnswer {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAScriptsVoidingDropsNoDocumentThatTheNewsroomLacks(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	must.Succeed(t, s.r.Rooms[0].Delete(t.Context(), s.id))
+	output, err := s.give(s.send("minutes", 100), "/reconnect", "/void", "yes")
+	if err == nil || !s.client.Stored() {
+		t.Errorf("it ended with %v, after:\n%s", err, output)
 	}
 }
