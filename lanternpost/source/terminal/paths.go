@@ -55,7 +55,7 @@ func showsHome(text string) bool {
 	}
 	location := url.URL{Path: strings.ToValidUTF8(filepath.ToSlash(home), "")}
 	forms := regexp.QuoteMeta(location.Path) + "|" + regexp.QuoteMeta(location.EscapedPath())
-	return regexp.MustCompile(`(?i)(` + forms + `)([^\pL\pN]|$)`).MatchString(text)
+	return regexp.MustCompile(`(?i)(` + forms + `)([^\pL\pN_-]|$)`).MatchString(text)
 }
 
 func unquote(name string) string { return strings.Trim(name, ` "'`) }

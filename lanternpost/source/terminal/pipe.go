@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -72,25 +73,29 @@ func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) 
 
 func uploading(item source.Item) bool { return item.Cancellable && item.Pending }
 
-// finishUploads waits for the documents on their way, and fails if they cannot arrive.
-func (t *terminal) finishUploads(ctx context.Context, s *shown) error {
-	view, err := t.await(ctx, s, func(view *source.View, _ bool) bool {
+// prepareVoiding waits for the documents on their way, and then for the replies. It fails if a voiding would lose any.
+func (t *terminal) prepareVoiding(ctx context.Context, s *shown) (*source.View, error) {
+	_, err := t.await(ctx, s, func(view *source.View, _ bool) bool {
 		return !slices.ContainsFunc(view.Items, uploading) || stoppage(view) != nil
 	})
-	if err == nil && slices.ContainsFunc(view.Items, uploading) {
-		return stoppage(view)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	view, err := t.catchUp(ctx, s)
+	if err == nil && slices.ContainsFunc(view.Items, func(item source.Item) bool { return item.Cancellable }) {
+		err = cmp.Or(stoppage(view), source.ErrMissing)
+	}
+	return view, err
 }
 
 // obeyPipe is obey for a script. That cannot know whether its session has ended, so it may always give /reconnect.
 // Nor can it wait for a receipt before a voiding, which would cancel the document.
 func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, typed string) (err error) {
 	command, _ := firstWord(typed)
-	if command == "/void" {
-		err = t.finishUploads(ctx, s)
-	}
-	if err == nil && (command == "/reconnect" || command == "/resend" || command == "/void") {
+	switch command {
+	case "/void":
+		view, err = t.prepareVoiding(ctx, s)
+	case "/reconnect", "/resend":
 		view, err = t.catchUp(ctx, s)
 	}
 	if err == source.ErrNotFetched && command != "/void" {
