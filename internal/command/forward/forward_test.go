@@ -525,7 +525,10 @@ func TestASideThatHasClosedIsLetGo(t *testing.T) {
 		for _, stream := range streams {
 			ours, theirs := connected(t)
 			ends = append(ends, theirs)
-			go func() { spliced <- splice(t.Context(), stream, ours, parting) }()
+			go func() {
+				_, err := splice(t.Context(), stream, ours, parting)
+				spliced <- err
+			}()
 		}
 		must.Get(io.WriteString(ends[leaver], "goodbye"))(t)
 		ends[leaver].Close()
@@ -585,5 +588,18 @@ func TestAWholeExchangeIsNotCalledCutWhileTheServiceIsSilent(t *testing.T) {
 	must.Succeed(t, f.awaitAnswers(30*time.Second))
 	s.Net.SetLoss(0)
 	must.Get(io.ReadAll(served))(t)
+	must.Succeed(t, f.end(testservice.Patience))
+}
+
+func TestAClientThatIdlesAfterItsWholeAnswerIsNotCalledCut(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	must.Get(client.Write([]byte("?")))(t)
+	must.Get(served.Read(make([]byte, 1)))(t)
+	must.Get(served.Write([]byte("!")))(t)
+	must.Succeed(t, served.Close())
+	must.Get(io.ReadAll(client))(t)
+	f.carriers.Wait()
 	must.Succeed(t, f.end(testservice.Patience))
 }
