@@ -3,8 +3,10 @@ package editor
 // Membership belongs to an account, and a list has only keys. So the personnel keep the teams of an account that has no key.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/readers"
@@ -36,6 +38,16 @@ func (r *revision) endAbsence(account string) []uint16 {
 		}
 	}
 	return teams
+}
+
+// checkRoomForDormant fails if the list could not take back every dormant team.
+func (r *revision) checkRoomForDormant() error {
+	names := slices.Sorted(maps.Values(r.personnel.Dormant))
+	if len(names) == 0 || len(r.list.Teams)+len(names) <= sealing.MaxTeams {
+		return nil
+	}
+	return screens.BadInput(fmt.Sprintf("A newsroom can have %d teams, counting those that wait for a member's new key (%s). End one first, by saving its name with no members.",
+		sealing.MaxTeams-1, strings.Join(names, ", ")))
 }
 
 // dismissAbsent is for a team whose members have all been named. It ends a dormant team of the same name.

@@ -158,7 +158,11 @@ func (p *Program) SetTeam(ctx context.Context, team string, names []string) erro
 			}
 			members = append(members, editor)
 		}
+		before := len(r.list.Teams)
 		r.setTeam(team, members)
+		if len(r.list.Teams) > before {
+			return r.checkRoomForDormant()
+		}
 		return nil
 	})
 }

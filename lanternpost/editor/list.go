@@ -44,8 +44,8 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 	if err != nil {
 		return screens.Page{}, err
 	}
-	l := listing{index: p.index, save: p.save, visible: visible, editor: p.folder.secrets().Account, roster: said.Roster, deadline: deadline}
 	k := p.keyring.Load()
+	l := listing{index: p.index, save: p.save, visible: visible, editor: p.folder.secrets().Account, roster: k.withTeams(said.Roster), deadline: deadline}
 	page := screens.Page{Stranded: said.Stranded, Silent: visible.silence(said.Silent), Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.notices(k)}
 	current, progress := p.backlog.standing()
 	switch k.checkReader(p.me.Identity()) {

@@ -43,6 +43,7 @@ func (p *Program) look(ctx context.Context, l screens.Looking) (*screens.Convers
 		if shown.Entries < held || !answers(shown, l) || !c.takeLook(k, shown) {
 			return errDisagrees
 		}
+		shown.Roster = k.withTeams(shown.Roster)
 		p.reveal(k, c, shown)
 		return c.check(l.Target)
 	}

@@ -115,7 +115,7 @@ func (p *Program) restrict(ctx context.Context, change screens.Change) error {
 		}
 		accounts := accountsOf(named)
 		after := filing.Summary{Teams: []uint16{c.thread.Team}, Editors: accounts, Labels: c.row.Labels}
-		if err := change.Check(after, desk.Roster); err != nil {
+		if err := change.Check(after, k.withTeams(desk.Roster)); err != nil {
 			return nil, worded(http.StatusBadRequest, err)
 		}
 		if change.Seen.IsZero() || change.Seen.Version == c.row.Version() {

@@ -54,36 +54,65 @@ func (c *conversation) audienceClosed(k *keyring) bool {
 	return false
 }
 
+// withTeams returns a desk's roster with the teams that the signed list gives each account.
+func (k *keyring) withTeams(said screens.Roster) screens.Roster {
+	members := k.List.Members(k.Personnel)
+	roster := screens.Roster{}
+	for name, person := range said {
+		person.Teams = members[person.ID]
+		roster[name] = person
+	}
+	return roster
+}
+
 // exposed reports that the desks show a team's conversation to all editors, as they once did after an entry for the wrong team.
 func exposed(row folder.Row) bool {
 	return row.Team != readers.AllEditors && !row.Restricted() && slices.Contains(row.Teams, readers.AllEditors)
 }
 
+// longestClosingPause bounds the wait between tries to close a conversation, each of which the desks audit.
+const longestClosingPause = 5 * time.Minute
+
 // closeExposed has the desks keep such conversations to their teams again, once this run has caught up.
+// It goes on until the desks say that they do, since an earlier release files a share and closes nothing.
 func (p *Program) closeExposed(ctx context.Context) error {
 	id := rand.Text() // so that trying again files nothing twice
-	closeAll := func(ctx context.Context) error {
-		for row := range p.allRows() {
-			if !exposed(*row) {
-				continue
-			}
-			if err := p.closeToTeam(ctx, row, id); err != nil && err != screens.ErrNoPage {
-				return err
-			}
+	for pause := retryAfter; ctx.Err() == nil; when.Sleep(ctx, pause) {
+		if p.checkReady(p.keyring.Load()) != nil {
+			continue
 		}
-		return nil
-	}
-	for ; ctx.Err() == nil; when.Sleep(ctx, retryAfter) {
-		if p.checkReady(p.keyring.Load()) == nil && p.asEditor(ctx, closeAll) == nil {
+		var asked bool
+		err := p.asEditor(ctx, func(ctx context.Context) (err error) {
+			asked, err = p.closeAll(ctx, id)
+			return err
+		})
+		if asked {
+			pause = min(2*pause, longestClosingPause)
+		} else if err == nil {
 			break
 		}
 	}
 	return nil
 }
 
+// closeAll reports whether it asked the desks to close any conversation.
+func (p *Program) closeAll(ctx context.Context, id string) (asked bool, _ error) {
+	for row := range p.allRows() {
+		if !exposed(*row) {
+			continue
+		}
+		filed, err := p.closeToTeam(ctx, row, id)
+		asked = asked || filed
+		if err != nil && err != screens.ErrNoPage {
+			return asked, err
+		}
+	}
+	return asked, nil
+}
+
 // closeToTeam files an empty share. That names the team to the desk, and unlike an audience entry can let nobody in.
 // It passes over a conversation from before sealing, which the editors who had it keep.
-func (p *Program) closeToTeam(ctx context.Context, row *folder.Row, id string) error {
+func (p *Program) closeToTeam(ctx context.Context, row *folder.Row, id string) (bool, error) {
 	t := screens.Target{ID: row.ID}
 	filed, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, _ error) {
 		if exposed(c.listing()) && (k.Converted.IsZero() || c.thread.BeganSealed) && p.checkWriter(k, c) == nil {
@@ -92,10 +121,11 @@ func (p *Program) closeToTeam(ctx context.Context, row *folder.Row, id string) e
 		return b, nil
 	})
 	if err != nil || len(filed) == 0 {
-		return err
+		return false, err
 	}
-	text := fmt.Sprintf("The desks showed %s (%s) and its documents to editors outside its team. Tell an administrator.", search.Nickname(row.Named()), row.ID)
-	return p.folder.update(func(s *secrets) {
-		s.News = append(slices.Clip(s.News), news{time.Now().UTC().Truncate(24 * time.Hour), text})
+	text := fmt.Sprintf("The desks showed %s (%s) and its documents to editors outside its team, and do so until they are upgraded. Tell an administrator.", search.Nickname(row.Named()), row.ID)
+	return true, p.folder.update(func(s *secrets) {
+		others := slices.DeleteFunc(slices.Clone(s.News), func(n news) bool { return n.Text == text })
+		s.News = append(others, news{time.Now().UTC().Truncate(24 * time.Hour), text})
 	})
 }

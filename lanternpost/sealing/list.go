@@ -92,6 +92,19 @@ func (l *List) Member(f Fingerprint, team uint16) bool {
 	return slices.Contains(editor.Teams, team)
 }
 
+// Members returns the teams of each account in the personnel. One whose key is removed has none. A nil list has no members.
+func (l *List) Members(p *Personnel) map[string][]uint16 {
+	if l == nil || p == nil {
+		return nil
+	}
+	members := map[string][]uint16{}
+	for _, person := range p.Editors {
+		listed, _ := l.Editor(person.Identity.Fingerprint())
+		members[person.Account] = append(members[person.Account], listed.Teams...)
+	}
+	return members
+}
+
 // Marshal returns the list as a card's text. Its teams and editors may be in any order.
 func (l *List) Marshal() ([]byte, error) {
 	tooLong := func(t Team) bool { return len(t.Name) > MaxTeamName }

@@ -16,8 +16,12 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	s.needKey()
 	mark := s.markOf(m)
 	earlier, err := s.findMessage(m, mark)
-	if earlier >= 0 || err != nil {
+	if err != nil {
 		return earlier, err
+	}
+	if earlier >= 0 {
+		s.noteShare(m)
+		return earlier, nil
 	}
 	r := runOf(m, mark.entry)
 	switch {
@@ -35,10 +39,15 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	if r.Kind == lanternpost.Audience {
 		s.noteAudience(position, m.Editors)
 	}
-	if r.Kind == lanternpost.Share && !s.Restricted() {
+	s.noteShare(m)
+	return position, nil
+}
+
+// noteShare keeps an unrestricted conversation to a share's team. So does a repeat, since an earlier release may have filed the first.
+func (s *Step) noteShare(m Message) {
+	if m.Kind == lanternpost.Share && !s.Restricted() {
 		s.narrowTo(format.Team(m.Text))
 	}
-	return position, nil
 }
 
 // takesPlain reports that the newsroom does not seal, or that a message is a reply to a source from before it did.

@@ -61,7 +61,7 @@ func (s *Step) noteSealed(e format.Entry) {
 	case len(s.Teams) > 0 && team == readers.AllEditors: // a device that has lost track, or a malformed body
 		return
 	case len(s.Teams) > 0 || team == readers.AllEditors:
-	case s.PlainEnd > 0 || s.Converted || s.Restricted() && s.Admits(Salvaged):
+	case s.fromBeforeSealing() || s.Restricted() && s.Admits(Salvaged):
 		s.addTeam(0) // the editors who had it keep it
 	case s.Restricted(): // that does not bind the team that the source has now chosen, and might keep all of it out
 		s.setRestriction(nil)
@@ -69,6 +69,9 @@ func (s *Step) noteSealed(e format.Entry) {
 	}
 	s.addTeam(team)
 }
+
+// fromBeforeSealing reports that all editors have had the conversation in the clear. They keep it when its source chooses a team.
+func (h *Head) fromBeforeSealing() bool { return h.PlainEnd > 0 || h.Converted }
 
 func (s *Step) addTeam(team uint16) {
 	if len(s.Teams) < maxTeams && !slices.Contains(s.Teams, team) {
@@ -79,10 +82,11 @@ func (s *Step) addTeam(team uint16) {
 
 // narrowTo keeps to a team a conversation that all editors have. No editor's entry lets a team in: see [Step.HandOver].
 func (s *Step) narrowTo(team uint16) {
-	if team == readers.AllEditors || len(s.Teams) > 0 && !slices.Contains(s.Teams, readers.AllEditors) {
+	if team == readers.AllEditors || s.fromBeforeSealing() || len(s.Teams) > 0 && !slices.Contains(s.Teams, readers.AllEditors) {
 		return
 	}
 	s.Teams = []uint16{team}
+	s.dirty = true
 }
 
 // noteAudience follows the filing of an audience entry, which must be the open page's last.

@@ -10,6 +10,8 @@ import (
 type Teams struct {
 	List      *sealing.List
 	Personnel *sealing.Personnel
+	// Last is the highest number that a team has had, even one that has ended.
+	Last uint16
 }
 
 func teamsOf(l list) *Teams {
@@ -17,7 +19,11 @@ func teamsOf(l list) *Teams {
 	if err != nil {
 		return new(Teams)
 	}
-	return &Teams{keys, personnel}
+	t := &Teams{List: keys, Personnel: personnel}
+	for _, key := range personnel.Keys {
+		t.Last = max(t.Last, key.Team)
+	}
+	return t
 }
 
 func parse(l list) (*sealing.List, *sealing.Personnel, error) {
@@ -30,18 +36,6 @@ func parse(l list) (*sealing.List, *sealing.Personnel, error) {
 }
 
 func (t *Teams) has(key sealing.KeyID) bool { return t.List != nil && t.List.HasKey(key) }
-
-func (t Teams) members() map[string][]uint16 {
-	if t.Personnel == nil {
-		return nil
-	}
-	members := map[string][]uint16{}
-	for _, person := range t.Personnel.Editors {
-		listed, _ := t.List.Editor(person.Identity.Fingerprint())
-		members[person.Account] = append(members[person.Account], listed.Teams...)
-	}
-	return members
-}
 
 // A membership is what [Store.Members] last worked out, and from what.
 type membership struct {
@@ -73,7 +67,7 @@ func (s *Store) Members(ctx context.Context) (map[string][]uint16, error) {
 		}
 		teams.List = published
 	}
-	m := &membership{saved, card.Serial, card.DelegatedSerial, teams.members()}
+	m := &membership{saved, card.Serial, card.DelegatedSerial, teams.List.Members(teams.Personnel)}
 	s.membership.Store(m)
 	return m.members, nil
 }
