@@ -81,7 +81,8 @@ func TestAProgramGoesOnClosingAConversationUntilTheDesksHave(t *testing.T) {
 	mara.awaitText("/api/keys", s.ID.String())
 	must.Succeed(t, <-undone)
 	kim.reads(s, "404")
-	entries, notices := len(w.history(s)), strings.Count(fmt.Sprint(mara.keys().Notices), s.ID.String())
+	entries := len(w.history(s))
+	notices := strings.Count(fmt.Sprint(mara.keys().Notices), s.ID.String())
 	if entries != 2 || notices != 1 {
 		t.Errorf("it has %d entries and %d notices, want the tip, one share and one notice", entries, notices)
 	}
