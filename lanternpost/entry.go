@@ -35,6 +35,9 @@ var (
 	ErrReturning = device.ErrReturning
 	// ErrVoid means that the codename is void, or that [Conversation.Void] has been asked for, so nothing may follow.
 	ErrVoid = device.ErrVoid
+	// ErrVoidingStopped means that a voiding was given up, because a message could not go before it. Call
+	// [Conversation.ChooseTeam], then [Conversation.Resend] if the message is still to go, and void again.
+	ErrVoidingStopped = errors.New("the codename is not void, because a message is still unsent: choose who is to read, send it again, then void again")
 	// ErrTooLate means that there is nothing left to cancel.
 	ErrTooLate = device.ErrTooLate
 	// ErrNoCopy means that a document can be sent again only from its original.

@@ -39,6 +39,8 @@ type Status struct {
 	Withheld bool
 	// Voiding says that a voiding has been asked for here, and Voided that it is certain.
 	Voiding, Voided bool
+	// VoidingStopped says that the last voiding ended in [ErrVoidingStopped], and that no team has been chosen since.
+	VoidingStopped bool
 	// Cancelling has the positions of the documents whose cancellation the newsroom has yet to answer.
 	Cancelling []int
 }
@@ -78,7 +80,7 @@ func statusOf(d *device.Device) Status {
 		Returning: d.Returning() || d.Stage == device.Ready && d.OpeningHistory(),
 		Stored:    d.Gap != nil && d.Gap.Stored,
 		Lost:      d.Gap != nil && !d.Gap.Unavailable && !d.Gap.Stored, Unavailable: d.Gap != nil && d.Gap.Unavailable,
-		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(),
+		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(), VoidingStopped: d.VoidingStopped,
 	}
 	if d.Stage == device.Unknown || d.Denied() && d.Denial.Voided {
 		status.Unknown = unknownError(d.Denial)

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/sealing"
 	"example.org/wick/lanternpost/words"
@@ -53,15 +52,14 @@ func Sealing(m lanternpost.Masthead) *words.Phrase {
 // ToldSealed says whether the source has been told that documents are sealed. While that is so, [Client.Upload] sends none that is not.
 func (c *Client) ToldSealed(sealed bool) { c.mustSeal.Store(sealed) }
 
-// ChooseTeam takes one of [Readers.Choices].
+// ChooseTeam takes one of [Readers.Choices]. It never begins a conversation.
 func (c *Client) ChooseTeam(ctx context.Context, number uint16) error {
 	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
 	}
-	// A script may name its team before it has reconnected.
-	if err := o.beginAgain(ctx); err != nil && err != wick.ErrEnded {
-		return err
+	if unknown := o.conversation.Status(ctx).Unknown; unknown != nil && unknown.Voided {
+		return ErrVoidElsewhere
 	}
 	return o.conversation.ChooseTeam(ctx, number)
 }

@@ -10,7 +10,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/readers"
 )
 
 const (
@@ -149,14 +148,12 @@ func (s *Step) welcome() {
 	}
 }
 
-// tellsTeams is false for a conversation that every editor has. No answer could widen that, and whoever has the codename
-// need not learn that its source has written.
+// tellsTeams reports that the conversation has a team, and that the source's program knows the frame.
 func (s *Step) tellsTeams() bool {
 	stored := s.tx.Get(askKey)
 	_, size, _ := format.Decode(stored)
 	understands := size < len(stored) && stored[size] >= format.TeamsVersion
-	everyEditor := slices.Equal(s.Teams, []uint16{readers.AllEditors}) && !s.Restricted()
-	return understands && len(s.Teams) > 0 && !everyEditor
+	return understands && len(s.Teams) > 0
 }
 
 func (h *Head) restoredFrame() format.Restored { return format.Restored{Era: h.Era, Day: h.Restored} }

@@ -95,6 +95,9 @@ type Head struct {
 	Kept    []Upload                `json:",omitempty"` // copies of the documents on which the person is to decide
 	Cancels []Cancel                `json:",omitempty"`
 	Choices [format.Void + 1]Choice `json:",omitzero"` // by option
+	// VoidingStopped says that a voiding was given up, since it would have erased a message that awaits the choice of team.
+	// It lasts until that choice, or the next voiding.
+	VoidingStopped bool `json:",omitempty"`
 
 	Census Census `json:",omitzero"` // at the stage Returning
 	// Stale says that the newsroom has denied this session under an older charter than the source's.
@@ -126,6 +129,8 @@ type Sealing struct {
 	Chosen bool `json:",omitempty"`
 	// MustChoose says that the readers may not be those whom the person means, so that they are to name the team.
 	MustChoose bool `json:",omitempty"`
+	// NextTeam is the team that the person has named since the newsroom denied the conversation.
+	NextTeam *uint16 `json:",omitempty"`
 	// Introduced is whom this session's introduction was sealed to.
 	Introduced Reach `json:",omitempty"`
 	// Next is the position from which entries are being opened, and Reached the furthest that it has been.

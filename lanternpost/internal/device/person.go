@@ -212,13 +212,18 @@ func (d *Device) withdraw(e Entry) {
 }
 
 // Choose makes a choice, which goes in every session until the newsroom has it. A voiding cancels the documents
-// that are on their way, and names the last reply that the person was shown.
+// that are on their way, and names the last reply that the person was shown. It is stopped if a message cannot go first.
 func (d *Device) Choose(option format.Option, shown format.EntryID) {
 	c := &d.Choices[option]
+	if option == format.Void && !c.Wanted && d.messageAwaitsTeam() {
+		d.stopVoiding()
+		return
+	}
 	c.Wanted = true
 	if option != format.Void {
 		return
 	}
+	d.VoidingStopped = false
 	if c.End == 0 {
 		c.Shown = shown
 	}
@@ -268,6 +273,7 @@ func (d *Device) BeginAgain() error {
 	d.Spans = 0
 	d.LastID = 0
 	d.Sealing.forgetReaders()
+	d.applyNextTeam()
 	d.retrace()
 	d.Hops = 0
 	d.Leave(Route{Cell: &d.Home.Cell})

@@ -45,8 +45,8 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 		return []format.Frame{hello}
 	}
 	d.Stage = Returning
-	d.doubtTeam()
 	d.Teams = nil
+	d.doubtTeam()
 	d.Weight = [kinds]int64{}
 	hello.Return = true
 	hello.Void = d.voidsWithoutConversation()
@@ -167,11 +167,14 @@ func (d *Device) sendCancels(chat Chat) {
 	}
 }
 
+// OffersWait reports that no upload may start, since it is not known how or to whom its offer is to be sealed.
+func (d *Device) OffersWait() bool { return d.AwaitsView() || d.AsksForTeam(d.trust) }
+
 // Offer returns the frame that opens an upload's stream, unless that must wait.
 func (d *Device) Offer(u Upload) (_ format.Entry, ok bool) {
 	e := d.Entry(u.Position)
 	doc := e.Document
-	if doc == nil || d.AwaitsView() || d.AsksForTeam(d.trust) { // if its record is damaged, this step is dropped
+	if doc == nil || d.OffersWait() { // if its record is damaged, this step is dropped
 		return format.Entry{}, false
 	}
 	doc.Offered = true

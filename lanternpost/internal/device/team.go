@@ -19,14 +19,15 @@ var (
 )
 
 // ChooseTeam says who is to read. The first message or document fixes that.
+// If the newsroom has denied the conversation, the choice is for the next one.
 func (d *Device) ChooseTeam(team uint16) error {
 	s := d.Sealing
-	fixed := s != nil && s.Thread.Fixed
+	fixed := s != nil && s.Thread.Fixed && !d.Denied()
 	switch {
 	case fixed && s.Thread.Team != team:
 		return ErrTeamFixed
 	case fixed:
-	case d.Undecided && (!d.rooted() || d.OpeningHistory()):
+	case d.Undecided && !d.Denied() && (!d.rooted() || d.OpeningHistory()):
 		return ErrReturning
 	case !d.offers(team):
 		return ErrNoSuchTeam
@@ -35,11 +36,33 @@ func (d *Device) ChooseTeam(team uint16) error {
 	case s == nil:
 		d.Undecided = false
 		return nil
+	case d.Denied():
+		s.NextTeam = &team
+		return nil
 	}
-	d.setTeam(team)
-	s.Chosen = true
-	s.MustChoose = false
+	d.nameTeam(team)
 	return nil
+}
+
+func (d *Device) nameTeam(team uint16) {
+	d.setTeam(team)
+	d.Sealing.Chosen = true
+	d.Sealing.MustChoose = false
+	d.Sealing.NextTeam = nil
+	d.VoidingStopped = false
+}
+
+// applyNextTeam is for when there is a conversation again. If that has other readers already, the person must name those.
+func (d *Device) applyNextTeam() {
+	s := d.Sealing
+	switch {
+	case s == nil || s.NextTeam == nil:
+	case s.Thread.Fixed && *s.NextTeam != s.Thread.Team:
+		s.MustChoose = true
+		s.NextTeam = nil
+	default:
+		d.nameTeam(*s.NextTeam)
+	}
 }
 
 // offers reports whether a team is in the list, or else has this conversation already.
@@ -96,7 +119,11 @@ func (d *Device) checkTeam() error {
 }
 
 // doubtTeam is for each end of a return: another device may have written meanwhile, and the newsroom may have lost what it had.
-func (d *Device) doubtTeam() { d.Undecided = d.dress != plain && !d.settled() }
+// A folder of version 4 may also have settled on all the editors, though the conversation is a team's.
+func (d *Device) doubtTeam() {
+	tooWide := d.Team() == 0 && d.ruledOut(0)
+	d.Undecided = d.dress != plain && (!d.settled() || tooWide)
+}
 
 // settled reports that the newsroom has an entry of the source's whose team this device knows.
 func (d *Device) settled() bool {
@@ -178,6 +205,10 @@ func (d *Device) NextReaders(trust *sealing.Trust) (thread sealing.State, asks b
 	s := *d.Sealing
 	if d.Denied() {
 		s.forgetReaders()
+		if s.NextTeam != nil {
+			s.Thread.Team = *s.NextTeam
+			return s.Thread, false
+		}
 	}
 	asks = s.MustChoose || d.AsksForTeam(trust)
 	ended := slices.IndexFunc(d.Teams, func(team uint16) bool { return !listed(trust, team) })
@@ -193,7 +224,9 @@ func (d *Device) KnowDocumentKeys(keys map[uint16][]string) { d.documentKeys = k
 // setTeam gives up the copies that the new team could not open. The person is then asked for those files again.
 func (d *Device) setTeam(team uint16) {
 	if !slices.Equal(d.documentKeys[team], d.documentKeys[d.Team()]) {
-		d.holdBack()
+		if len(d.Uploads) > 0 { // the messages may speak of them
+			d.holdBack()
+		}
 		for _, u := range slices.Clone(d.Kept) {
 			d.free(u.Position)
 		}
@@ -212,11 +245,14 @@ func (d *Device) askAgain() {
 	}
 }
 
-// holdBack leaves to the person all that has yet to leave in this session.
+// holdBack leaves to the person all that has yet to leave in this session. That includes a voiding which was to follow a message.
 func (d *Device) holdBack() {
 	waits := func(u Upload) bool { return u.Start == 0 }
 	if d.Outbox.Waiting == 0 && !slices.ContainsFunc(d.Uploads, waits) {
 		return
+	}
+	if d.Outbox.Waiting > 0 && d.Choices[format.Void].Wanted {
+		d.stopVoiding()
 	}
 	for position := d.Outbox.Next; position < d.Entries; position++ {
 		if e := d.Entry(position); e.Kind == format.Message && d.Standing(e) == Waiting {
@@ -235,28 +271,32 @@ func (d *Device) holdBack() {
 	d.findHeads()
 }
 
-// migrateChoice converts version 4, in which writing counted as choosing all the editors, and overrode the history.
-// So a folder that writes to all, in a conversation that another device began, asks once.
+func (d *Device) stopVoiding() {
+	d.Choices[format.Void] = Choice{}
+	d.VoidingStopped = true
+}
+
+// messageAwaitsTeam reports that a message has never arrived, and cannot be sent until the person has named the team.
+func (d *Device) messageAwaitsTeam() bool {
+	if d.Denied() || !d.AsksForTeam(d.trust) {
+		return false
+	}
+	for position := range d.Entries {
+		if e := d.Entry(position); e.Kind == format.Message && !e.Replaced && d.Standing(e) == Undelivered {
+			return true
+		}
+	}
+	return false
+}
+
+// migrateChoice converts version 4, in which writing counted as choosing all the editors.
 func (d *Device) migrateChoice() {
 	s := d.Sealing
 	switch {
 	case s == nil:
 	case s.Chosen && s.Thread.Team == 0:
 		s.Chosen = false
-		if d.beganElsewhere() {
-			s.Thread.Fixed = false
-			d.Undecided = true
-		}
 	case s.Thread.Fixed:
 		s.Chosen = true
 	}
-}
-
-func (d *Device) beganElsewhere() bool {
-	for position := range d.Entries {
-		if e := d.Entry(position); e.Own() && e.Foreign && e.Number == 0 {
-			return true
-		}
-	}
-	return false
 }

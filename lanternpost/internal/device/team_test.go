@@ -109,16 +109,81 @@ func TestACopyThatTheTeamCouldNotOpenIsAskedForAgain(t *testing.T) {
 	}
 }
 
+// upgrade opens the folder again, as one of version 4.
+func (k *sealedTale) upgrade() {
+	k.Version = 4
+	must.Succeed(k.t, k.Save())
+	k.Device = must.Get(Load(k.records, [32]byte{1}))(k.t)
+	k.view(trustIn(ana))
+}
+
+func TestAnUpgradeLeavesASettledTeamAlone(t *testing.T) {
+	k := begun(t)
+	k.comeBack(writtenTo(t, 0), welcome)
+	k.shows("first verified")
+	k.upgrade()
+	if err := k.ChooseTeam(5); err != ErrTeamFixed {
+		t.Errorf("another team gives %v", err)
+	}
+	k.say("later")
+	k.sendsTo(0)
+}
+
+func TestAVoidingStopsForAMessageThatIsHeldBack(t *testing.T) {
+	withheld := welcome
+	withheld.Withheld = true
+	for _, beforeTheReturn := range []bool{true, false} {
+		k := begun(t)
+		k.say("early")
+		if beforeTheReturn {
+			k.Choose(format.Void, 0)
+		}
+		k.comeBack(withheld)
+		k.sendsTo()
+		if !beforeTheReturn {
+			k.Choose(format.Void, 0)
+		}
+		k.sendsTo()
+		if void := k.Choices[format.Void]; void != (Choice{}) || !k.VoidingStopped {
+			t.Fatalf("the voiding is %+v", void)
+		}
+		must.Succeed(t, k.ChooseTeam(5))
+		must.Succeed(t, k.Resend(k.moment(), 0))
+		k.Choose(format.Void, 0)
+		k.sendsTo(5)
+		if k.Choices[format.Void].End == 0 || k.VoidingStopped {
+			t.Error("the next voiding has not left")
+		}
+	}
+}
+
+func TestARestoreDoesNotWidenTheTeamChosenAfterADeletion(t *testing.T) {
+	k := begun(t)
+	first := writtenTo(t, 0)
+	k.comeBack(first, welcome)
+	k.shows("first verified")
+	k.comeBack(format.Unknown{})
+	must.Succeed(t, k.ChooseTeam(5))
+	k.comeBack(first, welcome)
+	k.refuses(ErrChooseTeam)
+	if got := []error{k.ChooseTeam(5), k.ChooseTeam(0)}; !slices.Equal(got, []error{ErrTeamFixed, nil}) {
+		t.Errorf("its answers give %v", got)
+	}
+}
+
 func TestAFolderThatOverrodeTheHistoryAsksOnce(t *testing.T) {
 	k := begun(t)
-	k.comeBack(writtenTo(t, 5), welcome)
+	first := writtenTo(t, 5)
+	k.comeBack(first, welcome)
 	k.shows("first verified")
-	k.Version = 4
 	k.Sealing.Thread.Team = 0
-	must.Succeed(t, k.Save())
-	k.Device = must.Get(Load(k.records, [32]byte{1}))(t)
-	k.view(trustIn(ana))
+	k.upgrade()
+	k.comeBack(first, format.Teams{5}, welcome)
+	k.sendsTo()
 	k.refuses(ErrChooseTeam)
+	if err := k.ChooseTeam(0); err != ErrTeamFixed {
+		t.Errorf("all the editors gives %v", err)
+	}
 	must.Succeed(t, k.ChooseTeam(5))
 	k.say("later")
 	k.sendsTo(5)

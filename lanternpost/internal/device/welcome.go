@@ -32,6 +32,7 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		*noHistory = Choice{Wanted: noHistory.Wanted || w.Withheld, Saved: w.Withheld}
 		d.Choices[format.Void].Saved = false
 		d.Holed = d.Holed || d.Gap != nil || w.Withheld
+		d.applyNextTeam()
 		d.doubtTeam()
 		d.retrace()
 	} else {
