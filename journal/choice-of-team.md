@@ -13,7 +13,7 @@ reached nobody ([1006](bugs/bug-1006-second-choice-of-team.md)).
 
 None of the losers was built.
 
-**The cost.** Any refusal tells whoever has the codename which team it writes to, in 16 guesses at most, so the frame hides nothing. It is left out where every editor has
-the conversation. No answer can widen that, and one that names a team narrows what follows.
+**The cost.** Any refusal tells whoever has the codename which team it writes to, in 16 guesses at most, so the frame hides nothing. At first it was left out where every editor has
+the conversation, to hide that its source has written. A second choice then split it ([1317](bugs/bug-1317-second-choice-after-all-editors.md)).
 
 The desk keeps the source's version as one byte after the stored `ask`. An earlier node reads only the frame, so the spool's level stays as it is.

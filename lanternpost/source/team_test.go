@@ -23,24 +23,21 @@ func withTeams(t *testing.T) (*rig.Rig, *rig.Office, person) {
 	return r, office, newPerson(t, r.Network, r.Address)
 }
 
-// endedWithNoHistory returns a device that has written nothing, and whose session another has ended.
-func (p person) endedWithNoHistory() *Client {
+func (p person) beginWithNoHistory() *Client {
 	c := p.enter(p.t.TempDir(), Entrance{})
 	must.Succeed(p.t, c.WithholdHistory(p.t.Context()))
-	p.enter(p.t.TempDir(), Entrance{Return: true}).Lock()
-	awaitEnd(p.t, c)
 	return c
 }
 
 func TestAWaitingDocumentOutlastsTheQuestionOfItsTeam(t *testing.T) {
 	t.Parallel()
-	_, _, p := withTeams(t)
-	c := p.endedWithNoHistory()
-	uploadAs(t, c, "minutes", "figures")
+	r, _, p := withTeams(t)
+	c := p.beginWithNoHistory()
+	strand(t, r, c)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	must.Succeed(t, c.Reconnect(ctx))
-	if got := p.offered(c); got != "minutes" {
+	if got := p.offered(c); got != "proof" {
 		t.Fatalf("the source is offered %q", got)
 	}
 	must.Succeed(t, c.ChooseTeam(ctx, 5))
@@ -52,9 +49,9 @@ func TestAWaitingDocumentOutlastsTheQuestionOfItsTeam(t *testing.T) {
 func TestAVoidingErasesNoMessageThatAwaitsItsTeam(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	_, office, p := withTeams(t)
-	c := p.endedWithNoHistory()
-	must.Succeed(t, c.Send(ctx, "", "a tip"))
+	r, office, p := withTeams(t)
+	c := p.beginWithNoHistory()
+	strandMessage(t, r, c, "a tip")
 	must.Succeed(t, c.Reconnect(ctx))
 	if err := c.Void(ctx); !errors.Is(err, lanternpost.ErrVoidingStopped) || !c.Stored() {
 		t.Fatalf("the voiding gave %v", err)
