@@ -52,6 +52,7 @@ func TestAVoidingErasesNoMessageThatAwaitsItsTeam(t *testing.T) {
 	r, office, p := withTeams(t)
 	c := p.beginWithNoHistory()
 	strandMessage(t, r, c, "a tip")
+	r.Restart(0)
 	must.Succeed(t, c.Reconnect(ctx))
 	if err := c.Void(ctx); !errors.Is(err, lanternpost.ErrVoidingStopped) || !c.Stored() {
 		t.Fatalf("the voiding gave %v", err)
