@@ -61,12 +61,13 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 		desk := (first + i) % count
 		value, rest, err = m.ask(ctx, c, c.desks[desk], request)
 		problem, answered := errors.AsType[screens.Problem](err)
+		otherRelease := answered && problem.Status == http.StatusNotImplemented // it has done nothing, and the next may know the call
 		switch {
 		case err == nil:
 			return value, rest, nil
 		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && m.name == submit.name:
 			return value, nil, unknown
-		case answered && problem.Status != http.StatusServiceUnavailable:
+		case answered && problem.Status != http.StatusServiceUnavailable && !otherRelease:
 			return value, nil, problem
 		case !answered:
 			problem = screens.Refusal(http.StatusServiceUnavailable, fmt.Sprintf("No desk answered (%v). It is safe to try again; if this goes on, tell your operator.", err))
@@ -74,7 +75,7 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 		if ctx.Err() != context.Canceled {
 			c.current.CompareAndSwap(desk, (desk+1)%count)
 		}
-		if !neverSent(err) {
+		if !neverSent(err) && !otherRelease {
 			unknown = problem
 		}
 		err = problem

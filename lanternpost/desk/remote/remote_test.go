@@ -30,11 +30,13 @@ func TestACallGoesToAnotherDeskOnlyIfThatIsSafe(t *testing.T) {
 	const busy = `{"Problem":{"Status":503}}`
 	const refused = `{"Problem":{"Status":404}}`
 	const done = `{}`
+	const older = `{"Problem":{"Status":501}}`
 	for _, c := range []struct {
 		first, second  string
 		submit, change int
 	}{
 		{"down", done, 0, 0}, {"down", refused, 404, 404}, {refused, done, 404, 404},
+		{older, done, 0, 0}, {older, older, 501, 501}, {busy, older, 503, 503},
 		{busy, done, 0, 503}, {`{"Val`, done, 0, 503}, {busy, refused, 503, 503},
 		{`{"Problem":{"Status":200,"Text":"done"}}`, busy, 503, 503},
 	} {
