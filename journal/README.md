@@ -195,6 +195,16 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [starved-desks](starved-desks.md): new work waits for work that has begun, and a node that is only behind keeps its shards; what still stops `big-cell`.
 - [smaller](smaller.md): what went to make the code smaller, and what it cost.
 
+## Mending by cause
+
+- [who-may-read](who-may-read.md): one rule for the desk, the editors' program and the safe.
+- [choice-of-team](choice-of-team.md): a source's choice is made once, for all its devices.
+- [acts-name-what-was-seen](acts-name-what-was-seen.md): what deleting, widening and marking must name.
+- [cell-waits](cell-waits.md): a model of the waits that stop a cell, and the rules that it proposes.
+- [refused-work](refused-work.md): the fixes and failing seeds of work that did not land.
+- [outside-tests](outside-tests.md): each pass of the testers, its finds, and what is next.
+- [faults-of-the-tests](faults-of-the-tests.md): unsteady tests, and excuses in the judges.
+
 ## Bugs
 
 Each has an entry in [bugs/](bugs/README.md), under its number.

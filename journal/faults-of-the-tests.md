@@ -4,15 +4,15 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 
 | | | |
 | --- | --- | --- |
-| K166 | The browser tests' stage picks a free port, closes it, and has the desk bind it later, while other tests run. | |
-| K167 | The same race, for the bucket and three desks. The bucket's port also lies free while the test has the bucket down, and the wait for it accepts any server that answers there. | |
-| K168 | The same race in `make demo`, the README's first command, for the desk's port. | |
-| K169 | The same race in `make stampede`, for each desk's two ports. The first is closed before the second is picked, so both can also be the same. | |
-| K170 | The same race in two Go tests: one closes a port and has a node's metrics bind it, and one closes its server and binds the same ephemeral port twice more. | |
-| K171 | Its mirror: two tests close a port and count on nobody listening there, while other tests open ephemeral ports on the same address. | |
-| K172 | Milder forms: the store's tests probe, close and bind later, but on a loopback address of the process's own. | |
+| 1278 | One 503 keeps the half-hour's attack from its purge. | |
+| 1279 | The record calls a left device untold too soon. | |
+| 1280 | The record expects a message on a device that a voiding has erased. | |
+| 1281 | The record does not expect a left device to take its conversation back. | |
+| 1282 | The record wants a sealed conversation with only a restriction in the inbox. | |
+| 1283 | The judges blame faults for the end of a denied session. | |
+| 1342 | The golden samples of the calls for changes were rewritten with new fields, so nothing pins what 34c37f7a sends. | |
+| 1343 | The test of boxes under faults accepts any failed `Attach` that took effect, and not only one whose shard had moved. | |
 | K173 | CI runs only `make test`. That has one storm of the check, of 10 s. It runs no shape of the record, no plant, no full scenario, and none of the slow marked tests (321's memory, 465, 504, 505), nor that of mended bug 503. | |
-| K174 | `known.Sometimes` never fails, whether or not its bug shows. `known.Bug` takes any failure, a panic or a timeout too, for the bug that it marks. | |
 | K175 | Several tests are skipped unless a flag is given, so the suite never runs the store's random faults, its random bad bits, its raw-disk erasure, or the conversion's pause. | |
 | K176 | The manual's test, the bad-sector and full-disk tests, and the check's own skip themselves without root. | |
 | K177 | The test of mended bug 692 skips itself when its upload is too quick to cut off. | |

@@ -386,13 +386,21 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1003](bug-1003-an-ended-team-opened-to-all.md): when a team lost its last member, every editor got its conversations.
 - [1004](bug-1004-a-teams-conversation-could-not-be-handed-over.md): a team's restricted conversation could never be handed over.
 - [1005](bug-1005-leaving-a-team-hid-a-conversation.md): moving an editor out of a team hid their restricted conversations from everyone.
+- [1006](bug-1006-second-choice-of-team.md): with no history, a second choice of team reached nobody, or split the conversation.
 - [1007](bug-1007-salvaged-could-not-pass-on.md): after a salvage nobody could pass on a restricted or a team's conversation.
+- [1008](bug-1008-a-newcomer-opened-a-teams-conversation.md): a team's newcomer who restricted a conversation and lifted that opened it to all, for good.
 - [1009](bug-1009-teams-that-differ-by-case.md): a tip went to the wrong team if two names differed only by case.
 - [1010](bug-1010-a-cut-off-cell-opened-a-new-team.md): a cell that was cut off showed a new team's tips to all.
 - [1011](bug-1011-one-laptop-has-the-only-key.md): after `remove NAME FILE`, one laptop had the only key to new tips.
+- [1015](bug-1015-restriction-lost-after-128-changes.md): after 128 changes of readers, a return sealed to the whole team.
+- [1016](bug-1016-a-refused-change-opened-a-conversation.md): a PATCH that was refused had opened a restricted conversation.
+- [1017](bug-1017-told-sealed-but-sent-in-the-clear.md): the terminal said that documents are sealed, and sent one in the clear.
 - [1018](bug-1018-first-team-while-the-page-is-open.md): a source was not asked if the first team was made while the page was open.
 - [1019](bug-1019-ended-team-takes-a-second-send.md): after the chosen team ended, a second Send went to the safe alone.
 - [1020](bug-1020-a-teams-tip-was-assigned-to-an-outsider.md): a team's tip could be assigned to someone who could not see it.
+- [1021](bug-1021-mending-a-laptop-shut-a-colleague-out.md): with two lost laptops, mending one shut the other editor out.
+- [1023](bug-1023-the-safe-shut-a-colleague-out.md): `--hand-over` shut colleagues out of conversations that the editor already had.
+- [1024](bug-1024-the-safe-withheld-an-editors-own.md): the safe withheld an editor's own conversation as sealed to others.
 - [1026](bug-1026-an-empty-team-on-offer.md): a new enrolment key left a team with no members on offer.
 - [1030](bug-1030-own-team-is-called-unknown.md): `/to` called the conversation's own team unknown.
 - [1031](bug-1031-backup-destroys-a-lost-cell.md): a backup destroyed the only copy of a lost cell.
@@ -402,10 +410,19 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1035](bug-1035-a-script-that-voids-loses-its-document.md): a script that sends a document and then voids exits 0, and the document never arrives.
 - [1036](bug-1036-cancel-stops-another-document.md): `/cancel` stops the wrong document.
 - [1038](bug-1038-output-that-cannot-be-written.md): a pipe whose output cannot be written exits 0.
+- [1039](bug-1039-a-write-before-the-welcome.md): a write just after `Dial` with `Replace` was confirmed and lost.
+- [1040](bug-1040-a-detached-session-wrote-its-box.md): after `Detach`, a handler had no box, and deleted from it.
+- [1042](bug-1042-an-aborted-session-ended-well.md): `End` succeeded on a session that the service had aborted.
+- [1043](bug-1043-a-record-of-anothers-box.md): a session with no box was given a box's record.
+- [1045](bug-1045-a-cut-after-the-last-byte.md): `wick-connect` exited 0 though a restart had cut its connection.
 - [1046](bug-1046-lines-after-a-voiding.md): after an unfinished voiding a script's messages are skipped, and it exits 0.
 - [1047](bug-1047-run-this-again-sends-twice.md): following "Run this again" sends everything twice.
+- [1049](bug-1049-a-detached-box-called-lost.md): a detached box was said to have lost saved bytes.
+- [1050](bug-1050-keys-missed-own-records.md): `Tx.Keys("")` left out an attached session's own records.
+- [1051](bug-1051-an-end-before-the-welcome.md): `End` just after `Dial` with `Replace` never returned.
 - [1052](bug-1052-quit-does-not-wait-for-replies.md): `/quit` in a pipe does not wait for replies during an upload.
 - [1053](bug-1053-a-note-jumps-into-the-reply.md): during a slow send the cursor jumps from the note to the reply.
+- [1054](bug-1054-voided-after-a-deletion.md): a codename that was voided after a deletion works again after a restore.
 - [1056](bug-1056-a-piped-return-leaves-too-soon.md): a piped return leaves before it acknowledges, so withheld replies come back.
 - [1061](bug-1061-a-history-stays-plain.md): `seal-stored` called a conversation sealed while its history was in the clear.
 - [1063](bug-1063-a-home-path-beside-punctuation.md): a path in the home folder is sent if anything touches its front.
@@ -416,5 +433,57 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1110](bug-1110-enter-on-a-team-locks.md): Enter on a team's button locked the conversation.
 - [1113](bug-1113-one-silent-site-stops-everything.md): with sites named, one site's silent relays stop everything.
 - [1114](bug-1114-probation-never-ends.md): relays that have recovered never leave probation while the listed ones are silent.
+- [1201](bug-1201-a-script-voids-in-an-outage.md): a script's `/void` in a long outage erases waiting replies unread, and exits 0.
+- [1209](bug-1209-an-empty-line-answers-for-a-script.md): a script's empty line counts as "no".
+- [1261](bug-1261-a-history-withheld-before-the-upgrade.md): a history that was withheld before the upgrade leaves no decision.
+- [1262](bug-1262-a-choice-misses-a-cells-ratchet.md): a choice is sealed before another cell's ratchet is known.
+- [1263](bug-1263-a-404-after-a-restore.md): after a restore, another cell's desks give a 404 for good.
+- [1264](bug-1264-scattered-ids-make-a-step-too-large.md): scattered IDs make a step that fails for ever.
+- [1265](bug-1265-one-failing-fold-holds-up-the-rest.md): one fold that always fails holds up the others.
+- [1266](bug-1266-a-gaps-notice-ends-too-soon.md): a reconnection takes away the notice of a gap before it has filled that.
+- [1267](bug-1267-empty-keys-leave-messages-unsealed.md): a masthead whose keys are empty is signed as unsealed.
+- [1268](bug-1268-a-start-waits-for-etcds-write.md): a new node is slow to serve among faults.
+- [1269](bug-1269-a-taken-folder-is-called-a-full-disk.md): a folder that another copy has taken is called a full disk.
+- [1270](bug-1270-a-deleted-conversation-returns-under-a-new-id.md): an earlier release's backup brings a conversation back under a new ID.
+- [1271](bug-1271-a-reply-waits-after-two-restarts.md): a reply waits most of a minute after every gateway and then every desk restarts.
+- [1272](bug-1272-a-restarted-gateways-memory.md): a restarted gateway passes its limit on memory.
+- [1273](bug-1273-a-gateway-parks-too-few-replies.md): a restarted gateway parks too few replies.
+- [1274](bug-1274-an-intakes-memory-still-rises.md): an intake node's memory still rises after an hour.
+- [1275](bug-1275-the-lone-shapes-cannot-start.md): the record's lone shapes cannot start under /tmp.
+- [1276](bug-1276-a-fuzzer-fails-on-its-own-seed.md): `FuzzSavedBooks` fails on its own seed.
+- [1277](bug-1277-an-attack-mistimes-its-upload.md): the attack `upload` starts its clock late.
+- [1278](bug-1278-one-503-keeps-an-attack-from-its-purge.md): one 503 keeps the half-hour's attack from its purge.
+- [1279](bug-1279-the-record-hurries-a-left-device.md): the record calls a left device untold too soon.
+- [1280](bug-1280-the-record-forgets-an-erasing.md): the record expects a message on a device that a voiding has erased.
+- [1281](bug-1281-the-record-forgets-a-left-device.md): the record does not expect a left device to take its conversation back.
+- [1282](bug-1282-the-record-counts-a-restriction-as-a-message.md): the record wants a sealed conversation with only a restriction in the inbox.
+- [1283](bug-1283-the-judges-blame-a-denied-session.md): the judges blame faults for the end of a denied session.
+- [1311](bug-1311-waiting-document-jams-the-device.md): a waiting document jammed a device that had to ask for the team.
+- [1312](bug-1312-voiding-erases-a-held-message.md): a voiding erased a message that awaited its team.
+- [1313](bug-1313-upgrade-reopens-the-team.md): the upgrade reopened a settled team.
+- [1314](bug-1314-choosing-begins-a-conversation.md): choosing a team began a conversation.
+- [1315](bug-1315-a-link-taken-for-the-home-folder.md): a link is taken for the home folder.
+- [1316](bug-1316-a-voiding-drops-a-kept-document.md): after a deletion, a script's voiding drops its document and exits 0.
+- [1317](bug-1317-second-choice-after-all-editors.md): with no history, a conversation of all the editors took a team.
+- [1331](bug-1331-rolling-upgrade-opens-teams.md): during a rolling upgrade, other teams' tips were open.
+- [1332](bug-1332-lifting-shuts-out-earlier-editors.md): in a converted newsroom, restricting and lifting shut out the earlier editors.
+- [1333](bug-1333-exposed-conversation-stays-open.md): the repair of 1008 was lost if programs were upgraded before the desks.
+- [1334](bug-1334-upgraded-program-hides-assignees.md): with earlier desks, an upgraded program hid the assignee of every team's tip.
+- [1335](bug-1335-old-restriction-outlives-the-team.md): a restriction that 34c37f7a stored for the wrong team outlives membership.
+- [1336](bug-1336-dormant-team-blocks-enrolment.md): a dormant team could block a new laptop's enrolment.
+- [1341](bug-1341-a-program-keeps-to-an-old-desk.md): during an upgrade, an editor's program keeps to a desk that cannot serve it.
 - [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
+- [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
+- [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
+- [K19](bug-K19-connected-before-the-last-reply.md): a return says that it is connected before its last reply has come.
+- [K20](bug-K20-new-conversation-keeps-old-readers.md): a conversation that was begun again kept the old one's readers.
+- [K21](bug-K21-a-program-lists-what-is-closed.md): an editor's program lists what is deleted or closed to them.
+- [K22](bug-K22-a-new-note-shows-as-no-key.md): a colleague's new note shows as `no_key`.
+- [K26](bug-K26-an-export-is-logged-as-downloads.md): an export through the editors' program is logged as downloads.
+- [K34](bug-K34-searches-are-incomplete-with-no-fault.md): two searches call themselves incomplete with no fault.
+- [K36](bug-K36-a-voided-conversation-is-taken-for-a-copy.md): a voided conversation from before level 5 is taken for a copy.
+- [K37](bug-K37-a-converted-reply-shows-twice.md): with no history, a reply shows twice after the conversion.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
+- [K53](bug-K53-a-temporary-file-stays-in-the-archive.md): a temporary file stays in the archive's folder.
+- [K66](bug-K66-an-earlier-backup-undoes-a-choice.md): a backup from before level 5 undoes a later choice.
+- [K8](bug-K8-a-lost-session-ended-well.md): a session that the service had lost ended in good order.

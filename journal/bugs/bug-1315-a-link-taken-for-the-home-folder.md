@@ -1,4 +1,4 @@
-# 1316: a link is taken for the home folder
+# 1315: a link is taken for the home folder
 
 **Found by** the test of the source's fixes. With a home of `/home/user`, a link that ended in `/home/user-guide` was held back.
 

@@ -1,4 +1,4 @@
-# 1313: after a deletion, a script's voiding drops its document and exits 0
+# 1316: after a deletion, a script's voiding drops its document and exits 0
 
 **Found by** the test of the source's fixes, with `/send`, `/reconnect` and `/void`.
 
