@@ -68,6 +68,23 @@ test("typing during a slow send", { timeout: 480_000 }, async (t) => {
     assert.deepEqual((await replies()).slice(-3), ["First.", "One.", "Two."]);
   });
 
+  for (const reload of [false, true]) {
+    await t.test(`a reply whose answer is lost is saved once, ${reload ? "after" : "with no"} reload`, async () => {
+      const texts = [`Noon, ${reload}.`, `Bring it, ${reload}.`];
+      const end = async (route) => {
+        const body = route.request().postData();
+        await page.evaluate(([to, form]) => fetch(to, { method: "POST", body: new URLSearchParams(form) }).then(() => {}), [route.request().url(), body]);
+        await route.abort();
+      };
+      await sendSlowly(texts[0], () => page.keyboard.type(texts[1]), { end });
+      await page.locator("#compose").getByRole("alert").waitFor();
+      if (reload) await page.reload();
+      await reply.press("Control+Enter");
+      await until("the rest to be saved", async () => (await replies()).at(-1).endsWith(texts[1]));
+      assert.deepEqual((await replies()).filter((text) => text.includes(`${reload}.`)), texts);
+    });
+  }
+
   await t.test("a send that fails leaves all the text, and the cursor", async () => {
     const meanwhile = async () => {
       await page.keyboard.type(" More.");

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/wick/intake"
@@ -119,4 +120,74 @@ func TestALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
 	if must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Assignee == "" {
 		t.Error("the late change has undone the assignment")
 	}
+}
+
+func TestALengthLimitsOnlyTheMarkAsRead(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	_, api := c.tip(s, "a tip")
+	stale := ada.asSeen(api)
+	c.tip(s, "the proof")
+	ada.want(409, "PATCH", stale, map[string]any{"spam": true, "read": true, "length": 999})
+	ada.want(204, "PATCH", api, map[string]any{"spam": true, "read": true, "length": 1})
+	ada.want(200, "GET", api, nil, `"unread":1,`, `"spam":true`)
+}
+
+func TestAnEarlierPageDeletesNoLaterNote(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	page, _ := c.tip(s, "a tip")
+	ada.want(200, "GET", page, nil)
+	for range screens.ThreadSize/newsroom.MaxBatch + 1 {
+		notes := slices.Repeat([]newsroom.Message{{Author: "bo", Text: []byte("a note"), Note: true}}, newsroom.MaxBatch)
+		must.Get(c.Rooms[0].Submit(t.Context(), s.ID, notes, intake.Entry{}))(t)
+	}
+	ada.confirm(ada.want(200, "POST", "/bulk", ada.ticked(page+"?from=0", s.ID, "delete")), "1 conversation: kept")
+}
+
+func TestWhatAnEarlierDeskShowedFilesButDestroysNothing(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	_, api := c.tip(s, "a tip")
+	c.tip(s, "the proof")
+	bare := ada.find(api, `"version":"([^"_]+)`)
+	ada.want(200, "POST", "/bulk", url.Values{"id": {s.ID.String() + ".1." + bare}, "do": {"read"}})
+	ada.want(200, "GET", api, nil, `"unread":1,`)
+	ada.want(204, "PATCH", api+"?version="+bare, map[string]any{"read": true})
+	ada.want(200, "GET", api, nil, `"unread":0,`)
+	ada.want(409, "DELETE", api+"?version="+bare, nil)
+	ada.want(200, "POST", "/bulk", url.Values{"id": {s.ID.String() + ".spam." + bare}, "do": {"assign"}}, "1 conversation: assigned")
+}
+
+func TestARestoreOutdatesADocumentsDeletion(t *testing.T) {
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
+	ada := c.program("ada", true)
+	s := c.Begin()
+	page, api := c.tip(s, "a tip")
+	upload(t, s, "minutes", "the minutes")
+	restore := c.backUp(0)
+	seen := ada.asSeen(api)
+	restore()
+	ada.want(409, "DELETE", strings.Replace(seen, "?", "/documents/1?", 1), nil)
+	ada.want(200, "GET", api, nil, `"position":1,`, "minutes")
+	asking := page + "/documents/1/delete"
+	ada.want(200, "POST", asking, url.Values{"version": {ada.find(asking, `name="version" value="([^"]+)"`)}})
+	ada.want(200, "GET", api, nil, `"deleted":true`)
+}
+
+func TestAllThatMatchSaysThatARowHasMoved(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	c.tip(s, "pills")
+	c.tip(c.Begin(), "watches")
+	ada.await("/", "pills", true)
+	ada.await("/", "watches", true)
+	drawn := screens.CursorOf(newsroom.Place{Active: c.Rooms[0].Node().Now().UnixNano()})
+	c.tip(s, "potions")
+	ada.await("/", "potions", true)
+	ada.want(200, "POST", "/bulk", url.Values{"all": {"on"}, "drawn": {drawn}, "do": {"spam"}}, "1 conversation: marked", "more may match")
 }

@@ -7,6 +7,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -48,4 +49,14 @@ func TestTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen(t *testing.T) {
 	mara.call(409, "DELETE", earlier, nil)
 	mara.call(428, "DELETE", path(s), nil)
 	mara.call(204, "PATCH", seenBy(mara), object{"editors": []string{}, "spam": true})
+}
+
+func TestAChangeWithAFreshVersionAndLengthIsMadeWhole(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "the ledger")
+	mara.reads(s, "the ledger")
+	seen := must.Get(filing.ParseSeen(mara.version(s)))(t)
+	mara.call(204, "PATCH", path(s)+"?version="+seen.String(), object{"editors": []string{"mara"}, "spam": true, "read": true, "length": seen.Entries})
+	seen = must.Get(filing.ParseSeen(mara.version(s)))(t)
+	mara.call(204, "PATCH", path(s)+"?version="+seen.Version.String(), object{"editors": []string{"mara"}, "label": "port"})
 }

@@ -239,7 +239,7 @@ func (p *Program) changeRest(ctx context.Context, c screens.Change) error {
 	// The restriction has added entries, which its maker need not have seen.
 	c.Seen.Version = row.Version()
 	err := p.with(c.ID, func(held *conversation) error {
-		for c.Seen.Entries < len(held.items) && unshown(held.items[c.Seen.Entries].Kind) {
+		for c.Seen.Entries != filing.Uncounted && c.Seen.Entries < len(held.items) && unshown(held.items[c.Seen.Entries].Kind) {
 			c.Seen.Entries++
 		}
 		return nil

@@ -10,11 +10,14 @@ import (
 // scripts call its String the version. The zero value names nothing, and is no conversation's.
 type Seen struct {
 	Version
-	// Entries and Arrived are as in the [Summary].
+	// Entries and Arrived are as in the [Summary], or [Uncounted].
 	Entries, Arrived int `json:",omitempty"`
 	// Restore differs after a restore, when the same counts may stand for other entries.
 	Restore int64 `json:",omitempty"`
 }
+
+// Uncounted stands for a count that a request does not give. No conversation has it.
+const Uncounted = -1
 
 // AllSeen is what an editor has seen who is shown the conversation as it is.
 func (s *Summary) AllSeen() Seen {
@@ -31,16 +34,19 @@ func (s Seen) IsZero() bool { return s.Mark == 0 }
 const heldFormat = "%x-%x-%x"
 
 func (s Seen) String() string {
-	if s == (Seen{Version: s.Version}) {
+	if s.Entries == Uncounted {
 		return s.Version.String()
 	}
 	return s.Version.String() + "_" + fmt.Sprintf(heldFormat, s.Entries, s.Arrived, s.Restore)
 }
 
-// ParseSeen reads what String gave. A bare [Version] says that no entry was seen.
+// ParseSeen reads what String gave. A bare [Version] says nothing of the entries.
 func ParseSeen(text string) (s Seen, err error) {
-	version, held, _ := strings.Cut(text, "_")
+	version, held, counted := strings.Cut(text, "_")
 	s.Version, err = ParseVersion(version)
+	if err == nil && !counted {
+		return Seen{Version: s.Version, Entries: Uncounted, Arrived: Uncounted}, nil
+	}
 	fmt.Sscanf(held, heldFormat, &s.Entries, &s.Arrived, &s.Restore) // what it cannot read then differs
 	if err != nil || s.String() != text || min(s.Entries, s.Arrived) < 0 {
 		return Seen{}, fmt.Errorf("%q is no version of a conversation", text)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/search"
@@ -34,13 +35,20 @@ func (p Pick) String() string {
 	if p.Seen.IsZero() {
 		return p.ID.String()
 	}
-	return p.ID.String() + "." + strconv.Itoa(p.Arrived) + "." + p.Seen.String()
+	arrived := strconv.Itoa(p.Arrived)
+	if p.Arrived == filing.Uncounted {
+		arrived = "spam" // as a desk that awaits its upgrade shows such a row
+	}
+	return p.ID.String() + "." + arrived + "." + p.Seen.String()
 }
 
 func parsePick(field string) (p Pick, err error) {
 	id, rest, _ := strings.Cut(field, ".")
-	_, seen, _ := strings.Cut(rest, ".")
+	arrived, seen, _ := strings.Cut(rest, ".")
 	p.Seen, _ = filing.ParseSeen(seen) // if it is not one, the field differs
+	if n, err := strconv.Atoi(arrived); err == nil && n >= 0 && p.Arrived == filing.Uncounted {
+		p.Arrived = n
+	}
 	if p.ID.UnmarshalText([]byte(id)) != nil || p.String() != field {
 		return p, ErrNoPage
 	}
@@ -140,7 +148,7 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err e
 			p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
 			picks = append(picks, p)
 		}
-		return picks, all.Incomplete || all.Next != "", err
+		return picks, all.Incomplete || all.Next != "" || len(picks) > 0 && s.mayMatchAbove(v, q, drawn), err
 	}
 	picks = make([]Pick, min(len(form["id"]), MaxBulk))
 	for i := range picks {
@@ -150,6 +158,13 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err e
 		}
 	}
 	return picks, form.Has("partial"), nil
+}
+
+// mayMatchAbove reports that a query may have a row that is newer than a place. A row moves there when its source writes.
+func (s *Screens) mayMatchAbove(v *visit, q Query, place filing.Place) bool {
+	q.After = ""
+	top, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: 1})
+	return err != nil || top.Incomplete || len(top.Silent) > 0 || len(top.Rows) == 0 || top.Rows[0].Active.After(time.Unix(0, place.Active))
 }
 
 // inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.

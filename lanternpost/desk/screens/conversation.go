@@ -64,11 +64,15 @@ type conversationPage struct {
 	Pick      Pick
 }
 
-// pickFor counts only what this page shows, or the editor had read before.
+// pickFor counts only what this page shows, or the editor had read before. Nothing records
+// who has read a note or a reply, so later pages that may have one count as unseen.
 func (t thread) pickFor(editor string) Pick {
 	known := t.Summary
 	if unread := t.Unread(editor); t.Later() < t.Entries || t.lacksAnyOfLast(unread, unavailable) {
 		known.Arrived -= unread
+	}
+	if t.Count[lanternpost.Note]+t.Count[lanternpost.FromEditor] > 0 {
+		known.Entries = min(known.Entries, t.Later())
 	}
 	return PickOf(known)
 }

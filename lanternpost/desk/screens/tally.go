@@ -17,7 +17,7 @@ var missWords = map[Miss]string{
 	MissUnknown: "no answer came, so that may or may not be done",
 }
 
-const partialWords = "The list was incomplete, so more may match than this has reached"
+const partialWords = "The list was incomplete or has changed, so more may match than this has reached"
 
 // Reasons puts the misses into words.
 func (t Tally) Reasons() string {

@@ -41,3 +41,11 @@ func (s *Step) DeleteSeen(a Asker, d Deletion, seen filing.Seen) error {
 	}
 	return s.Delete(a, d)
 }
+
+// DeleteDocumentSeen is [Step.DeleteDocument], unless a restore may have given the position to another document since its maker looked.
+func (s *Step) DeleteDocumentSeen(a Asker, position int, seen filing.Seen) error {
+	if s.Check(a) == nil && !seen.IsZero() && seen.Restore != s.AllSeen().Restore {
+		return filing.ErrChanged
+	}
+	return s.DeleteDocument(a, position)
+}

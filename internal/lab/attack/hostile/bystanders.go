@@ -287,14 +287,15 @@ func (s *trial) doChores(end time.Time) {
 }
 
 // deleteAsSeen reads a conversation and deletes it, and begins again if its source writes in between.
+// A source that can keep that up until the editor gives up has won.
 func (s *trial) deleteAsSeen(e *editor, path string) error {
-	for {
+	for began := time.Now(); ; {
 		var shown struct{ Version string }
 		if err := s.call(s.ctx, e.token, http.MethodGet, path, nil, &shown); err != nil {
 			return err
 		}
 		err := s.call(s.ctx, e.token, http.MethodDelete, path+"?version="+shown.Version, nil, nil)
-		if err == nil || !strings.Contains(err.Error(), "since you were shown it") {
+		if err == nil || !strings.Contains(err.Error(), "since you were shown it") || time.Since(began) > givesUpAfter {
 			return err
 		}
 	}

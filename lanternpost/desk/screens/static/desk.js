@@ -33,7 +33,7 @@ async function ask(address, options) {
     mayLeave = true;
     location.reload();
   }
-  if (!response.ok) throw new Error(text);
+  if (!response.ok) throw new Error(text, { cause: response.status });
   return text;
 }
 
@@ -108,11 +108,13 @@ function compose(form) {
   const unsent = form.querySelector("[role=alert]");
   const id = form.elements.id;
   const key = "draft " + form.action;
-  const keep = () => sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value }));
+  let unanswered = ""; // what was sent under the form's id, and may have been saved
+  const keep = () => sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered }));
   const draft = JSON.parse(sessionStorage.getItem(key));
   if (draft?.text) {
     text.value = draft.text;
     id.value = draft.id;
+    unanswered = draft.unanswered ?? "";
   }
   form.addEventListener("input", keep);
   text.addEventListener("keydown", (event) => {
@@ -125,12 +127,16 @@ function compose(form) {
     if (!text.value.startsWith(leaving)) leaving = "";
   });
   async function sendGiven() {
-    const sent = given;
+    // The desk knows a repeat by its id and its text. So what was typed after it goes as another message.
+    const sent = unanswered && given.startsWith(unanswered) ? unanswered : given;
     const body = new URLSearchParams(new FormData(form));
     body.set(text.name, sent);
-    given = "";
+    given = given.slice(sent.length);
     leaving = text.value.startsWith(sent) ? sent : "";
+    unanswered = sent;
+    keep();
     await ask(form.action, { method: "POST", body });
+    unanswered = "";
     text.setRangeText("", 0, leaving.length, "preserve");
     id.value = crypto.randomUUID();
     keep();
@@ -149,6 +155,8 @@ function compose(form) {
       do await sendGiven();
       while (given.trim());
     } catch (error) {
+      if (error.cause === 400) unanswered = ""; // the text itself was refused
+      keep();
       tell(unsent, error.message);
     }
     leaving = "";

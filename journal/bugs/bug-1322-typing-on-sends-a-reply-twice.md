@@ -1,0 +1,13 @@
+# 1322: typing on sends a reply twice
+
+**Found by** the test of the fixes to editors' acts.
+
+**How it showed.** A reply's answer was lost while its editor typed on. The next Ctrl-Enter sent the whole box, and the source got the first sentence twice.
+
+**The cause.** `desk.js` forgot at a failure what it had sent, and the desk knows a repeat by its id and its text.
+
+**The fix.** The draft keeps the text that got no answer. While the box begins with that, it is repeated alone, and the rest follows as another message.
+
+**The test.** `lanternpost/browsertest/drafts.test.js`.
+
+**The cost.** Words added after a failed send make a second message.

@@ -1,0 +1,11 @@
+# 1326: a second restore repeats a version
+
+**Found by** the test of the fixes to editors' acts.
+
+**How it showed.** A backup was restored twice in a day. A deletion with a version from between the two took a later tip.
+
+**The cause.** `Seen.Restore` was the day plus a position.
+
+**The fix.** Open. It should be the era that the restore began. A field for that in `Summary` passed the reproduction, and was taken back: the head and the listing are formats of the spool's level 5, and may gain no field.
+
+**The test.** The marked `TestASecondRestoreGivesAnotherVersion`.
