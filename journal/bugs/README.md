@@ -434,7 +434,13 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1113](bug-1113-one-silent-site-stops-everything.md): with sites named, one site's silent relays stop everything.
 - [1114](bug-1114-probation-never-ends.md): relays that have recovered never leave probation while the listed ones are silent.
 - [1201](bug-1201-a-script-voids-in-an-outage.md): a script's `/void` in a long outage erases waiting replies unread, and exits 0.
+- [1204](bug-1204-a-restriction-in-an-outage.md): a restriction that is set while the archive is down never binds the source.
+- [1207](bug-1207-no-history-and-an-ended-team.md): with no history, a source whose team has ended writes to all editors.
 - [1209](bug-1209-an-empty-line-answers-for-a-script.md): a script's empty line counts as "no".
+- [1212](bug-1212-a-team-named-by-a-number.md): `/to` calls a team whose name is a number unknown.
+- [1226](bug-1226-sweep-and-a-stopped-cell.md): `sweep` removes the documents of a retired cell that is only stopped.
+- [1241](bug-1241-a-repeated-deletion-takes-another-document.md): a repeated deletion takes another document.
+- [1242](bug-1242-spam-takes-an-unseen-tip.md): *Mark as spam* takes a first tip that nobody was shown.
 - [1261](bug-1261-a-history-withheld-before-the-upgrade.md): a history that was withheld before the upgrade leaves no decision.
 - [1262](bug-1262-a-choice-misses-a-cells-ratchet.md): a choice is sealed before another cell's ratchet is known.
 - [1263](bug-1263-a-404-after-a-restore.md): after a restore, another cell's desks give a 404 for good.
@@ -465,6 +471,15 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1315](bug-1315-a-link-taken-for-the-home-folder.md): a link is taken for the home folder.
 - [1316](bug-1316-a-voiding-drops-a-kept-document.md): after a deletion, a script's voiding drops its document and exits 0.
 - [1317](bug-1317-second-choice-after-all-editors.md): with no history, a conversation of all the editors took a team.
+- [1321](bug-1321-desks-of-two-releases-refuse-each-others-versions.md): desks of two releases refuse each other's versions.
+- [1322](bug-1322-typing-on-sends-a-reply-twice.md): typing on sends a reply twice.
+- [1323](bug-1323-a-change-with-a-length-spins.md): a change with a length spins.
+- [1324](bug-1324-a-change-with-a-length-is-half-done.md): a change with a length is half done.
+- [1325](bug-1325-an-earlier-page-deletes-an-unseen-note.md): an earlier page deletes an unseen note.
+- [1326](bug-1326-a-second-restore-repeats-a-version.md): a second restore repeats a version.
+- [1327](bug-1327-a-late-opening-lifts-a-later-restriction.md): a late opening lifts a later restriction.
+- [1328](bug-1328-a-length-overrides-a-stale-version.md): a length overrides a stale version.
+- [1329](bug-1329-all-that-match-misses-a-moved-row.md): all that match misses a moved row.
 - [1331](bug-1331-rolling-upgrade-opens-teams.md): during a rolling upgrade, other teams' tips were open.
 - [1332](bug-1332-lifting-shuts-out-earlier-editors.md): in a converted newsroom, restricting and lifting shut out the earlier editors.
 - [1333](bug-1333-exposed-conversation-stays-open.md): the repair of 1008 was lost if programs were upgraded before the desks.
