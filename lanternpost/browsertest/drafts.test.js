@@ -82,6 +82,14 @@ test("typing during a slow send", { timeout: 480_000 }, async (t) => {
       await reply.press("Control+Enter");
       await until("the rest to be saved", async () => (await replies()).at(-1).endsWith(texts[1]));
       assert.deepEqual((await replies()).filter((text) => text.includes(`${reload}.`)), texts);
+
+      await sendSlowly("No", async () => {}, { end });
+      await page.locator("#compose").getByRole("alert").waitFor();
+      await reply.fill("");
+      await reply.fill(`No need to come, ${reload}!`);
+      await reply.press("Control+Enter");
+      await until("the new reply to be saved", async () => (await replies()).at(-1).endsWith(`${reload}!`));
+      assert.equal((await replies()).at(-1), `No need to come, ${reload}!`);
     });
   }
 

@@ -125,6 +125,7 @@ function compose(form) {
   let given = ""; // what is to be sent next
   text.addEventListener("input", () => {
     if (!text.value.startsWith(leaving)) leaving = "";
+    if (!text.value.startsWith(unanswered)) unanswered = "";
   });
   async function sendGiven() {
     // The desk knows a repeat by its id and its text. So what was typed after it goes as another message.
