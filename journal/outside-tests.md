@@ -21,16 +21,18 @@ That record's verdicts were 50 held, several only in part, 27 broken and 70 not 
 | editors' acts and pages | 9 | 4 | 1321 to 1329 |
 | the rule for who may read | 6 | 4 | 1331 to 1336 |
 | those taken from [the refused work](refused-work.md) | 3 | 1 | 1341, and what is left of K66 and 1066 |
+| the mends of those finds | 3 | 2 | 1361, 1362, and the end of 1322's entry |
 
 Many of the regressions showed only with two releases side by side, or on data that the earlier one had stored. No fix had been tried so before it landed. **That belongs in the fix, and not only in its test.**
 
-1351 is a regression that stands. The bug that it replaced, a false success, was worse.
+1321, 1351, 1354 and 1361 are regressions that stand. The bugs that they replaced were worse.
 
 The fixes also took the page's download 19 kB past its bound. The bound was kept, and packages that do little of a browser's work are now compiled without inlining, which saves 112 kB. The page's speed was not measured again.
 
 ## Not yet done
 
-- The mends of 1311 to 1341 have had their scripts run again, but no tester of their own.
+- The last tester reached no verdict on 1332 or 1336, and did not run 1334. The last changes for 1045 and 1322 have tests, but no tester ran them.
+- `newsday` at full size and `make demo` were not run on this code.
 - No tester ran 1015, 1018, 1019, 1056, 1110, 1201, 1209, 1262 to 1264 or 1266 to 1269.
 - Most older bugs, and some of the new, have no marked test. [The known issues](../docs/known-issues.md) say which.
 - There is no seeded model of who may read, and no property test of the terminal's lines.
@@ -43,5 +45,6 @@ The fixes also took the page's download 19 kB past its bound. The bound was kept
 - Stale copies may take `wick key cells` back, and `--rehearse` may restore live cells that are empty.
 - A pipe may exit with over 256 replies unopened. Choosing a team lifts an earlier restriction.
 - `seal-stored` once gave no answer for two minutes in a cell of two releases. It fails for good on a lost audit bundle that no backup has.
+- A converted conversation with no history once took `/to 0` after another device had chosen a team.
 - A second hand-over can pass a revived team by. Losing a head and its spare forgets the team.
 - `lacksACell` compares counts, so a retired cell's ratchet could hide a missing one. An export's ticket lasts as long as its sign-in.

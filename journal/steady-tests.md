@@ -33,3 +33,13 @@ Each passed six times at a load of 350, and three while paused for seconds at a 
 
 **Strictness.** Bugs were planted again wherever a test had been changed. One went unnoticed: when the store's tests were split, none was left that
 held a shard's commits to the cap. There is one again.
+
+## On a virtual machine whose host is busy
+
+The host took 30 to 60% of the time of 32 processors. Each of three runs of the suite then failed somewhere else.
+
+| What failed | Why | What was done |
+| --- | --- | --- |
+| `budgets`, twice, and at 34c37f7a too | Its control had a minute to put 24 MiB in the spool, and reached 19.5 and 21.7. That timed the machine, and not the defence. | The attack goes on while it gains, for up to ten minutes. Limits and controls are the same. A second reader found it as strict, but that it no longer happens to catch an intake that is merely slow. |
+| `siege`, and three tests of `cmd/wick`, once each | Requests and calls between nodes ran out of time, beside the browsers and the simulations. `nice` does not help, since the host cannot see it. That this was the cause is not proved. | `make test` has three stages: the lab's heavy tests alone, then what computes and the browsers, and then the networks. No test changed. It takes longer. |
+| `TestUpgradeWithAConversion`, once, on three shared processors | The source fell behind what it was given to type. | Nothing. |

@@ -11,3 +11,6 @@
 **The test.** `lanternpost/browsertest/drafts.test.js`.
 
 **The cost.** Words added after a failed send make a second message.
+
+**The fix brought a bug,** which its tester found. After an unanswered "No", a new reply "No need to come" went as "need to come". The page now forgets the unanswered text once the box no longer begins with it, and the same browser test shows that.
+So an editor who deletes and retypes the text, and then adds to it, sends those words again.
