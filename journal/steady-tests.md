@@ -43,3 +43,7 @@ The host took 30 to 60% of the time of 32 processors. Each of three runs of the 
 | `budgets`, twice, and at 34c37f7a too | Its control had a minute to put 24 MiB in the spool, and reached 19.5 and 21.7. That timed the machine, and not the defence. | The attack goes on while it gains, for up to ten minutes. Limits and controls are the same. A second reader found it as strict, but that it no longer happens to catch an intake that is merely slow. |
 | `siege`, and three tests of `cmd/wick`, once each | Requests and calls between nodes ran out of time, beside the browsers and the simulations. `nice` does not help, since the host cannot see it. That this was the cause is not proved. | `make test` has three stages: the lab's heavy tests alone, then what computes and the browsers, and then the networks. No test changed. It takes longer. |
 | `TestUpgradeWithAConversion`, once, on three shared processors | The source fell behind what it was given to type. | Nothing. |
+| four tests of the intake, two of the gateway, and sign-ins at the desk, while a second run shared the machine | Waits ran out, and one shelf was dropped. On eight threads three desk tests spent 55 to 60 s in the kernel, and on four processors 13. | A package gets four threads and three tests at once, where it had eight and five. Those of the intake and the gateway then passed. |
+
+Neither the race detector's way of clearing its memory nor `madvdontneed` changed that time in the kernel.
+**The suite has not yet been run from end to end in this form,** and on such a host it will take well over half an hour.
