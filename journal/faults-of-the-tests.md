@@ -13,6 +13,7 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 | 1342 | The golden samples of the calls for changes were rewritten with new fields, so nothing pins what 34c37f7a sends. | |
 | 1343 | The test of boxes under faults accepts any failed `Attach` that took effect, and not only one whose shard had moved. | |
 | 1364 | `known.Soon` waits only five seconds, so a slow fix could stay marked. The browser tests allow a page to call any loopback host. | |
+| 1365 | The marked test of 1058 depends on timing: once its removal got a 202, and not a 200. It is unchanged, but only `make known-bugs` runs it. | |
 | K173 | CI runs only `make test`. That has one storm of the check, of 10 s. It runs no shape of the record, no plant, no full scenario, and none of the slow marked tests (321's memory, 465, 504, 505), nor that of mended bug 503. | |
 | K175 | Several tests are skipped unless a flag is given, so the suite never runs the store's random faults, its random bad bits, its raw-disk erasure, or the conversion's pause. | |
 | K176 | The manual's test, the bad-sector and full-disk tests, and the check's own skip themselves without root. | |
