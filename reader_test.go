@@ -67,3 +67,25 @@ func TestASourceKeepsToTheGatewaysOfTheReaderThatItWas(t *testing.T) {
 		t.Errorf("a reader with no key: %v", err)
 	}
 }
+
+func TestAReaderKeepsARecordOrRefusesIt(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	cfg := s.Source()
+	cfg.Reader = true
+	reader := must.Get(s.Dial(cfg))(t)
+	testnet.Eventually(t, "the reader to open", func() bool { return reader.Status().State == wick.Open })
+	refusal := reader.Update(ctx, func(tx *wick.Tx) error {
+		tx.Put("note", []byte("kept"))
+		return nil
+	})
+	var note string
+	must.Succeed(t, reader.Update(ctx, func(tx *wick.Tx) error {
+		note = string(tx.Get("note"))
+		return nil
+	}))
+	if refusal == nil && note != "kept" {
+		t.Errorf("the update succeeded, but the record is %q", note)
+	}
+}

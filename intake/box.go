@@ -29,6 +29,9 @@ var (
 	errLent = errors.New("the box is attached to a session")
 )
 
+// detachedKey is among the entries of a session's state once it has left a box. The state machine passes it over.
+const detachedKey = "d"
+
 // A loan is a resident's side of its attachment. The driver's lock guards it.
 type loan struct {
 	box      *wick.SessionID // nil unless the session is attached
@@ -85,14 +88,15 @@ func Detach(tx *wick.Tx) {
 	if step.Box() == (driver.Box{}) {
 		return
 	}
-	step.Attach(0, func() {
+	step.Attach(func() {
 		if r.box == nil {
 			return // the step has asked twice
 		}
 		ending := r.ending()
-		ending.cause = max(step.Status().Cause, session.Closed) // to the box it is over, even if it runs on
+		ending.cause = max(ending.cause, step.Status().Cause) // the step may abort the session after it has detached
 		r.entries = append(r.entries, ending.change(*r.box, step.BoxIsEmpty()))
 		r.entries = append(r.entries, unlink(r.id, *r.box)...)
+		r.entries = append(r.entries, store.Change{Key: statePrefix(r.id) + detachedKey, Value: []byte{1}})
 		r.box = nil
 		r.detached = true
 	})
@@ -100,7 +104,7 @@ func Detach(tx *wick.Tx) {
 
 func (r *resident) link(tx *wick.Tx, box wick.SessionID) {
 	(*driver.Tx)(tx).SetBox(driver.Box(box))
-	(*driver.Tx)(tx).Attach(0, func() {
+	(*driver.Tx)(tx).Attach(func() {
 		r.box = &box
 		r.entries = append(r.entries, linkTo(holderKey(box), r.id), linkTo(boxKey(r.id), box))
 	})
@@ -155,7 +159,8 @@ func (n *Node) Attach(id, box wick.SessionID, step wick.Handler) error {
 	}
 	// The box stays reserved until the outcome is known, so no caller's context may cut the wait short.
 	return r.driver.Update(n.ctx, func(tx *driver.Tx) error {
-		if !attachable((*wick.Tx)(tx)) {
+		status := tx.Status()
+		if status.Opening || status.Cause != session.Running || !attachable((*wick.Tx)(tx)) {
 			return ErrNoSession
 		}
 		r.link((*wick.Tx)(tx), box)
@@ -188,9 +193,11 @@ func (sh *shard) vacate(box wick.SessionID) error {
 	if holder != nil {
 		return ErrAttached
 	}
-	sh.loading.of(box).Lock() // a load that is under way either finishes first, or sees the reservation
-	r, _ := sh.find(box)
-	sh.loading.of(box).Unlock()
+	// The ID may be that of a running session which is not in memory yet. The reservation keeps a tomb from being loaded.
+	r, err := sh.load(box)
+	if err != nil && err != errLent {
+		return err
+	}
 	if r != nil && !r.isTomb() {
 		return ErrAttached
 	}

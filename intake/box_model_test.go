@@ -166,3 +166,34 @@ func TestADetachedBoxHasEndedAndAnEmptyOneLeavesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionGetsNoSecondBoxAfterARestart(t *testing.T) {
+	d, restart := startBoxes(t)
+	id := d.dial(7).ID()
+	must.Get(takeBoxStep.Ask(t.Context(), d.Nodes[0], id, boxStep{New: true, Detach: true}))(t)
+	restart()
+	if _, err := takeBoxStep.Ask(t.Context(), d.Nodes[0], id, boxStep{New: true}); err == nil {
+		t.Error("the session is given a second box")
+	}
+}
+
+func TestALastWordOnItsWayIsNeitherLostNorSavedToTheBox(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	own, served := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
+	var box wick.SessionID
+	var end int64
+	must.Succeed(t, served.Session().Update(ctx, func(tx *wick.Tx) (err error) {
+		box = intake.NewBox(tx)
+		tx.Put("note", []byte("kept"))
+		end, err = tx.Write(served.ID(), []byte("goodbye"))
+		intake.Detach(tx)
+		return err
+	}))
+	expect(t, own, "goodbye")
+	status := must.Get(s.Nodes[0].Status(ctx, box))(t)
+	if status.State != wick.Ended || status.Reason != "" || status.Delivery(served.ID(), end) == wick.DeliverySaved {
+		t.Errorf("the box says %+v", status)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -190,5 +191,63 @@ func TestABoxIsPackedWhenItsSessionRetiresAndCanBeAttachedAgain(t *testing.T) {
 	d.write(second, "again;")
 	if log := must.Get(postDiary.Ask(ctx, node, box, ""))(t); log != ";again;" {
 		t.Errorf("the box has %q", log)
+	}
+}
+
+func dialInShard(t *testing.T, s *testservice.Service, shard wick.Shard) *wick.Session {
+	cfg := s.Source()
+	cfg.Shard = &shard
+	return must.Get(s.Dial(cfg))(t)
+}
+
+// A byte that the service has yet to read keeps the session from retiring, however long the test takes.
+func TestASessionThatHasEndedIsGivenNoBox(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true}) // so that End does not wait for the reading
+	_, first := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
+	var box wick.SessionID
+	must.Succeed(t, first.Session().Update(ctx, func(tx *wick.Tx) error {
+		box = intake.NewBox(tx)
+		tx.Put("note", []byte("kept"))
+		return nil
+	}))
+	must.Succeed(t, first.Session().Update(ctx, func(tx *wick.Tx) error {
+		intake.Detach(tx)
+		return nil
+	}))
+
+	own, served := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
+	must.Get(own.Write([]byte("!")))(t)
+	must.Succeed(t, own.Session().End(ctx))
+	testnet.Eventually(t, "the end at the service", func() bool { return served.Session().Err() != nil })
+	if s.Nodes[0].Attach(own.Session().ID(), box, func(*wick.Tx) error { return nil }) == nil {
+		t.Fatal("a session that has ended was given the box")
+	}
+	running, _ := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
+	must.Succeed(t, s.Nodes[0].Attach(running.Session().ID(), box, func(*wick.Tx) error { return nil }))
+}
+
+// Forget leaves the node as it is just after a restart. A late packet would load the session again.
+func TestARunningSessionThatIsNotLoadedKeepsItsRecords(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, Answer: func(tx *wick.Tx, note []byte) ([]byte, error) {
+		tx.Put("note", note)
+		return nil, nil
+	}})
+	node := s.Nodes[0]
+	earlier := dialInShard(t, s, 0)
+	later := dialInShard(t, s, 0)
+	must.Get(node.Call(testservice.Context(t), earlier.ID(), []byte("kept")))(t)
+	must.Succeed(t, errors.Join(earlier.Close(), later.Close()))
+	s.Net.SetLoss(1)
+	time.Sleep(time.Second)
+	defer node.HoldLoaders()()
+	node.Forget()
+	switch err := node.Attach(later.ID(), earlier.ID(), func(*wick.Tx) error { return nil }); {
+	case err == nil:
+		t.Error("a running session's records were given to another")
+	case !errors.Is(err, intake.ErrAttached):
+		t.Errorf("the refusal is %v", err)
 	}
 }

@@ -50,7 +50,8 @@ func (n *Node) Swap(ctx context.Context, e Entry, instead ...Entry) error {
 func PutEntry(tx *wick.Tx, key string, value []byte) {
 	r := residentOf(tx)
 	change := store.Change{Key: sharedSpace + key, Value: slices.Clone(value)}
-	(*driver.Tx)(tx).Attach(len(key)+len(value), func() { r.entries = append(r.entries, change) })
+	(*driver.Tx)(tx).Count(key, value)
+	(*driver.Tx)(tx).Attach(func() { r.entries = append(r.entries, change) })
 }
 
 // Entries yields the shared entries that start with prefix and sort later than after, in order.

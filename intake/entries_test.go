@@ -2,6 +2,7 @@ package intake_test
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -60,4 +61,22 @@ func TestAStepReadsWhatTheLastOneSaved(t *testing.T) {
 		}
 		last = next
 	}
+}
+
+func TestAStepWithTooManyEntriesFailsAlone(t *testing.T) {
+	t.Parallel()
+	const entries = 100_000
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	own, served := visit(t, s, must.Get(s.Dial(s.Source()))(t), wick.Interactive)
+	refusal := served.Session().Update(testservice.Context(t), func(tx *wick.Tx) error {
+		for i := range entries {
+			intake.PutEntry(tx, "log/"+strconv.Itoa(i), []byte("."))
+		}
+		return nil
+	})
+	if err := served.Session().Err(); err != nil || errors.Is(refusal, wick.ErrNotSaved) {
+		t.Fatalf("the step has stopped its session: %v", errors.Join(refusal, err))
+	}
+	must.Get(served.Write([]byte("!")))(t)
+	expect(t, own, "!")
 }

@@ -1,9 +1,7 @@
 package intake_test
 
 import (
-	"errors"
 	"io"
-	"strconv"
 	"testing"
 
 	"example.org/wick"
@@ -13,64 +11,6 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 )
-
-func TestAStepWithTooManyEntriesFailsAlone(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1250", "the step has stopped its session") {
-		return
-	}
-	const entries = 100_000
-	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	own, served := visit(t, s, must.Get(s.Dial(s.Source()))(t), wick.Interactive)
-	refusal := served.Session().Update(testservice.Context(t), func(tx *wick.Tx) error {
-		for i := range entries {
-			intake.PutEntry(tx, "log/"+strconv.Itoa(i), []byte("."))
-		}
-		return nil
-	})
-	if err := served.Session().Err(); err != nil || errors.Is(refusal, wick.ErrNotSaved) {
-		t.Fatalf("the step has stopped its session: %v", errors.Join(refusal, err))
-	}
-	must.Get(served.Write([]byte("!")))(t)
-	expect(t, own, "!")
-}
-
-func dialInShard(t *testing.T, s *testservice.Service, shard wick.Shard) *wick.Session {
-	cfg := s.Source()
-	cfg.Shard = &shard
-	return must.Get(s.Dial(cfg))(t)
-}
-
-// A byte that the service has yet to read keeps the session from retiring, however long the test takes.
-func TestASessionThatHasEndedIsGivenNoBox(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1251", "a session that has ended was given the box") {
-		return
-	}
-	ctx := testservice.Context(t)
-	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true}) // so that End does not wait for the reading
-	_, first := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
-	var box wick.SessionID
-	must.Succeed(t, first.Session().Update(ctx, func(tx *wick.Tx) error {
-		box = intake.NewBox(tx)
-		tx.Put("note", []byte("kept"))
-		return nil
-	}))
-	must.Succeed(t, first.Session().Update(ctx, func(tx *wick.Tx) error {
-		intake.Detach(tx)
-		return nil
-	}))
-
-	own, served := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
-	must.Get(own.Write([]byte("!")))(t)
-	must.Succeed(t, own.Session().End(ctx))
-	testnet.Eventually(t, "the end at the service", func() bool { return served.Session().Err() != nil })
-	if s.Nodes[0].Attach(own.Session().ID(), box, func(*wick.Tx) error { return nil }) == nil {
-		t.Fatal("a session that has ended was given the box")
-	}
-	running, _ := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
-	must.Succeed(t, s.Nodes[0].Attach(running.Session().ID(), box, func(*wick.Tx) error { return nil }))
-}
 
 // It would be as right to acknowledge only what has been read as to offer the rest again.
 func TestARestartBehindAcceptDropsNoAcknowledgedByte(t *testing.T) {

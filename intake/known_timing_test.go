@@ -3,8 +3,6 @@
 package intake_test
 
 import (
-	"context"
-	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -18,49 +16,6 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 )
-
-func awaitRetiring(t *testing.T, node *intake.Node) {
-	for late := time.Now().Add(3 * testservice.Patience); node.Residents() > 0; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(late) {
-			t.Fatal("the session has not retired")
-		}
-	}
-}
-
-func TestAReplyThatNeverArrivedStaysFailed(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1243", "once the session has retired, the delivery is saved") {
-		return
-	}
-	ctx := testservice.Context(t)
-	s := testservice.Start(t, testnet.Options{}, intake.Config{
-		Handle: func(*wick.Tx) error { return nil },
-		Answer: func(tx *wick.Tx, reply []byte) ([]byte, error) {
-			id := tx.Status().Streams[0].ID
-			tx.Put("reply", reply)
-			_, err := tx.Write(id, reply)
-			return nil, errors.Join(err, tx.Release(id, 1))
-		},
-	})
-	node := s.Nodes[0]
-	session := must.Get(s.Dial(s.Source()))(t)
-	own := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
-	must.Get(own.Write([]byte("?")))(t)
-	must.Succeed(t, own.WaitSaved(ctx))
-	s.Net.SetLoss(1)
-	must.Get(node.Call(ctx, session.ID(), []byte("!")))(t)
-	must.Succeed(t, own.Reset())
-	s.Net.SetLoss(0)
-	delivery := func() wick.Delivery {
-		return must.Get(node.Status(testservice.Context(t), session.ID()))(t).Delivery(own.ID(), 1)
-	}
-	testnet.Eventually(t, "word of the reset", func() bool { return delivery() == wick.DeliveryFailed })
-	must.Succeed(t, session.End(ctx))
-	awaitRetiring(t, node)
-	if got := delivery(); got != wick.DeliveryFailed {
-		t.Errorf("once the session has retired, the delivery is %v", got)
-	}
-}
 
 func TestASourceThatMissedAGoodEndIsToldOfNoLoss(t *testing.T) {
 	t.Parallel()
@@ -84,79 +39,6 @@ func TestASourceThatMissedAGoodEndIsToldOfNoLoss(t *testing.T) {
 	testnet.Eventually(t, "word of the end", func() bool { return back.Status().State >= wick.Ended })
 	if status := back.Status(); status.Forgotten || status.State != wick.Ended {
 		t.Errorf("a good end is reported as a loss: %v, since %s", status.State, status.Reason)
-	}
-}
-
-// An OnSaved that lingers holds the session's next save back, as a slow disk does.
-func TestACallsErrorRestsOnlyOnWhatIsSaved(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1244", "was called done before it was saved") {
-		return
-	}
-	const stall = 10 * time.Second
-	ctx := testservice.Context(t)
-	errDone := errors.New("already done")
-	var taken, stalled atomic.Bool
-	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: func(tx *wick.Tx, order []byte) ([]byte, error) {
-		if tx.Get("order") != nil {
-			return nil, errDone
-		}
-		tx.Put("order", order)
-		taken.Store(true)
-		return nil, nil
-	}})
-	node := s.Nodes[0]
-	_, served := visit(t, s, must.Get(s.Dial(s.Source()))(t), wick.Interactive)
-	id := served.Session().ID()
-	var steps sync.WaitGroup
-	defer steps.Wait()
-	stalling, resume := context.WithTimeout(ctx, stall)
-	defer resume()
-	steps.Go(func() {
-		served.Session().Update(ctx, func(tx *wick.Tx) error {
-			tx.OnSaved(func() {
-				stalled.Store(true)
-				<-stalling.Done()
-			})
-			return nil
-		})
-	})
-	testnet.Eventually(t, "the stall", stalled.Load)
-	steps.Go(func() { node.Call(ctx, id, []byte("paid")) })
-	testnet.Eventually(t, "the first request's step", taken.Load)
-
-	if _, err := node.Call(ctx, id, []byte("paid")); err == nil || err.Error() != errDone.Error() {
-		t.Fatalf("the repeat gave %v", err)
-	}
-	if must.Get(node.Record(ctx, id, "order"))(t) == nil {
-		t.Error("the order was called done before it was saved")
-	}
-}
-
-// Forget leaves the node as it is just after a restart. A late packet would load the session again.
-func TestARunningSessionThatIsNotLoadedKeepsItsRecords(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1245", "a running session's records were given to another") {
-		return
-	}
-	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, Answer: func(tx *wick.Tx, note []byte) ([]byte, error) {
-		tx.Put("note", note)
-		return nil, nil
-	}})
-	node := s.Nodes[0]
-	earlier := dialInShard(t, s, 0)
-	later := dialInShard(t, s, 0)
-	must.Get(node.Call(testservice.Context(t), earlier.ID(), []byte("kept")))(t)
-	must.Succeed(t, errors.Join(earlier.Close(), later.Close()))
-	s.Net.SetLoss(1)
-	time.Sleep(time.Second)
-	defer node.HoldLoaders()()
-	node.Forget()
-	switch err := node.Attach(later.ID(), earlier.ID(), func(*wick.Tx) error { return nil }); {
-	case err == nil:
-		t.Error("a running session's records were given to another")
-	case !errors.Is(err, intake.ErrAttached):
-		t.Errorf("the refusal is %v", err)
 	}
 }
 

@@ -1,8 +1,10 @@
 package intake_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -112,5 +114,45 @@ func TestARecordNeedsAKey(t *testing.T) {
 	})
 	if err == nil {
 		t.Error("one with none was saved")
+	}
+}
+
+func awaitRetiring(t *testing.T, node *intake.Node) {
+	for late := time.Now().Add(3 * testservice.Patience); node.Residents() > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(late) {
+			t.Fatal("the session has not retired")
+		}
+	}
+}
+
+func TestAReplyThatNeverArrivedStaysFailed(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{
+		Handle: func(*wick.Tx) error { return nil },
+		Answer: func(tx *wick.Tx, reply []byte) ([]byte, error) {
+			id := tx.Status().Streams[0].ID
+			tx.Put("reply", reply)
+			_, err := tx.Write(id, reply)
+			return nil, errors.Join(err, tx.Release(id, 1))
+		},
+	})
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
+	own := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(own.Write([]byte("?")))(t)
+	must.Succeed(t, own.WaitSaved(ctx))
+	s.Net.SetLoss(1)
+	must.Get(node.Call(ctx, session.ID(), []byte("!")))(t)
+	must.Succeed(t, own.Reset())
+	s.Net.SetLoss(0)
+	delivery := func() wick.Delivery {
+		return must.Get(node.Status(testservice.Context(t), session.ID()))(t).Delivery(own.ID(), 1)
+	}
+	testnet.Eventually(t, "word of the reset", func() bool { return delivery() == wick.DeliveryFailed })
+	must.Succeed(t, session.End(ctx))
+	awaitRetiring(t, node)
+	if got := delivery(); got != wick.DeliveryFailed {
+		t.Errorf("once the session has retired, the delivery is %v", got)
 	}
 }

@@ -92,7 +92,7 @@ func (page pager) keptOrPacked(id wick.SessionID, prefix, after string) iter.Seq
 func (r *resident) packing(id wick.SessionID) (s *vault.Session, bare bool) {
 	n := r.shard.node
 	s = &vault.Session{ID: id, Tomb: r.tomb.marshal()}
-	size := 0
+	size := len(s.Tomb)
 	for record, err := range pager(r.shard.Range).records(id, "") {
 		table, _, _ := strings.Cut(record.Key, "/")
 		size += len(record.Key) + len(record.Value)

@@ -241,7 +241,7 @@ func TestDeferredRecordsAreSeenAtOnceAndSavedWithTheNextChange(t *testing.T) {
 			}
 		}, 0},
 		{func(tx *Tx) { tx.Set("c", []byte("3")) }, 3},
-		{func(tx *Tx) { tx.Set("d", []byte("4")); tx.Attach(0, func() {}); tx.Defer() }, 4},
+		{func(tx *Tx) { tx.Set("d", []byte("4")); tx.Attach(func() {}); tx.Defer() }, 4},
 		{func(tx *Tx) { tx.Set("e", make([]byte, maxDeferred+1)); tx.Defer() }, 5},
 	} {
 		err := s.Update(t.Context(), func(tx *Tx) error {

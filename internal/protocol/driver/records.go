@@ -171,19 +171,19 @@ func (tx *Tx) Set(key string, value []byte) {
 	case len(value) > limits.MaxRecord:
 		tx.Fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), limits.MaxRecord))
 	}
-	if tx.s.streams.Side() == stream.Intake {
-		tx.beside += len(key) + storedBeside
-	}
-	tx.grow(len(key) + len(value))
+	tx.Count(key, value)
 	if tx.records == nil {
 		tx.records = map[string][]byte{}
 	}
 	tx.records[key] = value
 }
 
-// grow counts bytes that the step has to save.
-func (tx *Tx) grow(size int) {
-	tx.size += size
+// Count counts a key and a value that the step has to save, and fails the step if they are too much.
+func (tx *Tx) Count(key string, value []byte) {
+	if tx.s.streams.Side() == stream.Intake {
+		tx.beside += len(key) + storedBeside
+	}
+	tx.size += len(key) + len(value)
 	if tx.size > limits.MaxStep {
 		tx.Fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", limits.MaxStep))
 	} else if tx.left() < 0 {

@@ -67,14 +67,21 @@ func (s *Session) Settle(ctx context.Context, fn func(*Tx) error) error {
 	return s.Await(ctx, pass.Saved)
 }
 
-// Update runs fn once, and waits until its step is saved.
+// Update runs fn once, and waits until its step, and all that it saw, is saved. A step's error is an answer too, and waits likewise.
 func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
-	return s.Settle(ctx, func(tx *Tx) error {
+	refused := false
+	err := s.Settle(ctx, func(tx *Tx) error {
 		if err := cmp.Or(ctx.Err(), tx.Stopped(), tx.Crowded()); err != nil {
 			return err
 		}
-		return fn(tx)
+		err := fn(tx)
+		refused = err != ErrWait && cmp.Or(err, tx.err) != nil
+		return err
 	})
+	if !refused {
+		return err
+	}
+	return cmp.Or(s.Settle(ctx, (*Tx).Stopped), err)
 }
 
 // A Pass is the number of a pass. A step notes which one will save it, and can then wait for that.

@@ -58,9 +58,8 @@ func (tx *Tx) Defer() {
 }
 
 // Attach has fn called, with the session locked, if the step takes effect. It is for an End that
-// saves size more bytes of its own along with the step, so the step's pass is confirmed.
-func (tx *Tx) Attach(size int, fn func()) {
-	tx.grow(size)
+// saves something of its own along with the step, so the step's pass is confirmed.
+func (tx *Tx) Attach(fn func()) {
 	tx.confirm = true
 	tx.ops = append(tx.ops, fn)
 }

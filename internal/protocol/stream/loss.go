@@ -1,12 +1,5 @@
 package stream
 
-import (
-	"cmp"
-	"fmt"
-	"slices"
-	"strings"
-)
-
 // This file is about bytes that were written and will never reach the other application. A stream that is finished
 // is forgotten, and its writer need never look at it again. So the Mux remembers that there were such bytes.
 
@@ -64,50 +57,4 @@ func (s *Stream) noteDiscard() {
 	if s.Unreleased() > 0 && !s.reset {
 		s.mux.discarded = true
 	}
-}
-
-// maxCuts is how many finished streams of one kind are remembered as cut.
-const maxCuts = 16
-
-// wasCut reports that a finished stream had bytes which were never acknowledged.
-func (s *Stream) wasCut() bool { return s.safe() < s.out.log.end() }
-
-// noteCut remembers a finished stream that was cut. The other end can cut any number, so only the last opened are kept.
-func (m *Mux) noteCut(s *Stream) {
-	cuts := append(m.cuts[s.id%kinds], s)
-	slices.SortFunc(cuts, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
-	m.cuts[s.id%kinds] = slices.Delete(cuts, 0, max(len(cuts)-maxCuts, 0))
-}
-
-// Cuts are the finished streams that were cut, by kind and in order: a line for each, with its ID and how many of its
-// bytes were acknowledged. They are text, so that they go wherever a status does.
-type Cuts string
-
-const cutLine = "%d %d\n"
-
-// Cuts returns those that are remembered.
-func (m *Mux) Cuts() Cuts {
-	var text []byte
-	for _, streams := range m.cuts {
-		for _, s := range streams {
-			text = fmt.Appendf(text, cutLine, s.id, s.safe())
-		}
-	}
-	return Cuts(text)
-}
-
-// Spare reports whether the first end bytes of a finished stream are known to have been acknowledged.
-func (c Cuts) Spare(id ID, end uint64) bool {
-	later := 0
-	for line := range strings.Lines(string(c)) {
-		var cut ID
-		var safe uint64
-		if _, err := fmt.Sscanf(line, cutLine, &cut, &safe); err != nil || cut == id {
-			return err == nil && end <= safe
-		}
-		if cut > id && cut%kinds == id%kinds {
-			later++
-		}
-	}
-	return later < maxCuts
 }

@@ -6,7 +6,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -31,9 +30,6 @@ func finishedStream(t *testing.T, s *testservice.Service) (own, served *wick.Str
 
 func TestASavedMessageStaysSavedAfterAnAbort(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1252", "after the abort its delivery is failed") {
-		return
-	}
 	own, served := finishedStream(t, testservice.Start(t, testnet.Options{}, intake.Config{}))
 	must.Succeed(t, served.Session().Update(testservice.Context(t), func(tx *wick.Tx) error {
 		tx.Abort("to make way")
@@ -47,9 +43,6 @@ func TestASavedMessageStaysSavedAfterAnAbort(t *testing.T) {
 
 func TestASavedMessageStaysSavedAfterManyLaterCuts(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "157", "after the cuts its delivery is failed") {
-		return
-	}
 	const cuts = 20
 	own, _ := finishedStream(t, testservice.Start(t, testnet.Options{}, intake.Config{}))
 	session := own.Session()
