@@ -13,3 +13,17 @@
 **Not taken.** Keeping the stream until a step has seen it: any look would use that up, and with none the stream would keep its place for good.
 
 **Found by** a tester of the core, on the real programs.
+
+## What was left: after 16 cuts every earlier stream counted as failed
+
+**Found by** a reading of the cost above.
+
+**How it showed.** A saved message turned *failed*.
+
+**Cause.** The state kept only the last 16 cuts of a kind.
+
+**Fix.** [A list of 1,000](../what-a-finished-stream-delivered.md) is kept beside them. Past that, only streams between the first cut and the oldest that is kept are doubted.
+
+**Test.** `TestASavedMessageStaysSavedAfterManyLaterCuts`, `TestCutsThatAreForgottenAreDoubted`.
+
+**Cost.** See that entry.
