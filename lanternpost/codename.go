@@ -1,6 +1,7 @@
 package lanternpost
 
 import (
+	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"fmt"
@@ -56,11 +57,31 @@ func ParseCodename(typed string) (Codename, error) {
 		return "", &CodenameError{Words: len(words)}
 	}
 	for i, w := range words {
-		if !wordList()[w] {
+		words[i] = cmp.Or(hyphened[w], w)
+		if !wordList()[words[i]] {
 			return "", &CodenameError{Words: len(words), Misspelt: i + 1}
 		}
 	}
 	return Codename(strings.Join(words, " ")), nil
+}
+
+var hyphened = map[string]string{"dropdown": "drop-down", "felttip": "felt-tip", "tshirt": "t-shirt"}
+
+// Spellings returns c, and then any other codename with the same letters. The list of words has both "yo-yo" and "yoyo".
+func (c Codename) Spellings() []Codename {
+	twins := map[string]string{"yo-yo": "yoyo", "yoyo": "yo-yo"}
+	all := []Codename{c}
+	for i, word := range strings.Fields(string(c)) {
+		if twins[word] == "" {
+			continue
+		}
+		for _, spelling := range all {
+			words := strings.Fields(string(spelling))
+			words[i] = twins[word]
+			all = append(all, Codename(strings.Join(words, " ")))
+		}
+	}
+	return all
 }
 
 // plainWords returns the runs of letters in a text, in lower case. Accents and characters of no width are left out.

@@ -62,3 +62,16 @@ func FuzzParseCodename(f *testing.F) {
 		}
 	})
 }
+
+func TestACodenamesHyphensDoNotCount(t *testing.T) {
+	t.Parallel()
+	for _, word := range []string{"drop-down", "felt-tip", "t-shirt"} {
+		want := "abacus abdomen abide ability ablaze able " + word
+		if _, err := ParseCodename(want); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ParseCodename(strings.ReplaceAll(want, "-", "")); string(got) != want {
+			t.Errorf("%s without its hyphen gives %q, %v", word, got, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -36,22 +37,34 @@ func main() {
 		kong.Vars{"dir": filepath.Join(home, ".lanternpost-editor")}, kong.Bind(&c))
 }
 
-func (c *commands) passphrase(prompt string) (string, error) {
+func (c *commands) passphrase(ctx context.Context, prompt string) (string, error) {
 	if c.PassphraseFile != "" {
 		text, err := settings.ReadText(c.PassphraseFile)
 		return string(text), err
 	}
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
+	keys := int(os.Stdin.Fd())
+	before, err := term.GetState(keys)
+	if err != nil {
 		return "", errors.New("there is no terminal to ask for the folder's passphrase: give --passphrase-file")
 	}
 	fmt.Fprint(os.Stderr, prompt)
-	typed, err := term.ReadPassword(int(os.Stdin.Fd()))
-	fmt.Fprintln(os.Stderr)
-	return string(typed), err
+	defer fmt.Fprintln(os.Stderr)
+	var typed []byte
+	read := make(chan struct{})
+	go func() {
+		defer close(read)
+		typed, err = term.ReadPassword(keys)
+	}()
+	select {
+	case <-read:
+		return string(typed), err
+	case <-ctx.Done():
+		return "", errors.Join(errors.New("stopped, with nothing done"), term.Restore(keys, before))
+	}
 }
 
-func (c *commands) unlock() (*editor.Folder, error) {
-	passphrase, err := c.passphrase("The folder's passphrase: ")
+func (c *commands) unlock(ctx context.Context) (*editor.Folder, error) {
+	passphrase, err := c.passphrase(ctx, "The folder's passphrase: ")
 	if err != nil {
 		return nil, err
 	}
@@ -60,11 +73,11 @@ func (c *commands) unlock() (*editor.Folder, error) {
 
 type initCmd struct{}
 
-func (initCmd) Run(c *commands) error {
-	passphrase, err := c.passphrase("Choose a passphrase for this folder. It must not be your account's: ")
+func (initCmd) Run(ctx context.Context, c *commands) error {
+	passphrase, err := c.passphrase(ctx, "Choose a passphrase for this folder. It must not be your account's: ")
 	again := passphrase
 	if err == nil && c.PassphraseFile == "" {
-		again, err = c.passphrase("Type it again: ")
+		again, err = c.passphrase(ctx, "Type it again: ")
 	}
 	if err != nil {
 		return err
@@ -85,8 +98,8 @@ type enrolmentKeyCmd struct {
 	New bool `help:"Replace the one that the folder has."`
 }
 
-func (e enrolmentKeyCmd) Run(c *commands) error {
-	folder, err := c.unlock()
+func (e enrolmentKeyCmd) Run(ctx context.Context, c *commands) error {
+	folder, err := c.unlock(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,8 @@ func (c openCmd) Run(ctx context.Context) error {
 		options.Keys = append(options.Keys, keys...)
 	}
 	free, err := unpack.FreeRoom(filepath.Dir(c.Folder))
-	if err != nil {
-		return fmt.Errorf("%s: %w", filepath.Dir(c.Folder), err)
+	if err != nil && (err != unpack.ErrNoSize || !c.AllRoom) {
+		return fmt.Errorf("%s: %w", filepath.Dir(c.Folder), c.advise(err))
 	}
 	options.Room = free / 2
 	if c.AllRoom {
@@ -60,6 +61,8 @@ func (c openCmd) advise(err error) error {
 		return fmt.Errorf("%w\nThat is half of what is free on the disk. Choose another, or add --all-room", err)
 	case errors.Is(err, unpack.ErrRoom):
 		return fmt.Errorf("%w\nChoose a disk with more", err)
+	case errors.Is(err, unpack.ErrNoSize):
+		return fmt.Errorf("%w\nChoose another, or add --all-room", err)
 	case errors.Is(err, unpack.ErrNoKey):
 		return fmt.Errorf("%w\nGive --key for each key that the newsroom has had for documents", err)
 	}
@@ -68,6 +71,9 @@ func (c openCmd) advise(err error) error {
 
 // readDocumentKeys reads a file as age-keygen, or a hardware key's plug-in, writes it.
 func readDocumentKeys(path string) (keys []age.Identity, err error) {
+	if whole, _ := os.ReadFile(path); bytes.HasPrefix(whole, []byte(unpack.AgeStart)) { // ReadText meets any failure again
+		return nil, fmt.Errorf("%s has a passphrase, or is sealed: first open it with age -d, into another file", path)
+	}
 	text, err := settings.ReadText(path)
 	if err != nil {
 		return nil, err

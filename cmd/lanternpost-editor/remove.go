@@ -14,7 +14,7 @@ type removeCmd struct {
 }
 
 func (r removeCmd) Run(ctx context.Context, c *commands) error {
-	folder, err := c.unlock()
+	folder, err := c.unlock(ctx)
 	if err != nil {
 		return err
 	}

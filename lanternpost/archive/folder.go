@@ -25,7 +25,7 @@ func (f Folder) dir(name string) string {
 // Put implements Archive.
 func (f Folder) Put(_ context.Context, name string, n int, part []byte) error {
 	dir := f.dir(name)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(filepath.Join(dir, strconv.Itoa(n)), withSum(part), 0o600); err != nil {
@@ -41,7 +41,7 @@ func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
 }
 
 // Delete implements Archive.
-func (f Folder) Delete(_ context.Context, name string) error { return os.RemoveAll(f.dir(name)) }
+func (f Folder) Delete(_ context.Context, name string) error { return durable.RemoveAll(f.dir(name)) }
 
 // Numbers implements Archive.
 func (f Folder) Numbers(_ context.Context, name string) (numbers []int, err error) {

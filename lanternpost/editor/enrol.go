@@ -20,6 +20,7 @@ import (
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/search"
 )
 
 const (
@@ -46,7 +47,10 @@ func codeOf(address [32]byte, identity sealing.Identity, account string) string 
 func sameCode(typed, code string) bool {
 	digits := func(text string) string {
 		return strings.Map(func(r rune) rune {
-			if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			if unicode.IsDigit(r) {
+				return search.PlainDigit(r)
+			}
+			if unicode.IsLetter(r) {
 				return unicode.ToLower(r)
 			}
 			return -1

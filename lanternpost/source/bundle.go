@@ -167,10 +167,11 @@ func (f *localFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	return f.open.ReadAt(p, offset)
 }
 
-// same looks under the name, where an editor may have saved a new file.
+// same looks under the name, where an editor may have saved a new file. The file's number does not count, since
+// FAT and exFAT change it unasked. Its hash is compared as it is read.
 func (f *localFile) same() bool {
 	now, err := os.Stat(f.path)
-	return err == nil && now.Mode().IsRegular() && os.SameFile(f.info, now) && now.Size() == f.info.Size() && now.ModTime().Equal(f.info.ModTime())
+	return err == nil && now.Mode().IsRegular() && now.Size() == f.info.Size() && now.ModTime().Equal(f.info.ModTime())
 }
 
 func (f *localFile) Close() (err error) {

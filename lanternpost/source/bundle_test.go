@@ -97,3 +97,40 @@ func TestTheForecastFollowsThePacing(t *testing.T) {
 		}
 	}
 }
+
+// FAT and exFAT number a file afresh whenever it comes back into the kernel's cache.
+func TestAFileThatHasOnlyANewNumberHasNotChanged(t *testing.T) {
+	t.Parallel()
+	dir := writeTree(t, map[string]string{"a": "text"})
+	twin := writeTree(t, map[string]string{"a": "text"}) + "/a"
+	d := must.Get(OpenBundle(t.Context(), []string{dir}))(t)
+	defer d.Close()
+	written := must.Get(os.Stat(dir + "/a"))(t).ModTime()
+	must.Succeed(t, errors.Join(os.Chtimes(twin, written, written), os.Rename(twin, dir+"/a")))
+	must.Get(io.ReadAll(d.reader(func() {})))(t)
+}
+
+func TestADisksOwnLostAndFoundIsLeftOut(t *testing.T) {
+	t.Parallel()
+	dir := writeTree(t, map[string]string{"a": "text"})
+	must.Succeed(t, os.Mkdir(dir+"/lost+found", 0))
+	d, err := OpenBundle(t.Context(), []string{dir})
+	if err != nil { // as for any user but root
+		t.Fatal("lost+found is not left out:", err)
+	}
+	defer d.Close()
+	if !slices.Equal(d.Skipped, []string{"Quill/lost+found"}) {
+		t.Errorf("lost+found is not left out and listed: the list is %q", d.Skipped)
+	}
+}
+
+func TestANeutralNameIsNotTakenForTheCodename(t *testing.T) {
+	t.Parallel()
+	codename := must.Get(lanternpost.ParseCodename("abacus document abdomen abide ability ablaze able"))(t)
+	c := New(t.TempDir(), nil)
+	c.codename.Store(&codename)
+	dir := writeTree(t, map[string]string{"a.txt": "one", "survey.shp": "two"})
+	d := must.Get(OpenBundle(t.Context(), []string{dir + "/a.txt", dir + "/survey.shp"}))(t)
+	defer d.Close()
+	must.Succeed(t, c.checkDocument(t.Context(), d, d.Name))
+}

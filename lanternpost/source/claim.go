@@ -10,9 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"syscall"
 	"time"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -50,20 +50,14 @@ func leave(letGo, remove func()) {
 // makeFolder reports whether the folder was there, if only for a moment. Whatever writes there next tells of an error.
 func (c *Client) makeFolder() bool {
 	for range 3 { // another copy may be removing it
-		if os.MkdirAll(c.dir, 0o700) == nil {
+		if durable.MkdirAll(c.dir, 0o700) == nil {
 			return true
 		}
 	}
 	return false
 }
 
-// removeIfEmpty must look first, since the folder may be named by a link, which would go whatever it leads to.
-func (c *Client) removeIfEmpty() {
-	entries, err := os.ReadDir(c.dir)
-	if err == nil && len(entries) == 0 {
-		syscall.Rmdir(c.dir)
-	}
-}
+func (c *Client) removeIfEmpty() { durable.RemoveEmpty(c.dir) }
 
 // commit saves o's settings, unless the conversation has been erased. Erasing takes the subfolders first and
 // the settings last, so either it finds these, or their subfolder has gone by now.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"example.org/wick"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source/veil"
 )
@@ -55,6 +56,27 @@ func (e Entrance) fresh() bool {
 // Enter opens a conversation in an empty folder. If it fails it leaves nothing behind, unless replies have come
 // that nothing would bring again. The conversation is then open, and the error is at most [ErrUnconfirmed].
 func (c *Client) Enter(ctx context.Context, e Entrance) error {
+	if !e.Return {
+		return c.enterAsSpelt(ctx, e)
+	}
+	return inAnySpelling(e.Codename, lanternpost.ErrUnknown, func(codename lanternpost.Codename) error {
+		e.Codename = codename
+		return c.enterAsSpelt(ctx, e)
+	})
+}
+
+// inAnySpelling tries each spelling of a codename, for as long as they are called wrong.
+func inAnySpelling(codename lanternpost.Codename, wrong error, try func(lanternpost.Codename) error) (err error) {
+	for _, spelling := range codename.Spellings() {
+		err = try(spelling)
+		if !errors.Is(err, wrong) {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) enterAsSpelt(ctx context.Context, e Entrance) error {
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	release, err := c.claim(ctx, true)
@@ -97,7 +119,7 @@ func (c *Client) subfolderFor(secret lanternpost.Secret) (string, error) {
 		}
 	}
 	if len(tries) == 0 {
-		return folderPrefix + rand.Text(), os.MkdirAll(c.dir, 0o700)
+		return folderPrefix + rand.Text(), durable.MkdirAll(c.dir, 0o700)
 	}
 	return tries[0], lanternpost.Convert(filepath.Join(c.dir, tries[0]), secret, nil, c.paths(tries[1:]))
 }

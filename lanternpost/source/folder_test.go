@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -445,5 +446,37 @@ func TestAFolderWithNoRoomToOpenCanDropItsDocuments(t *testing.T) {
 	}
 	if got := p.sees(p.unlock(dir)); got != "scan" {
 		t.Errorf("the source sees %q", got)
+	}
+}
+
+// Another copy erases while this one is reserving room, which is the last thing before the document is copied.
+func TestErasingJustAfterASendLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	dir := filepath.Join(t.TempDir(), "folder")
+	c := p.enter(dir, Entrance{})
+	conversation := c.current().conversation
+	must.Succeed(t, p.start(dir).Erase())
+	if _, err := conversation.Upload(t.Context(), "", "proof", strings.NewReader("the only copy")); err == nil {
+		t.Error("an erased conversation takes a document")
+	}
+	c.Lock()
+	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		if path != dir {
+			t.Error("erasing has left", path[len(dir):])
+		}
+		return nil
+	})
+}
+
+func TestErasingLeavesTheUsersLinkToTheFolder(t *testing.T) {
+	t.Parallel()
+	link := filepath.Join(t.TempDir(), "link")
+	must.Succeed(t, os.Symlink(writeTree(t, map[string]string{"holiday.jpg": ""}), link))
+	must.Succeed(t, settings{}.save(link, new(settingsSalt).key(lanternpost.Secret{})))
+	must.Succeed(t, New(link, nil).Erase())
+	if _, err := os.Stat(filepath.Join(link, "holiday.jpg")); err != nil {
+		t.Error("the link is gone:", err)
 	}
 }

@@ -1,19 +1,12 @@
 package source
 
 import (
-	"errors"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -90,88 +83,4 @@ func TestEveryDeviceMissesADocumentThatWasDeclined(t *testing.T) {
 	if !must.Get(s.elsewhere().View(t.Context()))(t).Missing() {
 		t.Error("the other device misses nothing")
 	}
-}
-
-// Another copy erases while this one is reserving room, which is the last thing before the document is copied.
-func TestErasingJustAfterASendLeavesNoCopy(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1070", "erasing has left") {
-		return
-	}
-	r := rig.Start(t, 1, 0, newsroom.Config{})
-	p := newPerson(t, r.Network, r.Address)
-	dir := filepath.Join(t.TempDir(), "folder")
-	c := p.enter(dir, Entrance{})
-	conversation := c.current().conversation
-	must.Succeed(t, p.start(dir).Erase())
-	if _, err := conversation.Upload(t.Context(), "", "proof", strings.NewReader("the only copy")); err == nil {
-		t.Error("an erased conversation takes a document")
-	}
-	c.Lock()
-	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
-		if path != dir {
-			t.Error("erasing has left", path[len(dir):])
-		}
-		return nil
-	})
-}
-
-func TestErasingLeavesTheUsersLinkToTheFolder(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1072", "the link is gone") {
-		return
-	}
-	link := filepath.Join(t.TempDir(), "link")
-	must.Succeed(t, os.Symlink(writeTree(t, map[string]string{"holiday.jpg": ""}), link))
-	must.Succeed(t, settings{}.save(link, new(settingsSalt).key(lanternpost.Secret{})))
-	must.Succeed(t, New(link, nil).Erase())
-	if _, err := os.Stat(filepath.Join(link, "holiday.jpg")); err != nil {
-		t.Error("the link is gone:", err)
-	}
-}
-
-// FAT and exFAT number a file afresh whenever it comes back into the kernel's cache.
-func TestAFileThatHasOnlyANewNumberHasNotChanged(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1101", "Quill/a has changed since it was checked") {
-		return
-	}
-	dir := writeTree(t, map[string]string{"a": "text"})
-	twin := writeTree(t, map[string]string{"a": "text"}) + "/a"
-	d := must.Get(OpenBundle(t.Context(), []string{dir}))(t)
-	defer d.Close()
-	written := must.Get(os.Stat(dir + "/a"))(t).ModTime()
-	must.Succeed(t, errors.Join(os.Chtimes(twin, written, written), os.Rename(twin, dir+"/a")))
-	must.Get(io.ReadAll(d.reader(func() {})))(t)
-}
-
-func TestADisksOwnLostAndFoundIsLeftOut(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1104", "lost+found is not left out") {
-		return
-	}
-	dir := writeTree(t, map[string]string{"a": "text"})
-	must.Succeed(t, os.Mkdir(dir+"/lost+found", 0))
-	d, err := OpenBundle(t.Context(), []string{dir})
-	if err != nil { // as for any user but root
-		t.Fatal("lost+found is not left out:", err)
-	}
-	defer d.Close()
-	if !slices.Equal(d.Skipped, []string{"Quill/lost+found"}) {
-		t.Errorf("lost+found is not left out and listed: the list is %q", d.Skipped)
-	}
-}
-
-func TestANeutralNameIsNotTakenForTheCodename(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1107", "survey.shp has words of your codename") {
-		return
-	}
-	codename := must.Get(lanternpost.ParseCodename("abacus document abdomen abide ability ablaze able"))(t)
-	c := New(t.TempDir(), nil)
-	c.codename.Store(&codename)
-	dir := writeTree(t, map[string]string{"a.txt": "one", "survey.shp": "two"})
-	d := must.Get(OpenBundle(t.Context(), []string{dir + "/a.txt", dir + "/survey.shp"}))(t)
-	defer d.Close()
-	must.Succeed(t, c.checkDocument(t.Context(), d, d.Name))
 }

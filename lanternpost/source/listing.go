@@ -14,7 +14,7 @@ import (
 )
 
 // hiddenName matches what systems, office programs and text editors leave in a folder unasked, and what a conversation is kept in.
-var hiddenName = regexp.MustCompile(`(?is)^(\..*|~\$.*|~.*\.tmp|.*~|#.*#|(eh)?thumbs(_vista)?\.db|desktop\.ini|icon\r|\$recycle\.bin|system volume information|` + // not translated
+var hiddenName = regexp.MustCompile(`(?is)^(\..*|~\$.*|~.*\.tmp|.*~|#.*#|(eh)?thumbs(_vista)?\.db|desktop\.ini|icon\r|\$recycle\.bin|system volume information|lost\+found|` + // not translated
 	`(` + folderPrefix + `|` + stagedPrefix + `)(?-i:[A-Z2-7]{26}))$`)
 
 // Hidden returns the file or folder that hides a path within a chosen folder, or nothing. The source
@@ -88,7 +88,7 @@ func (l *listing) add(chosen string) error {
 		}
 		below, _ := filepath.Rel(top, place) // it is below
 		within := strings.TrimPrefix(filepath.ToSlash(filepath.Join(name, below)), "/")
-		hidden := place != top && LeftOut(info)
+		hidden := place != top && LeftOut(info) || entry.IsDir() && entry.Name() == "lost+found" // not translated; a wildcard chooses it too
 		switch {
 		case hidden && entry.IsDir():
 			l.skipped = append(l.skipped, within)

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -77,6 +78,9 @@ func (c *Client) checkOutgoing(text string) error {
 
 // checkDocument also holds back the file in which a source has noted its codename, if that is near the start and not compressed.
 func (c *Client) checkDocument(ctx context.Context, d *Document, name string) error {
+	if neutralPath.MatchString(strings.TrimSuffix(name, extension(name))) {
+		name = ""
+	}
 	if d.packed != nil {
 		return cmp.Or(c.checkOutgoing(name), c.checkBundle(ctx, d))
 	}
@@ -85,6 +89,9 @@ func (c *Client) checkDocument(ctx context.Context, d *Document, name string) er
 	n, _ := d.content.ReadAt(start, 0) // sending it meets any failure again
 	return cmp.Or(c.checkOutgoing(name), c.checkOutgoing(strings.ToValidUTF8(string(start[:n]), "")))
 }
+
+// neutralPath matches the names that this program gives, whose words a codename may have by chance.
+var neutralPath = regexp.MustCompile(`^(folder-\d+/)*document-\d+$`)
 
 var tagSalt = rand.Text()
 

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/crypto/chacha20"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost"
 )
 
@@ -110,7 +111,7 @@ func (s *staged) use() (release func() error) {
 		if left > 0 {
 			return nil
 		}
-		return errors.Join(s.file.Close(), os.Remove(s.file.Name()))
+		return errors.Join(s.file.Close(), durable.Remove(s.file.Name()))
 	})
 }
 

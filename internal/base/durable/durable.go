@@ -81,7 +81,7 @@ func CreateSite(dir string, files map[string][]byte) error {
 	}
 	for name, content := range files {
 		file := filepath.Join(dir, filepath.FromSlash(name))
-		if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
+		if err := MkdirAll(filepath.Dir(file), 0o755); err != nil {
 			return err
 		}
 		if err := Create(file, content, 0o644); err != nil {

@@ -217,14 +217,14 @@ func Erase(dir string) error {
 	}
 	err = errors.Join(shred(filepath.Join(dir, logName)), shred(filepath.Join(dir, tempName)))
 	unlock()
-	err = errors.Join(err, os.Remove(filepath.Join(dir, lockName)), durable.SyncDir(dir))
+	err = errors.Join(err, durable.Remove(filepath.Join(dir, lockName)))
 	if err != nil {
 		return err
 	}
 	if others, err := os.ReadDir(dir); err != nil || len(others) > 0 {
 		return err
 	}
-	return os.Remove(dir)
+	return durable.RemoveEmpty(dir)
 }
 
 // shred overwrites a log's salt, without which even the right key cannot read the rest, and
@@ -242,7 +242,7 @@ func shred(path string) error {
 	if errors.Is(err, syscall.ENOSPC) {
 		err = nil // a disk that needs room for this does not overwrite in place, so nothing was to be gained
 	}
-	return errors.Join(err, file.Close(), os.Remove(path))
+	return errors.Join(err, file.Close(), durable.Remove(path))
 }
 
 // lock keeps other processes out of dir for the length of one operation.
@@ -258,19 +258,9 @@ func lock(dir string) (unlock func(), err error) {
 
 // makeDir makes dir and its missing parents, durably.
 func makeDir(dir string) error {
-	dir = filepath.Clean(dir)
-	parent := filepath.Dir(dir)
-	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != dir {
-		if err := makeDir(parent); err != nil {
-			return err
-		}
-	}
 	busy <- struct{}{}
 	defer func() { <-busy }()
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return durable.SyncDir(parent)
+	return durable.MkdirAll(dir, 0o700)
 }
 
 func apply(values map[string][]byte, c Change) {

@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/charter"
@@ -28,7 +29,7 @@ func (f *folder) keyPath(m *machine) string { return f.path(keysDir, m.host+".ke
 
 // makeIdentities gives each machine the identity that it has, or a new one.
 func (f *folder) makeIdentities(out io.Writer) error {
-	if err := os.MkdirAll(f.path(keysDir), 0o700); err != nil {
+	if err := durable.MkdirAll(f.path(keysDir), 0o700); err != nil {
 		return err
 	}
 	for _, m := range f.machines {

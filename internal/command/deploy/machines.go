@@ -136,7 +136,7 @@ func (f *folder) writeMachines(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(next)
+	defer durable.RemoveAll(next)
 	var order strings.Builder
 	for _, m := range f.machines {
 		fmt.Fprintln(&order, m.host)
@@ -152,10 +152,13 @@ func (f *folder) writeMachines(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := os.RemoveAll(f.path(machinesDir)); err != nil {
+	if err := durable.SyncTree(next); err != nil {
 		return err
 	}
-	if err := os.Rename(next, f.path(machinesDir)); err != nil {
+	if err := durable.RemoveAll(f.path(machinesDir)); err != nil {
+		return err
+	}
+	if err := durable.Rename(next, f.path(machinesDir)); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "Wrote each machine's files in %s. To send them there: sh %s\n", f.path(machinesDir), f.path(installFile))
@@ -221,7 +224,7 @@ func (b *bundle) write(dir string) error {
 	}
 	for name, text := range b.files {
 		path := filepath.Join(dir, name)
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return err
 		}
 		if err := os.WriteFile(path, text, 0o600); err != nil {

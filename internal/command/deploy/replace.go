@@ -85,7 +85,7 @@ func Replace(hostsPath, root string, out io.Writer) error {
 	if p.Proposed.Retired != p.Proposed.Successor.Identity {
 		fmt.Fprintln(out, "Once `wick network status` shows it working, stop anything that runs on the retired key, destroy every copy of it, and publish the new network file.")
 	}
-	return os.RemoveAll(f.path(proposalFile))
+	return durable.RemoveAll(f.path(proposalFile))
 }
 
 // propose returns the replacement that the list asks for, with any approvals that have come back.

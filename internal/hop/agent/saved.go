@@ -146,7 +146,7 @@ func (a *Agent) keepBooks(ctx context.Context) {
 
 func (a *Agent) writeBooks(held books) error {
 	if held == (books{}) {
-		os.Remove(a.cfg.BookFile) // if one is left, any later opinion overrules it
+		durable.Remove(a.cfg.BookFile) // if one is left, any later opinion overrules it
 		return nil
 	}
 	if text := encodeBooks(held); text != nil {

@@ -14,16 +14,19 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"filippo.io/age"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/bundle"
 )
 
 // Test for these with [errors.Is].
 var (
 	ErrRoom      = errors.New("it needs more room than it may take")
+	ErrNoSize    = errors.New("its disk does not say how much room it has")
 	ErrMalformed = errors.New("it is damaged, or was not made by Lanternpost")
 	ErrNoKey     = errors.New("it is sealed, and to none of the keys that were given")
 )
@@ -66,35 +69,43 @@ func Open(ctx context.Context, file, folder string, options Options) (Report, er
 	if err != nil {
 		return Report{}, err
 	}
-	defer os.RemoveAll(unfinished)
+	defer durable.RemoveAll(unfinished)
 	root, err := os.OpenRoot(unfinished)
 	if err != nil {
 		return Report{}, err
 	}
 	o := &opener{ctx: ctx, root: root, keys: options.Keys, room: options.Room - info.Size()}
-	err = o.open(io.NewSectionReader(in, 0, info.Size()), filepath.Base(file))
+	o.cluster, err = clusterSize(unfinished)
+	if err == nil {
+		err = o.open(io.NewSectionReader(in, 0, info.Size()), filepath.Base(file))
+	}
 	if err := errors.Join(err, root.Close()); err != nil {
 		return Report{}, err
 	}
-	return o.Report, os.Rename(unfinished, folder)
+	if err := durable.SyncTree(unfinished); err != nil {
+		return Report{}, err
+	}
+	return o.Report, durable.Rename(unfinished, folder)
 }
 
 type opener struct {
 	Report
-	ctx  context.Context
-	root *os.Root
-	keys []age.Identity
-	room int64 // for names: the bytes have theirs
+	ctx     context.Context
+	root    *os.Root
+	keys    []age.Identity
+	room    int64 // for names: the bytes have theirs
+	cluster int64 // the least that a file takes of this disk
 }
 
 const (
-	ageStart = "age-encryption.org/"
+	// AgeStart begins every sealed file.
+	AgeStart = "age-encryption.org/"
 	// An export begins with this entry, whose name is at this offset.
 	exportStart  = "conversation.txt"
 	exportOffset = 30
 	// maxListing is many times the list of the most documents that a conversation can have.
 	maxListing = 32 << 20
-	// nameCost is what a file or a folder counts for besides its bytes. On ext4 there is one inode to so many.
+	// nameCost is the least that a file or a folder counts for besides its bytes. On ext4 there is one inode to so many.
 	nameCost = 16 << 10
 )
 
@@ -105,7 +116,7 @@ func hasAt(r io.ReaderAt, offset int64, text string) bool {
 }
 
 func (o *opener) open(r *io.SectionReader, name string) error {
-	sealed := hasAt(r, 0, ageStart)
+	sealed := hasAt(r, 0, AgeStart)
 	if sealed {
 		plain, size, err := age.DecryptReaderAt(r, r.Size(), o.keys...)
 		if err != nil {
@@ -213,14 +224,20 @@ func (o *opener) document(name string, r io.Reader) (err error) {
 	if err != nil {
 		return o.explain(err)
 	}
-	if strings.HasSuffix(strings.TrimSuffix(name, ".age"), bundle.Suffix) {
-		return o.bundle(r, openedName(name))
+	unsealed := strings.TrimSuffix(name, ".age")
+	content := bufio.NewReader(r)
+	start, _ := content.Peek(len(bundleStart)) // reading on meets any failure again
+	if strings.HasSuffix(unsealed, bundle.Suffix) && (string(start) == bundleStart || bundleName.MatchString(unsealed)) {
+		return o.bundle(content, openedName(name))
 	}
-	return o.create(openedName(name), r)
+	return o.create(unsealed, content)
 }
 
+// bundleName is what the source's program calls a bundle. Such a file is one however it begins, and so may be a damaged one.
+var bundleName = regexp.MustCompile(`\d-\d+-files?` + regexp.QuoteMeta(bundle.Suffix) + `$`)
+
 func (o *opener) spend(names int) error {
-	o.room -= int64(names) * nameCost
+	o.room -= int64(names) * max(nameCost, o.cluster)
 	if o.room < 0 {
 		return ErrRoom
 	}

@@ -209,3 +209,20 @@ func FuzzOpen(f *testing.F) {
 	f.Add(export(f, zip.Store, map[string][]byte{"documents/1-a.bundle.tar": pack(f, "a"), "documents/2-b": []byte("b")}))
 	f.Fuzz(func(t *testing.T, file []byte) { try(t, file) })
 }
+
+func TestASourcesOwnTarIsNoBundleWhateverItsName(t *testing.T) {
+	t.Parallel()
+	var own bytes.Buffer
+	w := tar.NewWriter(&own)
+	must.Succeed(t, w.WriteHeader(&tar.Header{Name: "Viewer.bundle/Info.plist"}))
+	must.Succeed(t, w.Close())
+	const name = "documents/0-Viewer.bundle.tar"
+	made, report, err := try(t, export(t, zip.Store, map[string][]byte{name + ".age": seal(t, key, own.Bytes())}))
+	must.Succeed(t, err)
+	if len(report.Unopened) > 0 {
+		t.Fatalf("a sound file is left unopened: %v", report.Unopened)
+	}
+	if made[name] != own.String() {
+		t.Error("the file is not as it was sent")
+	}
+}

@@ -23,15 +23,23 @@ const slack = 2 * time.Second
 // A Client is the [screens.Accounts], [screens.Conversations] and [filing.Vault] of a newsroom's desks.
 // It keeps to one desk until that fails. Each of its errors is a [screens.Problem].
 type Client struct {
-	http    *http.Client
-	desks   []string
-	current atomic.Int64 // among desks
+	http      *http.Client
+	downloads *http.Client
+	desks     []string
+	current   atomic.Int64 // among desks
 }
 
 // NewClient returns a client of one desk or more, each such as "https://desk1.example.org:8443".
 func NewClient(transport http.RoundTripper, desks []string) *Client {
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{http: &http.Client{Transport: transport, CheckRedirect: stay}, desks: desks}
+	client := &http.Client{Transport: transport, CheckRedirect: stay}
+	return &Client{http: client, downloads: client, desks: desks}
+}
+
+// WithDownloads gives documents a transport of their own, and returns c. It comes before any call.
+func (c *Client) WithDownloads(transport http.RoundTripper) *Client {
+	c.downloads = &http.Client{Transport: transport, CheckRedirect: c.http.CheckRedirect}
+	return c
 }
 
 func (m method[Q, A]) call(ctx context.Context, c *Client, q Q) (A, error) {
@@ -136,6 +144,9 @@ func (c *Client) post(ctx context.Context, url string, body []byte) (*http.Respo
 	}
 	if ticket := screens.CallerOf(ctx).Ticket; ticket != "" {
 		r.Header.Set(ticketHeader, ticket)
+	}
+	if strings.HasSuffix(url, edition+document.name) {
+		return c.downloads.Do(r)
 	}
 	return c.http.Do(r)
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -120,7 +121,7 @@ func (a *Archive) rewriteDocument(ctx context.Context, d *conversation.Document,
 	if a.Folder == "" {
 		return nil
 	}
-	return os.RemoveAll(filepath.Join(a.Folder, name))
+	return durable.RemoveAll(filepath.Join(a.Folder, name))
 }
 
 func (a *Archive) read(ctx context.Context, name string, number int) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/screens"
@@ -63,7 +64,7 @@ func (s *Server) readPart(f *screens.Form, stager *source.Stager, part *multipar
 		return source.ErrLocked
 	}
 	if path := pathOf(part); f.Wants(path) {
-		document, err := stager.Stage(part.FileName(), part)
+		document, err := stager.Stage(formEscapes.Replace(part.FileName()), part)
 		f.Attach(path, document, err)
 	}
 	return f.Err
@@ -72,8 +73,11 @@ func (s *Server) readPart(f *screens.Form, stager *source.Stager, part *multipar
 // pathOf keeps the folders that FileName drops, if a folder was chosen.
 func pathOf(part *multipart.Part) string {
 	if part.FormName() != "folder" {
-		return part.FileName()
+		return formEscapes.Replace(part.FileName())
 	}
 	_, parameters, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")) // FormName has read it
-	return parameters["filename"]
+	return formEscapes.Replace(parameters["filename"])
 }
+
+// formEscapes undoes the three that the HTML standard has a browser make in a file's name.
+var formEscapes = strings.NewReplacer("%22", `"`, "%0D", "\r", "%0A", "\n")

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/service/peer"
 )
 
@@ -81,11 +82,15 @@ func readOwnSum(dir string) *ownSum {
 // write needs no new block or inode after the first time.
 func (o *ownSum) write(dir string) error {
 	text, _ := binary.Append(nil, binary.BigEndian, o) // it has a fixed size
-	file, err := os.OpenFile(sumPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
+	text = binary.BigEndian.AppendUint32(text, crc32.Checksum(text, castagnoli))
+	file, err := os.OpenFile(sumPath(dir), os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return durable.Create(sumPath(dir), text, 0o600)
+	}
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(binary.BigEndian.AppendUint32(text, crc32.Checksum(text, castagnoli)))
+	_, err = file.Write(text)
 	return errors.Join(err, fileutil.Fdatasync(file), file.Close())
 }
 

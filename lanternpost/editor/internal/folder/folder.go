@@ -74,7 +74,7 @@ func Create(dir, passphrase string, keys any) error {
 	if utf8.RuneCountInString(plain(passphrase)) < minPassphrase {
 		return fmt.Errorf("the passphrase needs at least %d characters: five or six unrelated words are easy to remember", minPassphrase)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	salt := make([]byte, saltSize)

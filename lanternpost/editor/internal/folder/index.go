@@ -21,7 +21,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -73,7 +72,7 @@ type Index struct {
 // OpenIndex opens the folder's index or makes it, and reads all its rows.
 func (f *Folder) OpenIndex(key [32]byte) (*Index, error) {
 	x := &Index{rows: newRows(), path: filepath.Join(f.dir, indexFile), cipher: newCipher(keyed(key, "values")), nameKey: keyed(key, "names")}
-	os.Remove(x.copyPath()) // a crash may have left one
+	durable.Remove(x.copyPath()) // a crash may have left one
 	var err error
 	x.db, err = openBolt(x.path)
 	if err != nil {
@@ -332,11 +331,11 @@ func (x *Index) Scrub(before time.Time) error {
 	}
 	x.file.Lock()
 	defer x.file.Unlock()
-	defer os.Remove(x.copyPath())
+	defer durable.Remove(x.copyPath())
 	if err := x.writeCopy(); err != nil {
 		return err
 	}
-	err = errors.Join(x.db.Close(), os.Rename(x.copyPath(), x.path)) // Windows replaces no file that is open
+	err = errors.Join(x.db.Close(), durable.Rename(x.copyPath(), x.path)) // Windows replaces no file that is open
 	db, openErr := openBolt(x.path)
 	if openErr == nil {
 		x.db = db

@@ -5,18 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/slowdisk"
 )
 
-var watched slowdisk.Disk
-
 func TestAFolderThatIsCalledWholeOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1041", "is not synced") {
-		return
-	}
 	file := filepath.Join(t.TempDir(), "2-files.bundle.tar")
 	must.Succeed(t, os.WriteFile(file, pack(t, "a", "in/b"), 0o600))
 	parent := t.TempDir()
@@ -28,3 +22,5 @@ func TestAFolderThatIsCalledWholeOutlastsAPowerCut(t *testing.T) {
 		return err
 	}))
 }
+
+var watched slowdisk.Disk

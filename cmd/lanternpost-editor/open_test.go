@@ -11,15 +11,11 @@ import (
 
 	"filippo.io/age"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
 func TestALockedKeyFileIsCalledLocked(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1099", "the advice for a locked key file is") {
-		return
-	}
 	passphrase := must.Get(age.NewScryptRecipient("four unrelated words here"))(t)
 	passphrase.SetWorkFactor(1)
 	key := must.Get(age.GenerateX25519Identity())(t).String()

@@ -1,12 +1,9 @@
-//go:build slowbugs
-
 package source
 
 import (
 	"errors"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
@@ -16,9 +13,6 @@ import (
 // The list of words has both spellings.
 func TestACodenameWorksWithYoYoTypedAsOneWord(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1048", "the codename is called unknown") {
-		return
-	}
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	enter := func(word string, returning bool) error {
 		c := New(t.TempDir(), r.Network)

@@ -3,20 +3,14 @@ package archive_test
 import (
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/slowdisk"
 	"example.org/wick/lanternpost/archive"
 )
 
-var disk slowdisk.Disk
-
 // The spool forgets the name once the deletion returns, so parts that come back stay for good.
 func TestADeletionFromAFolderOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1071", "the deletion is not synced") {
-		return
-	}
 	folder := archive.Folder(t.TempDir())
 	must.Succeed(t, folder.Put(t.Context(), "minutes", 1, []byte("a part")))
 	synced := must.Get(disk.Synced(func() { must.Succeed(t, folder.Delete(t.Context(), "minutes")) }))(t)
@@ -24,3 +18,5 @@ func TestADeletionFromAFolderOutlastsAPowerCut(t *testing.T) {
 		t.Error("the deletion is not synced")
 	}
 }
+
+var disk slowdisk.Disk

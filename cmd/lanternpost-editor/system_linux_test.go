@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package main
 
 import (
@@ -16,41 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/wick/internal/rigs/child"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/bundle"
 	"example.org/wick/lanternpost/bundle/unpack"
 )
 
-func built(t *testing.T) (program string) {
-	bin := t.TempDir()
-	must.Succeed(t, child.Build(".", bin, nil, "."))
-	return filepath.Join(bin, "lanternpost-editor")
-}
-
-// onDisk runs a script with mounts of its own, which takes root. Its folder has a bundle of so many mails, and $0 is the program.
-func onDisk(t *testing.T, mails int, script string) string {
-	files := make([]bundle.File, mails)
-	for i := range files {
-		files[i] = bundle.File{Path: fmt.Sprint(i, ".eml"), Size: 4, Open: func() io.Reader { return strings.NewReader("mail") }}
-	}
-	run := exec.Command("unshare", "--mount", "sh", "-ec", "mkdir disk; "+script, built(t))
-	run.Dir = t.TempDir()
-	packed := must.Get(io.ReadAll(must.Get(bundle.New(files))(t).Reader()))(t)
-	must.Succeed(t, os.WriteFile(filepath.Join(run.Dir, "bundle"), packed, 0o600))
-	said, err := run.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %s", err, said)
-	}
-	return string(said)
-}
-
 func TestOpeningTakesAtMostHalfOfADiskWithLargeClusters(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1094", "it has taken over half of the disk") {
-		return
-	}
 	const cluster = "131072"
 	said := onDisk(t, 600, `truncate -s 100M image; mkfs.ext4 -q -b 4096 -O bigalloc -C `+cluster+` -N 2000 -m 0 image; mount -o loop image disk
 		before=$(stat -fc %a disk); "$0" open bundle disk/opened || true; sync -f disk; echo "left: $((100 * $(stat -fc %a disk) / before))"`)
@@ -65,9 +36,6 @@ func TestOpeningTakesAtMostHalfOfADiskWithLargeClusters(t *testing.T) {
 
 func TestAllRoomOpensOntoADiskThatReportsNoSize(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1108", "a disk with no size is taken for full") {
-		return
-	}
 	said := onDisk(t, 2, `mount -t ramfs none disk; "$0" open --all-room bundle disk/opened || true`)
 	if strings.Contains(said, unpack.ErrRoom.Error()) {
 		t.Fatal("a disk with no size is taken for full")
@@ -79,9 +47,6 @@ func TestAllRoomOpensOntoADiskThatReportsNoSize(t *testing.T) {
 
 func TestCtrlCEndsThePromptForThePassphrase(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1124", "it goes on waiting after Ctrl-C") {
-		return
-	}
 	keys := must.Get(os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0))(t)
 	defer keys.Close()
 	fd := int(keys.Fd())
@@ -102,4 +67,30 @@ func TestCtrlCEndsThePromptForThePassphrase(t *testing.T) {
 	if !echoes() {
 		t.Error("the terminal is left with no echo")
 	}
+}
+
+func built(t *testing.T) (program string) {
+	bin := t.TempDir()
+	must.Succeed(t, child.Build(".", bin, nil, "."))
+	return filepath.Join(bin, "lanternpost-editor")
+}
+
+// onDisk runs a script with mounts of its own, which takes root. Its folder has a bundle of so many mails, and $0 is the program.
+func onDisk(t *testing.T, mails int, script string) string {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	files := make([]bundle.File, mails)
+	for i := range files {
+		files[i] = bundle.File{Path: fmt.Sprint(i, ".eml"), Size: 4, Open: func() io.Reader { return strings.NewReader("mail") }}
+	}
+	run := exec.Command("unshare", "--mount", "sh", "-ec", "mkdir disk; "+script, built(t))
+	run.Dir = t.TempDir()
+	packed := must.Get(io.ReadAll(must.Get(bundle.New(files))(t).Reader()))(t)
+	must.Succeed(t, os.WriteFile(filepath.Join(run.Dir, "bundle"), packed, 0o600))
+	said, err := run.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	return string(said)
 }

@@ -6,15 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
 func TestABrowsersEscapesInNamesAreUndone(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1097", "the name keeps the browser's escape") {
-		return
-	}
 	for _, sent := range []string{"papers/the %22final%22 draft.txt", "papers/Icon%0D"} {
 		form := "--b\r\nContent-Disposition: form-data; name=\"folder\"; filename=\"" + sent + "\"\r\n\r\ntext\r\n--b--\r\n"
 		part := must.Get(multipart.NewReader(strings.NewReader(form), "b").NextPart())(t)

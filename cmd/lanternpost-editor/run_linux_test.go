@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package main
 
 import (
@@ -20,7 +18,6 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -29,30 +26,8 @@ import (
 	"example.org/wick/lanternpost/source/link"
 )
 
-// firstRun returns a new folder, and flags with which it opens.
-func firstRun(t *testing.T) (*editor.Folder, runCmd) {
-	const passphrase = "five other words for the folder"
-	dir := t.TempDir()
-	must.Succeed(t, editor.Create(dir, passphrase))
-	folder := must.Get(editor.Unlock(dir, passphrase))(t)
-	t.Cleanup(func() { folder.Close() })
-	service := testservice.New(t, testnet.Options{Relays: 3}, intake.Config{})
-	return folder, runCmd{Address: service.Address.String(), Network: service.Net.NetworkFile, Desk: []string{"https://127.0.0.1"}, Proxy: "none"}
-}
-
-func tryOpening(r runCmd, folder *editor.Folder) error {
-	program, err := r.open(folder)
-	if err != nil {
-		return err
-	}
-	return program.Close()
-}
-
 func TestTheAddressIsTakenAsItIsPublished(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1109", "the published address is refused") {
-		return
-	}
 	folder, r := firstRun(t)
 	must.Succeed(t, tryOpening(r, folder))
 	_, address := folder.Settings()
@@ -65,10 +40,7 @@ func TestTheAddressIsTakenAsItIsPublished(t *testing.T) {
 	}
 }
 
-func TestTheComputersAuthoritiesAreTrustedOnceCAIsLeftOut(t *testing.T) {
-	if known.Bug(t, "1103", "the earlier file is still all that is trusted") {
-		return
-	}
+func TestTheComputersAuthoritiesAreTrustedOnceCAIsNone(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}\n") }))
 	defer server.Close()
 	save := func(certificate []byte) string {
@@ -82,7 +54,7 @@ func TestTheComputersAuthoritiesAreTrustedOnceCAIsLeftOut(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	r.CA = save(must.Get(x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key))(t))
 	must.Succeed(t, tryOpening(r, folder))
-	r.CA = ""
+	r.CA = "none"
 	must.Succeed(t, tryOpening(r, folder))
 	remembered, _ := folder.Settings()
 	_, err := must.Get(desksOf(remembered))(t).Who(t.Context())
@@ -92,33 +64,8 @@ func TestTheComputersAuthoritiesAreTrustedOnceCAIsLeftOut(t *testing.T) {
 	must.Succeed(t, err)
 }
 
-// A gappyListener's connections send nothing while gap is locked.
-type gappyListener struct {
-	net.Listener
-	gap *sync.RWMutex
-}
-
-func (l gappyListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return gappyConn{conn, l.gap}, err
-}
-
-type gappyConn struct {
-	net.Conn
-	gap *sync.RWMutex
-}
-
-func (c gappyConn) Write(p []byte) (int, error) {
-	c.gap.RLock()
-	defer c.gap.RUnlock()
-	return c.Conn.Write(p)
-}
-
 func TestADownloadOutlastsAShortGap(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1102", "the download is cut") {
-		return
-	}
 	var gap sync.RWMutex
 	begun := make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -143,4 +90,45 @@ func TestADownloadOutlastsAShortGap(t *testing.T) {
 	if got, err := io.ReadAll(content); err != nil || string(got) != "the figures" {
 		t.Errorf("the download is cut after %q: %v", got, err)
 	}
+}
+
+// firstRun returns a new folder, and flags with which it opens.
+func firstRun(t *testing.T) (*editor.Folder, runCmd) {
+	const passphrase = "five other words for the folder"
+	dir := t.TempDir()
+	must.Succeed(t, editor.Create(dir, passphrase))
+	folder := must.Get(editor.Unlock(dir, passphrase))(t)
+	t.Cleanup(func() { folder.Close() })
+	service := testservice.New(t, testnet.Options{Relays: 3}, intake.Config{})
+	return folder, runCmd{Address: service.Address.String(), Network: service.Net.NetworkFile, Desk: []string{"https://127.0.0.1"}, Proxy: "none"}
+}
+
+func tryOpening(r runCmd, folder *editor.Folder) error {
+	program, err := r.open(folder)
+	if err != nil {
+		return err
+	}
+	return program.Close()
+}
+
+// A gappyListener's connections send nothing while gap is locked.
+type gappyListener struct {
+	net.Listener
+	gap *sync.RWMutex
+}
+
+func (l gappyListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return gappyConn{conn, l.gap}, err
+}
+
+type gappyConn struct {
+	net.Conn
+	gap *sync.RWMutex
+}
+
+func (c gappyConn) Write(p []byte) (int, error) {
+	c.gap.RLock()
+	defer c.gap.RUnlock()
+	return c.Conn.Write(p)
 }
