@@ -90,6 +90,7 @@ func (p *Program) with(id lanternpost.ID, fn func(*conversation) error) error {
 	anchor := c.thread.Anchor
 	err := fn(c)
 	if c.relist && c.listed {
+		p.followed.locate(&c.row)
 		row := c.listing()
 		row.Editors = c.signedOf(p.keyring.Load(), row.Editors)
 		c.relist = false
@@ -159,7 +160,7 @@ func (p *Program) forget(c *conversation) {
 	}
 	was := c.thread.State
 	kept := sealing.State{Anchor: was.Anchor, Team: was.Team, Fixed: was.Fixed, Audience: was.Audience, Seen: was.Seen, BeganSealed: was.BeganSealed}
-	if slices.ContainsFunc(c.items, func(it item) bool { return it.Kind == lanternpost.FromEditor && it.Verdict == sealing.Verified }) || was.Source != (sealing.Identity{}) {
+	if c.fingerprint() != (sealing.Fingerprint{}) {
 		kept.Anchor = c.blind(was.Anchor)
 	}
 	c.thread = c.thread.With(kept)

@@ -81,8 +81,8 @@ func (c *conversation) takeLog(k *keyring, from int, log filing.Log) outcome {
 	c.row.Stamp = log.Stamp
 	c.rejudge(k)
 	had := len(c.items)
-	fits := c.merge(k, log.Documents) && c.merge(k, log.Entries)
-	if len(log.Entries) == 0 && from < len(c.items) && log.Shredded > c.row.Shredded { // the answer was full, and lacks the last entry
+	fits := c.mergeDocuments(log.Documents) && c.merge(k, log.Entries)
+	if from+len(log.Entries) < len(c.items) && log.Shredded > c.row.Shredded { // the answer was full, and may lack the document
 		c.row.Stamp = 0
 		return unanswered
 	}
@@ -127,13 +127,35 @@ func (c *conversation) merge(k *keyring, entries []lanternpost.Entry) (fits bool
 		case !c.items[e.Position].is(e):
 			c.startAgain()
 			return false
-		case deleted(e) && !c.items[e.Position].deleted():
-			c.touch(e.Position)
-			it := &c.items[e.Position]
-			*it = item{Kind: it.Kind, ID: it.ID}
+		case deleted(e):
+			c.deleteDocument(e.Position)
 		}
 	}
 	return true
+}
+
+// mergeDocuments is merge for a log's Documents, which have no text to open or compare.
+func (c *conversation) mergeDocuments(documents []lanternpost.Entry) (fits bool) {
+	for _, e := range documents {
+		switch {
+		case e.Position < 0 || e.Position >= len(c.items):
+			return false
+		case standsIn(c.items[e.Position].Kind):
+		case !c.items[e.Position].resembles(e):
+			c.startAgain()
+			return false
+		case deleted(e):
+			c.deleteDocument(e.Position)
+		}
+	}
+	return true
+}
+
+func (c *conversation) deleteDocument(position int) {
+	if it := &c.items[position]; !it.deleted() {
+		*it = item{Kind: it.Kind, ID: it.ID}
+		c.touch(position)
+	}
 }
 
 // startAgain drops a history that the desk no longer has. The pin, the team and the audience stay.
@@ -205,6 +227,14 @@ func (c *conversation) unseal(k *keyring, sealed sealing.Entry) sealing.Letter {
 // blinded reports that the pin may be a keyed hash.
 func (c *conversation) blinded() bool {
 	return c.thread.Anchor != sealing.Fingerprint{} && c.thread.Source == sealing.Identity{}
+}
+
+// fingerprint returns the source's, or zero if no verified entry shows that the pin is more than a keyed hash.
+func (c *conversation) fingerprint() sealing.Fingerprint {
+	if c.blinded() && !slices.ContainsFunc(c.items, func(it item) bool { return it.Kind == lanternpost.FromEditor && it.Verdict == sealing.Verified }) {
+		return sealing.Fingerprint{}
+	}
+	return c.thread.Anchor
 }
 
 // settle gives an item its verdict.
@@ -292,10 +322,11 @@ func (c *conversation) text(it *item) []byte {
 // listing returns the row, with all that the program itself says in it.
 func (c *conversation) listing() folder.Row {
 	row := c.row
-	row.Anchor = c.thread.Anchor
+	row.Anchor = c.fingerprint()
 	row.Team = c.thread.Team
 	row.Preview = nil
 	row.Closed = false
+	row.Lost = nil
 	if c.thread.Source != (sealing.Identity{}) {
 		row.Introduction = filing.Introduction{}
 	}
@@ -304,6 +335,9 @@ func (c *conversation) listing() folder.Row {
 		it := &c.items[i]
 		row.Doubtful = row.Doubtful || it.Sealed != nil
 		row.Closed = row.Closed || it.Verdict == sealing.NoKey && !unshown(it.Kind)
+		if it.Kind == lanternpost.Lost && row.Lost == nil {
+			row.Lost = new(i)
+		}
 		switch {
 		case it.Kind >= lanternpost.Note:
 		case it.Verdict == sealing.Former:

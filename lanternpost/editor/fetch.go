@@ -26,6 +26,11 @@ const (
 
 // fetch asks a desk once for what is new in some conversations, opens that on all cores, and fills in their outcomes.
 func (p *Program) fetch(ctx context.Context, ids []lanternpost.ID, outcomes []outcome) error {
+	return p.fetchFrom(ctx, p.desks.Logs, p.unfetched(ids), outcomes)
+}
+
+// unfetched returns where the index's part of each conversation ends.
+func (p *Program) unfetched(ids []lanternpost.ID) []filing.From {
 	wanted := make([]filing.From, len(ids))
 	for i, id := range ids {
 		wanted[i].ID = id
@@ -33,8 +38,12 @@ func (p *Program) fetch(ctx context.Context, ids []lanternpost.ID, outcomes []ou
 			wanted[i].Position = max(row.Held-1, 0) // one comes again, to show that the history is still the same
 		}
 	}
+	return wanted
+}
+
+func (p *Program) fetchFrom(ctx context.Context, ask func(context.Context, []filing.From) ([]filing.Log, error), wanted []filing.From, outcomes []outcome) error {
 	number := p.fetches.Add(1)
-	logs, err := p.desks.Logs(ctx, wanted)
+	logs, err := ask(ctx, wanted)
 	if err != nil {
 		return err
 	}

@@ -6,168 +6,101 @@ package editor
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/google/btree"
-
+	"example.org/wick"
 	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
 )
 
-const (
-	// lagAllowed is how long a conversation may wait to be fetched before lists say that they are incomplete.
-	lagAllowed = time.Second
-	// archiveRetry is the pause before entries are asked for again that the archive did not give.
-	archiveRetry = 10 * time.Second
-)
-
-// A backlog is the conversations that are to be fetched.
-type backlog struct {
-	added signal
-	// followed is what the index will have once they all are.
-	followed followed
-
-	mu      sync.Mutex
-	waiting map[lanternpost.ID]errand
-	order   *btree.BTreeG[filing.Place] // of those that wait
-	taken   []errand
-	// delayed have failed, and wait for a pause to end.
-	delayed map[lanternpost.ID]errand
-	// following says that a census has ended, and that the desks have answered ever since.
-	following bool
-	done      int // since it was last empty
+// followed is what the desks have said from the start of the last census up to a cursor.
+// Each cell's word counts by itself, so a silent cell holds up no other.
+type followed struct {
+	mu     sync.RWMutex // taken after a conversation's, and before the backlog's
+	cursor string
+	words  register // none is absent
+	// counted are the cells that have named all their conversations, and ended says that every cell has.
+	counted []wick.Cell
+	ended   bool
+	silent  []int
 }
 
-type errand struct {
-	filing.Place
-	since time.Time // zero if it is of unknown age
-	due   time.Time // if it is delayed
-}
-
-func (b *backlog) init() {
-	const degree = 32 // it matters little
-	b.added = newSignal()
-	b.waiting = map[lanternpost.ID]errand{}
-	b.delayed = map[lanternpost.ID]errand{}
-	b.order = btree.NewG(degree, func(p, q filing.Place) bool { return p.Compare(q) < 0 })
-}
-
-// add is for a conversation that may have been out of date for long.
-func (b *backlog) add(place filing.Place) { b.addSince(place, time.Time{}) }
-
-func (b *backlog) addSince(place filing.Place, since time.Time) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.queue(errand{Place: place, since: since})
-	b.added.raise()
-}
-
-func (b *backlog) queue(e errand) {
-	if old, waits := b.waiting[e.ID]; waits {
-		b.order.Delete(old.Place)
-		if old.since.Before(e.since) {
-			e.since = old.since
+// take reports whether the census has ended in some cell. It needs mu.
+func (f *followed) take(changes filing.Changes) (counted bool) {
+	f.cursor = changes.Cursor
+	f.silent = changes.Silent
+	if changes.Begins || f.words == nil {
+		f.words = register{}
+		f.counted = nil
+		f.ended = false
+	}
+	for _, c := range changes.Changed {
+		if c.Stamp == 0 {
+			delete(f.words[c.Cell], c.ID)
+		} else {
+			f.words.set(c)
 		}
 	}
-	b.waiting[e.ID] = e
-	b.order.ReplaceOrInsert(e.Place)
-}
-
-// take returns the latest, which count as waiting until finish.
-func (b *backlog) take() (ids []lanternpost.ID) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now := time.Now()
-	for id, e := range b.delayed {
-		if e.due.Before(now) {
-			delete(b.delayed, id)
-			b.queue(e)
+	for _, cell := range changes.Current {
+		if !changes.More && !slices.Contains(f.counted, cell) {
+			f.counted = append(f.counted, cell)
+			counted = true
 		}
 	}
-	for len(ids) < filing.MaxLogs && b.order.Len() > 0 {
-		place, _ := b.order.DeleteMin()
-		b.taken = append(b.taken, b.waiting[place.ID])
-		delete(b.waiting, place.ID)
-		ids = append(ids, place.ID)
-	}
-	return ids
+	f.ended = f.ended || changes.Ends
+	return counted || changes.Ends
 }
 
-// finish is told what came of each that was taken.
-func (b *backlog) finish(outcomes []outcome) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for i, e := range b.taken {
-		switch outcomes[i] {
-		case whole, gone:
-			delete(b.delayed, e.ID)
-			b.done++
-		case partial:
-			b.queue(e)
-		case unanswered:
-			b.delayed[e.ID] = errand{Place: e.Place, due: time.Now().Add(retryAfter)}
-		case holed:
-			b.delayed[e.ID] = errand{Place: e.Place, due: time.Now().Add(archiveRetry)}
+// cellNaming returns the cell that names a conversation, or nil. It needs mu.
+func (f *followed) cellNaming(id lanternpost.ID) *wick.Cell {
+	for cell, words := range f.words {
+		if _, named := words[id]; named {
+			return &cell
 		}
 	}
-	b.taken = nil
-	if len(b.waiting) == 0 && b.following {
-		b.done = 0
+	return nil
+}
+
+// disowns reports that a row's cell has named all its conversations, and that no cell names this one. It needs mu.
+func (f *followed) disowns(row *folder.Row) bool {
+	cell := wick.SessionID(row.ID).Cell() // which is right unless the ID is from before the spool's level 5
+	if row.Cell != nil {
+		cell = *row.Cell
+	}
+	return f.cellNaming(row.ID) == nil && (f.ended || slices.Contains(f.counted, cell))
+}
+
+// locate gives a row its cell, if any names it.
+func (f *followed) locate(row *folder.Row) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if cell := f.cellNaming(row.ID); cell != nil {
+		row.Cell = cell
 	}
 }
 
-func (b *backlog) setFollowing(following bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.following = following
+// foresee returns the log of a conversation about which a desk would only wait for a silent cell, or else nil.
+// A desk calls nothing gone until every cell has said so. The row is nil if the index has none.
+func (f *followed) foresee(id lanternpost.ID, row *folder.Row) *filing.Log {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	cell := f.cellNaming(id)
+	if len(f.silent) == 0 || cell != nil && !slices.Contains(f.silent, int(*cell)) {
+		return nil
+	}
+	gone := cell == nil && (row == nil || f.disowns(row))
+	return &filing.Log{Gone: gone, Silent: !gone}
 }
 
-func (e errand) overdue() bool { return time.Since(e.since) > lagAllowed }
-
-// standing reports whether the index is no more than a moment behind the desks, and if not how far it has got.
-func (b *backlog) standing() (current bool, progress screens.Progress) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if left := len(b.waiting) + len(b.taken); left > 0 {
-		progress = screens.Progress{Done: b.done, Total: b.done + left}
-	}
-	for _, e := range b.taken {
-		if e.overdue() {
-			return false, progress
-		}
-	}
-	for _, e := range b.waiting {
-		if e.overdue() {
-			return false, progress
-		}
-	}
-	return b.following && len(b.delayed) == 0, screens.Progress{}
-}
-
-// vouchesFor reports whether one conversation is no more than a moment behind.
-func (b *backlog) vouchesFor(id lanternpost.ID) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, e := range b.taken {
-		if e.ID == id && e.overdue() {
-			return false
-		}
-	}
-	e, waits := b.waiting[id]
-	_, delayed := b.delayed[id]
-	return b.following && !delayed && !(waits && e.overdue())
-}
-
-// A feed is where the program stands in the desks' changes.
+// A feed is what only the follower needs of the last answer.
 type feed struct {
 	cursor, keys string
-	// live says that what the next answer names has only just changed.
+	// live says that a census has ended, and that the desks have answered ever since.
 	live bool
-	// named has those that the census under way has named. It is nil outside one.
-	named map[lanternpost.ID]bool
 }
 
 func (p *Program) followChanges(ctx context.Context) error {
@@ -180,7 +113,7 @@ func (p *Program) followChanges(ctx context.Context) error {
 			}
 			return err
 		})
-		f.live = err == nil && f.named == nil
+		f.live = f.live && err == nil
 		p.backlog.setFollowing(f.live)
 		if err != nil {
 			when.Sleep(ctx, retryAfter/10)
@@ -189,61 +122,137 @@ func (p *Program) followChanges(ctx context.Context) error {
 	return nil
 }
 
+// note moves the cursor and adds to the backlog in one step, so that a list finds each change in one or the other.
 func (p *Program) note(f *feed, changes filing.Changes) {
 	if changes.Keys != f.keys {
 		p.keysDue.raise()
 	}
-	p.backlog.followed.take(changes)
-	f.cursor = changes.Cursor
-	f.keys = changes.Keys
-	if changes.Begins {
-		f.named = map[lanternpost.ID]bool{}
-	}
+	p.followed.mu.Lock()
+	defer p.followed.mu.Unlock()
+	census := changes.Begins || !p.followed.ended
+	counted := p.followed.take(changes)
 	for _, c := range changes.Changed {
 		place := filing.Place{Active: c.Active, ID: c.ID}
 		row := p.index.Row(c.ID)
 		if c.Stamp == 0 || row != nil && row.Shredded < c.Shredded {
-			place.Active = math.MaxInt64 // what is gone should not stay behind a long backlog
-		}
-		if f.named != nil {
-			f.named[c.ID] = true
+			place = ahead(c.ID)
 		}
 		switch {
-		case f.named == nil && f.live:
+		case !census && f.live:
 			p.backlog.addSince(place, time.Now())
-		case f.named == nil || row == nil || row.Stamp != c.Stamp || row.Shredded != c.Shredded || c.Stamp == 0:
+		case !census || c.Stamp == 0 || stale(row, c):
 			p.backlog.add(place)
 		}
 	}
-	if changes.Ends && f.named != nil {
+	if counted {
 		for row := range p.allRows() {
-			if !f.named[row.ID] {
-				p.backlog.add(row.Place())
+			if p.followed.disowns(row) {
+				p.backlog.add(ahead(row.ID))
 			}
 		}
-		f.named = nil
 	}
+	*f = feed{changes.Cursor, changes.Keys, p.followed.ended}
+}
+
+// ahead is the place in the backlog of what is gone, which should not wait behind anything.
+func ahead(id lanternpost.ID) filing.Place { return filing.Place{Active: math.MaxInt64, ID: id} }
+
+// stale reports that a row, which may be nil, is not as its cell says.
+func stale(row *folder.Row, c filing.Changed) bool {
+	return row == nil || row.Stamp != c.Stamp || row.Shredded != c.Shredded || row.Cell == nil || *row.Cell != c.Cell
 }
 
 func (p *Program) keepFetching(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if p.keyring.Load().checkReader(p.me.Identity()) != nil {
-			when.Sleep(ctx, retryAfter/10)
-			continue
-		}
-		ids := p.backlog.take()
-		if len(ids) == 0 {
-			p.backlog.added.await(ctx, retryAfter)
-			continue
-		}
-		outcomes := make([]outcome, len(ids))
-		err := p.asEditor(ctx, func(ctx context.Context) error { return p.fetch(ctx, ids, outcomes) })
-		p.backlog.finish(outcomes)
-		if err != nil {
+		switch p.keyring.Load().checkReader(p.me.Identity()) {
+		case nil:
+			p.fetchNext(ctx)
+		case errFormer:
+			if err := p.forgetAll(); err != nil {
+				return err
+			}
+			fallthrough
+		default:
 			when.Sleep(ctx, retryAfter/10)
 		}
 		if err := p.saveIfCrowded(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// fetchNext takes some from the backlog, or waits a while for any.
+func (p *Program) fetchNext(ctx context.Context) {
+	ids := p.backlog.take()
+	if len(ids) == 0 {
+		p.backlog.added.await(ctx, retryAfter)
+		return
+	}
+	outcomes := make([]outcome, len(ids))
+	err := p.asEditor(ctx, func(ctx context.Context) error {
+		return p.fetchFrom(ctx, p.logsWithoutWaiting, p.unfetched(ids), outcomes)
+	})
+	p.backlog.finish(outcomes)
+	if err != nil {
+		when.Sleep(ctx, retryAfter/10)
+	}
+}
+
+// logsWithoutWaiting is [filing.Vault.Logs], but asks for none that is foreseen.
+func (p *Program) logsWithoutWaiting(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {
+	logs := make([]filing.Log, len(wanted))
+	var asked []filing.From
+	var places []int
+	for i, from := range wanted {
+		if log := p.followed.foresee(from.ID, p.index.Row(from.ID)); log != nil {
+			logs[i] = *log
+		} else {
+			asked = append(asked, from)
+			places = append(places, i)
+			logs[i].Silent = true // until a desk gives it
+		}
+	}
+	if len(asked) == 0 {
+		return logs, nil
+	}
+	given, err := p.desks.Logs(ctx, asked)
+	for i, log := range given[:min(len(given), len(places))] {
+		logs[places[i]] = log
+	}
+	return logs, err
+}
+
+// forgetAll is for a key that was removed or replaced. Its program shows nothing more, and may never be told what is deleted.
+func (p *Program) forgetAll() error {
+	for row := range p.allRows() {
+		err := p.with(row.ID, func(c *conversation) error {
+			p.forget(c)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepAskingForLost fetches what an operator has brought back to the archive, of which no change tells.
+func (p *Program) keepAskingForLost(ctx context.Context) error {
+	for ctx.Err() == nil {
+		when.Sleep(ctx, archiveRetry)
+		for row := range p.allRows() {
+			if row.Lost == nil || ctx.Err() != nil || p.keyring.Load().checkReader(p.me.Identity()) != nil {
+				continue
+			}
+			var result [1]outcome
+			err := p.asEditor(ctx, func(ctx context.Context) error {
+				return p.fetchFrom(ctx, p.logsWithoutWaiting, []filing.From{{ID: row.ID, Position: *row.Lost}}, result[:])
+			})
+			if err == nil && result[0] != whole {
+				p.backlog.addSince(row.Place(), time.Now())
+			}
+			when.Sleep(ctx, retryAfter/10) // a great loss that is never mended must not keep the archive busy
 		}
 	}
 	return nil

@@ -47,19 +47,15 @@ func (it *item) deleted() bool { return it.Kind == lanternpost.Upload && it.File
 
 // is reports whether the item can stand for an entry that a desk gives at its position.
 func (it *item) is(e lanternpost.Entry) bool {
-	switch {
-	case standsIn(e.Kind):
+	if standsIn(e.Kind) {
 		return it.Kind != lanternpost.Unavailable || e.Kind == it.Kind
-	case deleted(e):
-		return it.Kind == e.Kind
-	case it.Kind != e.Kind || it.ID != e.EntryID:
-		return false
-	case it.deleted(): // the desk's answer is from just before that
-		return true
-	case it.Sealed != nil:
-		return it.Format == e.Format && bytes.Equal(signedPart(*it.Sealed), signedPart(e.Travelled()))
 	}
-	return it.Format == e.Format
+	return it.resembles(e) && (deleted(e) || it.Sealed == nil || bytes.Equal(signedPart(*it.Sealed), signedPart(e.Travelled())))
+}
+
+// resembles compares all but the text. A document may have been deleted since, but only a restore brings one back.
+func (it *item) resembles(e lanternpost.Entry) bool {
+	return it.Kind == e.Kind && (deleted(e) || !it.deleted() && it.ID == e.EntryID && it.Format == e.Format)
 }
 
 // signedPart leaves out the source's wrap, which a desk erases at the source's wish.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
@@ -35,32 +36,32 @@ type listing struct {
 // List takes its rows from the index. A desk is asked only how the newsroom stands, and is told that there was a search.
 func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Page, error) {
 	q := req.Query
-	deadline := time.Now().Add(searchTime)
 	visible, err := p.visibility(ctx)
 	if err != nil {
 		return screens.Page{}, err
 	}
+	fetched := p.backlog.await(ctx)
+	deadline := time.Now().Add(searchTime)
 	said, err := p.desks.List(ctx, screens.ListRequest{Inbox: req.Inbox, Searched: q.Search != ""}) // second, so that its counts are no older
 	if err != nil {
 		return screens.Page{}, err
 	}
 	k := p.keyring.Load()
 	l := listing{index: p.index, save: p.save, visible: visible, editor: p.folder.secrets().Account, roster: k.withTeams(said.Roster), deadline: deadline}
-	page := screens.Page{Stranded: said.Stranded, Silent: visible.silence(said.Silent), Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.notices(k)}
-	current, progress := p.backlog.standing()
+	page := screens.Page{Stranded: said.Stranded, Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.notices(k)}
+	page.Silent = visible.silence(said.Silent)
 	switch k.checkReader(p.me.Identity()) {
 	case nil:
-		page.Progress = progress
+		_, page.Progress = p.backlog.standing()
 	case errFormer:
 		page.Incomplete = true
 		return page, nil
 	}
+	unsearched := l.unsearched(q) // before and after, since rows change meanwhile
 	rows, err := l.page(q, req.Limit, &page)
+	noteUnsearched(&page.Gaps, append(unsearched, l.unsearched(q)...), rows)
 	for _, row := range rows {
 		page.Rows = append(page.Rows, screens.Row{Summary: l.roster.Summary(row.Summary), Fingerprint: row.Anchor, Team: k.teamName(row.Team), TeamNumber: row.Team})
-	}
-	if req.Inbox && q.Search != "" {
-		page.Warnings = append(page.Warnings, l.unsearched(q)...)
 	}
 	if req.Counted {
 		page.Counts = said.Counts
@@ -70,7 +71,7 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 		spam, _, _ := l.find(screens.Query{View: screens.View{Key: screens.ViewSpam}, Search: q.Search}, top, 1) // it is only a hint
 		page.InSpam = len(spam) > 0
 	}
-	page.Incomplete = page.Incomplete || !current || said.Incomplete || visible.incomplete
+	page.Incomplete = page.Incomplete || !fetched || said.Incomplete || visible.incomplete
 	return page, local(err)
 }
 
@@ -100,18 +101,37 @@ func (l listing) page(q screens.Query, limit int, page *screens.Page) ([]*folder
 	return rows, nil
 }
 
-// unsearched tells of the conversations in which a search has passed over something for want of a key.
-func (l listing) unsearched(q screens.Query) []string {
-	closed := 0
-	for row := range l.shown(q, top) {
-		if row.Closed {
-			closed++
-		}
-	}
-	if closed == 0 {
+// unsearched returns the rows in which a search passes over some entries.
+func (l listing) unsearched(q screens.Query) (rows []*folder.Row) {
+	if q.Search == "" {
 		return nil
 	}
-	return []string{"In " + screens.Count(closed, "conversation") + ", this search could not look at entries that are sealed to a key that you do not have."}
+	for row := range l.filed(q, top) {
+		if (row.Closed || row.Lost != nil || row.Held < row.Entries) && l.visible.shows(row) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// noteUnsearched counts each conversation once, unless the search has found it all the same.
+func noteUnsearched(gaps *screens.Gaps, unsearched, found []*folder.Row) {
+	counted := map[lanternpost.ID]bool{}
+	for _, row := range found {
+		counted[row.ID] = true
+	}
+	for _, row := range unsearched {
+		switch {
+		case counted[row.ID]:
+		case row.Closed:
+			gaps.Closed++
+		case row.Lost != nil:
+			gaps.Lost++
+		default:
+			gaps.Incomplete = true
+		}
+		counted[row.ID] = true
+	}
 }
 
 func (l listing) mayMatchAbove(q screens.Query, cursor string) bool {
@@ -130,8 +150,12 @@ func (l listing) mayMatchAbove(q screens.Query, cursor string) bool {
 	return len(found) > 0 || stopped != nil || err != nil
 }
 
+func (l listing) filed(q screens.Query, after filing.Place) iter.Seq[*folder.Row] {
+	return l.index.Rows(after, func(f filing.Filing) bool { return q.Shows(l.editor, l.roster.Filing(f)) })
+}
+
 func (l listing) shown(q screens.Query, after filing.Place) iter.Seq[*folder.Row] {
-	rows := l.index.Rows(after, func(f filing.Filing) bool { return q.Shows(l.editor, l.roster.Filing(f)) })
+	rows := l.filed(q, after)
 	return func(yield func(*folder.Row) bool) {
 		for row := range rows {
 			if l.visible.shows(row) && !yield(row) {

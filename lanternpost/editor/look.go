@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.org/wick/lanternpost"
@@ -81,6 +82,11 @@ func (c *conversation) takeLook(k *keyring, shown *screens.Conversation) bool {
 	if !c.listed || !shown.Restored.Equal(c.row.Restored) || shown.Keyed != c.row.Keyed || shown.Changed.After(c.row.Changed) {
 		return false
 	}
+	for _, e := range shown.Items {
+		if e.Position < len(c.items) && c.items[e.Position].deleted() && e.Kind == lanternpost.Upload && !deleted(e) {
+			return false // it is from just before the deletion, or from after a restore, and a fetch tells which
+		}
+	}
 	fits := c.merge(k, shown.Items)
 	return fits && len(c.items) >= shown.Entries
 }
@@ -102,11 +108,11 @@ func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversatio
 		_, known := called(account, k.Personnel.Editors)
 		return !known
 	})
-	shown.Fingerprint = lanternpost.ID(c.thread.Anchor)
+	shown.Fingerprint = lanternpost.ID(c.fingerprint())
 	shown.TeamNumber = c.likelyTeam()
 	shown.Team = k.teamName(shown.TeamNumber)
 	shown.Reading = screens.Reading{Audience: c.audience(k), Plain: c.plain(k), Warnings: p.warnings(k, c)}
-	a := c.arrange()
+	a := c.arrange(k)
 	moved := false
 	for i, e := range shown.Items {
 		if standsIn(e.Kind) && (i == 0 || shown.Items[i-1].Kind != e.Kind) {
@@ -173,7 +179,7 @@ type arrangement struct {
 	ranks []int
 }
 
-func (c *conversation) arrange() *arrangement {
+func (c *conversation) arrange(k *keyring) *arrangement {
 	if c.arranged != nil {
 		return c.arranged
 	}
@@ -185,12 +191,45 @@ func (c *conversation) arrange() *arrangement {
 			placed[i].Name = sealing.NameOf(c.thread.Anchor, sealing.KindDocument, sealing.EntryID(it.ID))
 		}
 	}
+	c.nameClosed(k, placed)
 	order, flaws := sealing.Arrange(placed)
 	c.arranged = &arrangement{flaws, make([]int, len(placed))}
 	for rank, position := range order {
 		c.arranged.ranks[position] = rank
 	}
 	return c.arranged
+}
+
+// nameClosed finds the parents that are there, but closed. An entry's name follows from its signer, of whom there are few to try.
+func (c *conversation) nameClosed(k *keyring, placed []sealing.Placed) {
+	if !slices.ContainsFunc(c.items, func(it item) bool { return it.Verdict == sealing.NoKey }) {
+		return
+	}
+	missing := map[sealing.Name]bool{}
+	for _, e := range placed {
+		for _, parent := range e.Parents {
+			missing[parent] = true
+		}
+	}
+	for _, e := range placed {
+		delete(missing, e.Name)
+	}
+	editors := slices.Collect(maps.Keys(k.people))
+	for i, it := range slices.Backward(c.items) {
+		if it.Verdict != sealing.NoKey || len(missing) == 0 {
+			continue
+		}
+		signers := editors
+		if it.Kind.Sealed().FromSource() {
+			signers = []sealing.Fingerprint{c.thread.Anchor}
+		}
+		for _, signer := range signers {
+			if name := sealing.NameOf(signer, it.Kind.Sealed(), sealing.EntryID(it.ID)); missing[name] {
+				placed[i].Name = name
+				delete(missing, name)
+			}
+		}
+	}
 }
 
 // plain reports that the conversation is from before sealing, and that its source has shown no key.

@@ -6,7 +6,7 @@
 //
 //	program.go, secrets.go                 starting, and the file of keys
 //	keyring.go, keystore.go                what it trusts, and its copy of what desks keep of keys
-//	follow.go, fetch.go                    keeping up with the desks
+//	follow.go, backlog.go, fetch.go        keeping up with the desks
 //	conversation.go, cache.go              opening entries, and keeping them
 //	accounts.go, list.go, look.go,
 //	write.go, restrict.go, document.go     the screens' Store
@@ -64,7 +64,9 @@ type Program struct {
 	index   *folder.Index
 	cache   cache
 	backlog backlog
-	logins  logins
+	// followed is what the index will have once the backlog is fetched.
+	followed followed
+	logins   logins
 
 	keyring  atomic.Pointer[keyring]
 	learning sync.Mutex // held while the keyring is replaced
@@ -96,7 +98,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 // Run follows the network's view and the desks until ctx ends, or the folder cannot be written.
 func (p *Program) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepSaving, p.closeExposed} {
+	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.closeExposed} {
 		g.Go(func() error { return loop(ctx) })
 	}
 	return g.Wait()

@@ -2,6 +2,7 @@ package editor
 
 // The index is a moment behind the desks, and after a start far more. So it may have a conversation or a document that
 // no longer exists for this editor. Before the program shows anything from the index, it asks for all changes up to now.
+// What it then finds that it lacks joins the backlog, so that the request can wait for it.
 // It does not ask about the rows that it means to show, since that would tell a desk what a search has found.
 
 import (
@@ -35,29 +36,6 @@ func (r register) set(c filing.Changed) {
 	r[c.Cell][c.ID] = c.Shredded
 }
 
-// followed is what the desks have said from the start of the last census up to a cursor.
-type followed struct {
-	mu     sync.RWMutex
-	cursor string
-	words  register // none is absent
-}
-
-func (f *followed) take(changes filing.Changes) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.cursor = changes.Cursor
-	if changes.Begins || f.words == nil {
-		f.words = register{}
-	}
-	for _, c := range changes.Changed {
-		if c.Stamp == 0 {
-			delete(f.words[c.Cell], c.ID)
-		} else {
-			f.words.set(c)
-		}
-	}
-}
-
 // A visibility says which rows one request may show.
 type visibility struct {
 	earlierMu *sync.RWMutex
@@ -70,7 +48,7 @@ type visibility struct {
 }
 
 func (p *Program) visibility(ctx context.Context) (*visibility, error) {
-	f := &p.backlog.followed
+	f := &p.followed
 	f.mu.RLock()
 	cursor := f.cursor
 	v := &visibility{earlierMu: &f.mu, earlier: f.words, recent: register{}}
@@ -82,6 +60,11 @@ func (p *Program) visibility(ctx context.Context) (*visibility, error) {
 		}
 		cursor = changes.Cursor
 		v.take(changes)
+		for _, c := range changes.Changed {
+			if c.Stamp != 0 && stale(p.index.Row(c.ID), c) {
+				p.backlog.addSince(filing.Place{Active: c.Active, ID: c.ID}, time.Now())
+			}
+		}
 		if !changes.More || time.Now().After(deadline) {
 			return v, nil
 		}

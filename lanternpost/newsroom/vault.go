@@ -5,6 +5,7 @@ package newsroom
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -98,14 +99,22 @@ func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.In
 	readers <- struct{}{}
 	defer func() { <-readers }()
 	log = filing.Log{Summary: h.Shown(), Stamp: h.Stamp(), Shredded: int32(h.Shredded)}
-	if from.Position > 0 && h.Count[lanternpost.Upload] > 0 {
-		log.Documents, err = n.documentsBefore(ctx, box, from.Position)
+	var documents []lanternpost.Entry
+	if from.Position > 0 && h.Count[lanternpost.Upload] > 0 || h.Shredded > 0 {
+		documents, err = n.documentsBefore(ctx, box, h.Entries)
 	}
+	log.Documents = slices.DeleteFunc(slices.Clone(documents), func(d lanternpost.Entry) bool { return d.Position >= from.Position })
 	if err != nil || from.Position >= h.Entries || spent.Load() >= logsSize {
 		return log, err
 	}
 	for e, err := range n.Log(ctx, box, from.Position) {
-		if err != nil && e.Kind != lanternpost.Unavailable {
+		if e.Kind == lanternpost.Unavailable {
+			err = nil
+			if i := slices.IndexFunc(documents, func(d lanternpost.Entry) bool { return d.Position == e.Position && d.Document.Deleted }); i >= 0 {
+				e = documents[i] // its name must leave editors' programs without waiting for the archive
+			}
+		}
+		if err != nil {
 			return log, err
 		}
 		log.Entries = append(log.Entries, e)

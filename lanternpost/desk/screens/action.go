@@ -148,7 +148,7 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err e
 			p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
 			picks = append(picks, p)
 		}
-		return picks, all.Incomplete || all.Next != "" || len(picks) > 0 && s.mayMatchAbove(v, q, drawn), err
+		return picks, !all.Whole() || all.Next != "" || len(picks) > 0 && s.mayMatchAbove(v, q, drawn), err
 	}
 	picks = make([]Pick, min(len(form["id"]), MaxBulk))
 	for i := range picks {
@@ -164,7 +164,7 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err e
 func (s *Screens) mayMatchAbove(v *visit, q Query, place filing.Place) bool {
 	q.After = ""
 	top, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: 1})
-	return err != nil || top.Incomplete || len(top.Silent) > 0 || len(top.Rows) == 0 || top.Rows[0].Active.After(time.Unix(0, place.Active))
+	return err != nil || !top.Whole() || len(top.Rows) == 0 || top.Rows[0].Active.After(time.Unix(0, place.Active))
 }
 
 // inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.

@@ -17,8 +17,8 @@ func (s *partList) List(context.Context, ListRequest) (Page, error) { return s.p
 func (*partList) Bulk(context.Context, Bulk) (Tally, error)         { return Tally{Done: 1}, nil }
 
 func TestAllThatMatchSaysThatItsListWasIncomplete(t *testing.T) {
-	for _, page := range []Page{{}, {Incomplete: true}, {Next: "more"}} {
-		partial := page.Incomplete || page.Next != ""
+	for _, page := range []Page{{}, {Gaps: Gaps{Incomplete: true}}, {Gaps: Gaps{Closed: 1}}, {Gaps: Gaps{Lost: 1}}, {Next: "more"}} {
+		partial := page.Incomplete || page.Closed+page.Lost > 0 || page.Next != ""
 		store := &partList{page: page}
 		s := New(store, Options{})
 		if got := ask(s, "POST", "/bulk", "all=on&do=spam").Code; (got == http.StatusServiceUnavailable) != partial {

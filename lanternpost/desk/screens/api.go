@@ -165,11 +165,11 @@ func (s *Screens) apiList(v *visit) error {
 	for i, r := range found.Rows {
 		list[i] = conversationOf(r, v.editor.ID)
 	}
-	answer := map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}
+	answer := map[string]any{"conversations": list, "next": found.Next}
 	if !found.Restored.IsZero() {
 		answer["restored"] = found.Restored
 	}
-	return v.json(http.StatusOK, naming(found.Silent, answer))
+	return v.json(http.StatusOK, found.addTo(answer, s.cfg.Program))
 }
 
 // naming adds to an answer the cells that are missing from it, if there are any.

@@ -49,6 +49,12 @@ type inboxPage struct {
 // DrawnAt is the cursor that "all that match" starts after.
 func (p inboxPage) DrawnAt() string { return CursorOf(filing.Place{Active: p.Drawn.UnixNano()}) }
 
+// Skipped words the gaps, but for the one that a bar of progress shows.
+func (p inboxPage) Skipped(program bool) []string {
+	p.Incomplete = p.Incomplete && p.Progress.Total == 0
+	return p.Sentences(program)
+}
+
 // Unfinished reports that a search ran out of time before it had filled its page.
 func (p inboxPage) Unfinished() bool { return p.Search != "" && p.Next != "" && len(p.Rows) < PageSize }
 
@@ -73,7 +79,7 @@ func (s *Screens) news(v *visit) error {
 	if err != nil {
 		return err
 	}
-	if unread.Counts[ViewUnread] == 0 && (len(unread.Silent) > 0 || unread.Incomplete) {
+	if unread.Counts[ViewUnread] == 0 && !unread.Whole() {
 		return ErrNoNews
 	}
 	var latest int64

@@ -28,9 +28,7 @@ type Page struct {
 	Labels map[string]int // see [LabelCounts]
 	// Stranded counts the conversations that no editor can see.
 	Stranded int
-	Silent   Silence
-	// Incomplete says that some conversations have yet to be listed, or could not be read.
-	Incomplete bool
+	Gaps
 	// Restored is the last day on which a cell came back from a backup, if that was lately.
 	Restored time.Time `json:",omitzero"`
 	// Drawn is the desk's date. It keeps "all that match" from reaching what came after the editor looked.

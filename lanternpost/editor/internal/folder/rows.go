@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/btree"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 )
@@ -30,6 +31,10 @@ type Row struct {
 	Judged   uint64 `json:",omitempty"`
 	// Closed says that it has a text for which there is no key.
 	Closed bool `json:",omitempty"`
+	// Lost is the position of the first entry that the desks had lost when it was fetched, if there is any.
+	Lost *int `json:",omitempty"`
+	// Cell is the one that has named it. A row with none is fetched again.
+	Cell *wick.Cell `json:",omitempty"`
 
 	slot   uint32 // its number on the disk
 	place  filing.Place
