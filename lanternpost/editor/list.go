@@ -40,7 +40,7 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 	if err != nil {
 		return screens.Page{}, err
 	}
-	fetched := p.backlog.await(ctx)
+	fetched := p.backlog.await(ctx) && visible.allIn(p.index)
 	deadline := time.Now().Add(searchTime)
 	said, err := p.desks.List(ctx, screens.ListRequest{Inbox: req.Inbox, Searched: q.Search != ""}) // second, so that its counts are no older
 	if err != nil {

@@ -111,6 +111,18 @@ func (v *visibility) wordOn(id lanternpost.ID) int32 {
 	return absent
 }
 
+// allIn reports whether the index has every conversation that was named lately.
+func (v *visibility) allIn(index *folder.Index) bool {
+	for _, words := range v.recent {
+		for id, word := range words {
+			if word != absent && index.Row(id) == nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // silence returns the cells whose rows are left out, with some others that are silent.
 func (v *visibility) silence(others filing.Silence) filing.Silence {
 	for _, cell := range v.silent {
