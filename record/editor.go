@@ -288,7 +288,7 @@ func counts(e Event, n *node) {
 			e.List.Counts[m[1]+m[2]], _ = strconv.Atoi(strings.ReplaceAll(m[3], ",", ""))
 		}
 		e.List.Counts["title"] = news.Unread
-		e.List.Warned = strings.Contains(page, "may lack some") || strings.Contains(page, "No answer from") || strings.Contains(page, "lack the rest")
+		e.List.Warned = strings.Contains(page, "may lack some") || strings.Contains(page, "No answer from") || strings.Contains(page, "lack the rest") || strings.Contains(page, "could not look at")
 	}
 	note(e)
 }

@@ -658,7 +658,6 @@ func (c *court) listing(e *Event) {
 			least++
 		case e.Op == "list" && e.Arg == "" && !moved:
 			c.hold(has, "P49 the inbox lacks a conversation, and does not say so", e, f.name)
-		case c.mayLackKeys(f, e):
 		case f.name == about && slices.ContainsFunc(owed, func(a fact) bool { return a.tok == query }) && !f.began("shred", e.T, query) && !f.began("cancel", e.T, query) && !f.cancelledByVoiding(query, e.T):
 			if c.faulted("damage", e.T0, e.T) {
 				c.hold(has, "P52 a search missed a tip in a damaged archive, and did not say so", e, query)

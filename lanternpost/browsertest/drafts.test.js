@@ -90,6 +90,16 @@ test("typing during a slow send", { timeout: 480_000 }, async (t) => {
       await reply.press("Control+Enter");
       await until("the new reply to be saved", async () => (await replies()).at(-1).endsWith(`${reload}!`));
       assert.equal((await replies()).at(-1), `No need to come, ${reload}!`);
+
+      const yes = `Yes, ${reload}?`;
+      await sendSlowly(yes, async () => {}, { end });
+      await page.locator("#compose").getByRole("alert").waitFor();
+      if (reload) await page.reload();
+      await reply.fill("");
+      await reply.fill(yes);
+      await reply.press("Control+Enter");
+      await until("the same words to be saved again", async () => (await replies()).filter((text) => text === yes).length === 2);
+      await until("the box to empty", async () => (await reply.inputValue()) === "");
     });
   }
 

@@ -12,7 +12,8 @@ func (d *Desk) invitee(v *visit, invitation string) (screens.Person, error) {
 	if err != nil {
 		return screens.Person{}, err
 	}
-	return screens.Person{Name: inv.Name, Version: inv.old.Version()}, nil
+	// The ID of one who follows a removed account is drawn again when they join. Either way it is nobody's yet.
+	return screens.Person{ID: inv.old.successor().ID(), Name: inv.Name, Version: inv.old.Version()}, nil
 }
 
 func (d *Desk) join(v *visit, j screens.Joining) (screens.Login, error) {

@@ -37,14 +37,25 @@ func (p *Program) adopt(token string, editor screens.Person) error {
 			return local(err)
 		}
 	}
-	if owner := p.folder.secrets().Account; owner != editor.ID {
-		return screens.Refusal(http.StatusForbidden, "This program has the keys of another account, "+screens.NameOf(owner)+". Each editor needs a folder of their own.")
+	if err := p.checkOwner(editor.ID); err != nil {
+		return err
 	}
 	earlier := p.logins.latest.Swap(&login{token, editor, time.Now()})
 	if earlier == nil {
 		p.keysDue.raise()
 	}
 	return nil
+}
+
+func (p *Program) checkOwner(account string) error {
+	switch owner := p.folder.secrets().Account; {
+	case owner == "" || owner == account:
+		return nil
+	case screens.NameOf(owner) == screens.NameOf(account):
+		return screens.Refusal(http.StatusForbidden, "This program has the keys of another account, an earlier "+screens.NameOf(owner)+". The new account needs a new folder.")
+	default:
+		return screens.Refusal(http.StatusForbidden, "This program has the keys of another account, "+screens.NameOf(owner)+". Each editor needs a folder of their own.")
+	}
 }
 
 // asEditor runs fn with the latest sign-in, and forgets that if it has ended.
@@ -102,6 +113,11 @@ func (p *Program) Join(ctx context.Context, j screens.Joining) (screens.Login, e
 	if p.folder.disk.HasPassphrase(j.Passphrase) {
 		return screens.Login{}, errSamePassphrase
 	}
+	if p.folder.secrets().Account != "" {
+		if _, err := p.Invited(ctx, j.Invitation); err != nil {
+			return screens.Login{}, err
+		}
+	}
 	return p.signedIn(p.desks.Join(ctx, j))
 }
 
@@ -146,9 +162,13 @@ func (p *Program) Audit(ctx context.Context, q screens.AuditQuery) (screens.Audi
 	return page, err
 }
 
-// Invited implements [screens.Store].
+// Invited refuses an invitation whose account this folder could not serve.
 func (p *Program) Invited(ctx context.Context, invitation string) (screens.Person, error) {
-	return p.desks.Invited(ctx, invitation)
+	invitee, err := p.desks.Invited(ctx, invitation)
+	if err != nil {
+		return invitee, err
+	}
+	return invitee, p.checkOwner(cmp.Or(invitee.ID, invitee.Name))
 }
 
 // Invite implements [screens.Store].

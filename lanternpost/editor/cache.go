@@ -146,6 +146,9 @@ func (p *Program) load(c *conversation, id lanternpost.ID) (err error) {
 	c.thread = sealing.NewThread(p.me, sealing.Editor, id, func(key sealing.KeyID) *sealing.Keys { return p.keyring.Load().teams[key] }).With(saved.Thread)
 	c.memory = saved.memory
 	c.saved = len(c.items)
+	if c.row.Cell == nil {
+		c.saved = 0
+	}
 	c.loaded = err == nil
 	return err
 }

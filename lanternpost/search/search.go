@@ -2,8 +2,11 @@
 package search
 
 import (
+	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
@@ -26,6 +29,7 @@ type Term struct {
 	Wordings [2]Wording
 	Exact    bool // its words keep their endings
 	quoted   bool
+	jointed  string // an exact term's words, with their joints
 }
 
 // A Wording is one way to write a term.
@@ -51,11 +55,14 @@ func exactly(text string) (t Term, some bool) {
 	var whole []string
 	for compound := range compounds(text) {
 		whole = append(whole, joined(compound))
+		t.jointed += strings.Join(partsOf(compound), joint) + " "
 	}
-	return Term{Wordings: [2]Wording{wordingOf(true, slices.Collect(Words(text))...), wordingOf(true, whole...)}, Exact: true}, len(whole) > 0
+	t.Wordings = [2]Wording{wordingOf(true, slices.Collect(Words(text))...), wordingOf(true, whole...)}
+	t.Exact = true
+	return t, len(whole) > 0
 }
 
-// Flatten returns a text's roots, or else its words in both wordings, with a space on either side of each.
+// Flatten returns a text's roots, or else its words in both wordings and with their joints, with a space on either side of each.
 func Flatten(text string, exact bool) string {
 	var flat strings.Builder
 	flat.Grow(len(text) + 2)
@@ -76,14 +83,22 @@ func Flatten(text string, exact bool) string {
 	for _, compound := range all {
 		add(joined(compound))
 	}
+	add("\n")
+	for _, compound := range all {
+		add(strings.Join(partsOf(compound), joint))
+	}
 	return flat.String()
 }
 
 // plainQuotes undoes what phones, and some keyboards, make of a quotation mark.
 var plainQuotes = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`, "«", `"`, "»", `"`)
 
+// powers are typed as one word, so that km² does not find "2 km".
+var powers = regexp.MustCompile(`(^|\PL)\pL{1,2}[²³]`)
+
 // Parse reads what an editor typed.
 func Parse(typed string) Search {
+	typed = powers.ReplaceAllStringFunc(typed, norm.NFKC.String)
 	s := Search{named: namedBy(slices.Collect(Words(typed)))}
 	// Between plain quotes, any others are the phrase's own.
 	unquoted := s.takePhrases(typed)
@@ -131,21 +146,69 @@ func (s *Search) addWords(parts []string) {
 			for i, r := range start.Wordings {
 				start.Wordings[i] = Wording{text: strings.TrimSuffix(r.text, " ")}
 			}
+			start.jointed = strings.TrimSuffix(start.jointed, " ")
 			s.Terms = append(s.Terms, start)
 		}
-		// Each part of a compound must be somewhere, unless the whole is.
-		for compound := range compounds(strings.Join(plain, " ")) {
-			whole := wordingOf(false, joined(compound))
-			for _, word := range partsOf(compound) {
-				s.Terms = append(s.Terms, Term{Wordings: [2]Wording{wordingOf(false, word), whole}})
-			}
+		words := slices.Collect(compounds(strings.Join(plain, " ")))
+		for len(words) > 0 {
+			n := max(leadingFours(words), 1)
+			s.addCompound(strings.Join(words[:n], joint))
+			words = words[n:]
 		}
+	}
+}
+
+// addCompound asks that each part be somewhere, unless the whole is. A long number may also be written in fours.
+func (s *Search) addCompound(compound string) {
+	if groups := inFours(compound); groups != nil {
+		t, _ := exactly(compound)
+		t.Wordings[1] = wordingOf(true, groups...)
+		s.Terms = append(s.Terms, t)
+		return
+	}
+	whole := wordingOf(false, joined(compound))
+	for _, word := range partsOf(compound) {
+		s.Terms = append(s.Terms, Term{Wordings: [2]Wording{wordingOf(false, word), whole}})
 	}
 }
 
 // In reports whether the term is in a text, as [Flatten] gives that for the term's Exact.
 func (t Term) In(flat string) bool {
-	return t.Wordings[0].in(flat) || t.Wordings[1].text != t.Wordings[0].text && t.Wordings[1].in(flat)
+	return t.Wordings[0].in(flat) || t.Wordings[1].text != t.Wordings[0].text && t.Wordings[1].in(flat) || t.Exact && t.inCompounds(flat)
+}
+
+// inCompounds finds the term where only some parts of a compound are written as one word.
+func (t Term) inCompounds(flat string) bool {
+	for line := range strings.Lines(flat) {
+		if !strings.Contains(line, joint) {
+			continue
+		}
+		for at := 1; at < len(line); at++ {
+			if line[at] == t.jointed[0] && between(line[at-1]) && beginsAs(line[at:], t.jointed) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func between(b byte) bool { return b == ' ' || b == joint[0] }
+
+// beginsAs is [strings.HasPrefix], where a joint on either side may also stand for a space, or for nothing.
+func beginsAs(text, prefix string) bool {
+	for prefix != "" && text != "" {
+		switch {
+		case text[0] == prefix[0], between(text[0]) && between(prefix[0]):
+			text, prefix = text[1:], prefix[1:]
+		case text[0] == joint[0]:
+			text = text[1:]
+		case prefix[0] == joint[0]:
+			prefix = prefix[1:]
+		default:
+			return false
+		}
+	}
+	return prefix == ""
 }
 
 // in looks for what follows the wording's first space, since a search is quick only while its first byte is rare.

@@ -7,6 +7,7 @@ package search
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -73,7 +74,7 @@ func compounds(text string) iter.Seq[string] {
 	for at, r := range text {
 		switch {
 		case (r == '²' || r == '³') && endsInUnit(folded.String()):
-			folded.WriteString(strings.TrimSpace(table[r]))
+			folded.WriteString(joint + strings.TrimSpace(table[r]))
 		case endsInDigit(folded.String()) && strings.ContainsRune(groupers, r):
 			folded.WriteString(afterDigits(text[at+utf8.RuneLen(r):]))
 		case int(r) < len(table):
@@ -146,6 +147,33 @@ func afterDigits(rest string) string {
 	return " "
 }
 
+// inFours returns the groups in which the number of an account or a card is printed, or nil for any other word.
+func inFours(word string) (groups []string) {
+	digits := 0
+	for _, r := range word {
+		if '0' <= r && r <= '9' {
+			digits++
+		} else if r < 'a' || r > 'z' {
+			return nil
+		}
+	}
+	for ; digits >= 8 && word != ""; word = word[min(4, len(word)):] {
+		groups = append(groups, word[:min(4, len(word))])
+	}
+	return groups
+}
+
+// leadingFours counts the first compounds that are one number's groups. The first group of such a number ends in a digit.
+func leadingFours(compounds []string) int {
+	for n := len(compounds); n > 1 && endsInDigit(compounds[0]); n-- {
+		number := strings.Join(compounds[:n], joint)
+		if endsInDigit(number) && slices.Equal(partsOf(number), inFours(joined(number))) {
+			return n
+		}
+	}
+	return 0
+}
+
 // PlainDigit returns a digit of any script as one of ASCII. Unicode keeps each script's ten together, from zero.
 func PlainDigit(digit rune) rune {
 	zero := digit
@@ -155,8 +183,8 @@ func PlainDigit(digit rune) rune {
 	return '0' + (digit-zero)%10
 }
 
-// endsInUnit reports that text ends in just one or two letters. What is raised after those is a power, as
-// in km², which people type as km2. After a longer word it is a footnote.
+// endsInUnit reports that text ends in just one or two letters. What is raised after those may be a power, as
+// in km², which people type as km2, and so is joined to them. After a longer word it is a footnote.
 func endsInUnit(text string) bool {
 	for letters := range 3 {
 		last, size := utf8.DecodeLastRuneInString(text)

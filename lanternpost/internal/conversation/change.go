@@ -62,7 +62,7 @@ func (s *Step) Change(a Asker, c filing.Change) error {
 		return filing.ErrShutOut
 	}
 	if c.Label != "" && !slices.Contains(s.Labels, c.Label) {
-		if len(s.Labels) == filing.MaxLabels {
+		if len(s.Labels) == filing.MaxLabels && !slices.Contains(s.Labels, c.Unlabel) {
 			return filing.ErrManyLabels
 		}
 		s.Labels = append(s.Labels, c.Label)

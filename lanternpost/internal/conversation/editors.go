@@ -13,8 +13,8 @@ import (
 	"example.org/wick/lanternpost/filing"
 )
 
-// maxReaders keeps the head small. To an editor who is dropped, the conversation is merely unread again.
-const maxReaders = 100
+// maxReaders bounds the head. It has room for all the editors of a key list, and for twice as many who have left.
+const maxReaders = 3 * 144
 
 // ErrRestricted is [filing.ErrNotFound] to an editor.
 var ErrRestricted = fmt.Errorf("%w, or restricted", filing.ErrNotFound)

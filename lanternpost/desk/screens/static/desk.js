@@ -116,7 +116,6 @@ function compose(form) {
     id.value = draft.id;
     unanswered = draft.unanswered ?? "";
   }
-  form.addEventListener("input", keep);
   text.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
   });
@@ -125,7 +124,11 @@ function compose(form) {
   let given = ""; // what is to be sent next
   text.addEventListener("input", () => {
     if (!text.value.startsWith(leaving)) leaving = "";
-    if (!text.value.startsWith(unanswered)) unanswered = "";
+    if (!text.value.startsWith(unanswered)) {
+      unanswered = "";
+      id.value = crypto.randomUUID(); // what is typed now is another message, even in the same words
+    }
+    keep();
   });
   async function sendGiven() {
     // The desk knows a repeat by its id and its text. So what was typed after it goes as another message.

@@ -33,7 +33,7 @@ type Row struct {
 	Closed bool `json:",omitempty"`
 	// Lost is the position of the first entry that the desks had lost when it was fetched, if there is any.
 	Lost *int `json:",omitempty"`
-	// Cell is the one that has named it. A row with none is fetched again.
+	// Cell is the one that has named it. A row with none may be an earlier release's, and is fetched and indexed again.
 	Cell *wick.Cell `json:",omitempty"`
 
 	slot   uint32 // its number on the disk

@@ -1,0 +1,44 @@
+package search
+
+import "testing"
+
+func wantFound(t *testing.T, typed, text string) {
+	t.Helper()
+	if len(Strike(Parse(typed).Terms, text)) > 0 {
+		t.Errorf("the search %s misses %q", typed, text)
+	}
+}
+
+func TestAPhraseOrAPrefixFindsPartOfACompound(t *testing.T) {
+	t.Parallel()
+	wantFound(t, `"email du ministre"`, "l'e-mail du ministre")
+	wantFound(t, "email*", "l'e-mail du ministre")
+	wantFound(t, `"500000 euros"`, "in 2023 500,000 euros")
+}
+
+func TestASearchFindsGroupsOfFourAndWordsWithFootnotes(t *testing.T) {
+	t.Parallel()
+	wantFound(t, "DE89370400440532013000", "pay to DE89 3704 0044 0532 0130 00")
+	wantFound(t, "iban DE89 3704 0044 0532 0130 00 bank", "the bank's IBAN is DE89370400440532013000")
+	wantFound(t, "FR1420041010050500013M02606", "FR14 2004 1010 0505 0001 3M02 606")
+	wantFound(t, "FR14 2004 1010 0505 0001 3M02 606", "FR1420041010050500013M02606")
+	wantFound(t, "12500000", "some 12,500,000 euros")
+	wantFound(t, "2023 2024", "in 2024, and before that in 2023")
+	wantFound(t, "km2", "12 km²")
+	wantFound(t, "US", "made in the US²")
+}
+
+func TestWordsThatStandApartAreNotJoined(t *testing.T) {
+	t.Parallel()
+	for typed, text := range map[string]string{
+		`"therapist said"`: "the rapist said, by e-mail",
+		`"email du"`:       "l'e-mails du ministre",
+		"ail*":             "l'e-mail",
+		"km²":              "2 km",
+		"12345678":         "5678 1234",
+	} {
+		if len(Strike(Parse(typed).Terms, text)) == 0 {
+			t.Errorf("the search %s finds %q", typed, text)
+		}
+	}
+}
