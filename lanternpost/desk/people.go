@@ -13,7 +13,9 @@ func (d *Desk) invitee(v *visit, invitation string) (screens.Person, error) {
 		return screens.Person{}, err
 	}
 	// The ID of one who follows a removed account is drawn again when they join. Either way it is nobody's yet.
-	return screens.Person{ID: inv.old.successor().ID(), Name: inv.Name, Version: inv.old.Version()}, nil
+	next := inv.old.successor()
+	next.Name = inv.Name
+	return screens.Person{ID: next.ID(), Name: inv.Name, Version: inv.old.Version()}, nil
 }
 
 func (d *Desk) join(v *visit, j screens.Joining) (screens.Login, error) {

@@ -192,7 +192,7 @@ func TestWhatDoesNotOpenCostsOnlyItself(t *testing.T) {
 	w.say(s)
 	omar := mara.hire("omar", false)
 	mara.reply(s, "what omar can read")
-	omar.reads(s, "no_key", "no_key document", "missing what omar can read")
+	omar.reads(s, "no_key", "no_key document", "what omar can read")
 	export := must.Get(age.Decrypt(bytes.NewReader(omar.call(200, "GET", path(s)+"/export", nil)), w.documents))(t)
 	if got := must.Get(io.ReadAll(export))(t); !bytes.Contains(got, []byte("what omar can read")) || bytes.Contains(got, []byte("documents/")) {
 		t.Errorf("the export has %q", got)

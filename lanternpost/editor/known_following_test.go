@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,100 +17,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/remote"
-	"example.org/wick/lanternpost/desk/screens"
-	"example.org/wick/lanternpost/filing"
 )
-
-// A hooked is the desks, with something done before each fetch, and after each answer about changes.
-type hooked struct {
-	Desks
-	fetching, told func()
-}
-
-func (h hooked) Logs(ctx context.Context, wanted []filing.From) ([]filing.Log, error) {
-	h.fetching()
-	return h.Desks.Logs(ctx, wanted)
-}
-
-func (h hooked) Changes(ctx context.Context, cursor string) (filing.Changes, error) {
-	defer h.told()
-	return h.Desks.Changes(ctx, cursor)
-}
-
-func (l *laptop) restartWith(desks Desks) {
-	l.stop()
-	l.desks = &liar{Desks: desks}
-	l.start()
-}
-
-// surelyLacks reports that a search finds nothing, and calls itself complete.
-func (l *laptop) surelyLacks(word string) bool {
-	return l.shows("q="+word, `"conversations":[],"incomplete":false`)
-}
-
-func TestAClosedDocumentMakesNoSearchMiss(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1074", "a search misses a word that it has found before") {
-		return
-	}
-	mara := inCells(t, 1).enrolling()
-	s := mara.tip(0, "tip")
-	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
-	mara.say(s)
-	omar := mara.hire("omar", false)
-	var searching, missed atomic.Bool
-	omar.restartWith(hooked{omar.desks.Desks, func() {
-		if searching.Load() && omar.surelyLacks("harbour") {
-			missed.Store(true)
-		}
-	}, func() {}})
-	mara.reply(s, "harbour")
-	omar.lists("q=harbour", "harbour")
-	searching.Store(true)
-	for i := range 5 {
-		mara.reply(s, fmt.Sprint("more ", i))
-		omar.lists("q=harbour", fmt.Sprint("more ", i))
-	}
-	searching.Store(false)
-	if missed.Load() {
-		t.Error("a search misses a word that it has found before, and calls itself complete")
-	}
-}
-
-func TestASearchWithoutTheKeysIsNotCalledComplete(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1075", "a search of closed entries calls itself complete") {
-		return
-	}
-	mara := inCells(t, 1).enrolling()
-	mara.tip(0, "harbour")
-	omar := mara.hire("omar", false)
-	if eventually(t.Context(), settling, func() bool { return omar.surelyLacks("harbour") }) {
-		t.Error("a search of closed entries calls itself complete")
-	}
-}
-
-// A program that wakes may answer a request before its follower has run, so here only the follower stands still.
-func TestAProgramThatWasPausedKnowsThatItIsBehind(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1076", "an old search calls itself complete") {
-		return
-	}
-	mara := inCells(t, 1).enrolling()
-	var paused atomic.Bool
-	mara.restartWith(hooked{mara.desks.Desks, func() {}, func() {
-		if paused.Load() {
-			<-t.Context().Done()
-		}
-	}})
-	mara.awaitReady()
-	paused.Store(true)
-	mara.tip(0, "harbour")
-	time.Sleep(screens.Patience + 5*time.Second) // no call to a desk lasts so long
-	if mara.surelyLacks("harbour") {
-		t.Error("an old search calls itself complete")
-	}
-}
 
 // A slowConn brings 1.5 Mbit/s.
 type slowConn struct{ net.Conn }

@@ -4,22 +4,19 @@ import (
 	"fmt"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/sealing"
 )
 
 func TestAConversationStaysReadHoweverManyReadIt(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1092", "it is unread again") {
-		return
-	}
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	s := r.Begin()
 	s.Say("a tip")
 	must.Succeed(t, s.WaitSent(t.Context()))
-	const editors = 101
+	const editors = sealing.MaxEditors
 	for i := range editors {
 		must.Succeed(t, r.Rooms[0].Change(newsroom.As(t.Context(), fmt.Sprint("editor", i)), s.ID, newsroom.Change{Read: new(1)}))
 	}

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
@@ -32,9 +31,6 @@ func (l *laptop) shows(query, text string) bool {
 
 func TestAProgramThatStartsWhileACellIsDownDropsWhatWasRestricted(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1064", "the shut-out editor's index keeps it") {
-		return
-	}
 	mara := inCells(t, 2).enrolling()
 	lena := mara.hire("lena", true)
 	s := mara.tipInFirstCell("harbour")
@@ -43,30 +39,24 @@ func TestAProgramThatStartsWhileACellIsDownDropsWhatWasRestricted(t *testing.T) 
 	mara.restrict(s, "mara")
 	mara.Stop(1)
 	lena.start()
-	lena.settles("the shut-out editor still lists it", func() bool { return !lena.shows("", "harbour") })
-	lena.settles("the shut-out editor's index keeps it", lena.hasDropped(s))
+	lena.awaits("it has left the list", func() bool { return !lena.shows("", "harbour") })
+	lena.awaits("it has left the index", lena.hasDropped(s))
 }
 
 func TestADeletionReachesProgramsWhileAnotherCellIsDown(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1065", "the index keeps the deleted conversation") {
-		return
-	}
 	mara := inCells(t, 2).enrolling()
 	s := mara.tipInFirstCell("harbour")
 	s.Close()
 	mara.lists("", "harbour")
 	mara.Stop(1)
 	mara.call(204, "DELETE", path(s)+"?version="+mara.version(s), nil)
-	mara.settles("the deleted conversation is still listed", func() bool { return !mara.shows("", "harbour") })
-	mara.settles("the index keeps the deleted conversation", mara.hasDropped(s))
+	mara.awaits("it has left the list", func() bool { return !mara.shows("", "harbour") })
+	mara.awaits("it has left the index", mara.hasDropped(s))
 }
 
 func TestTipsArriveAfterManyDeletionsWhileACellIsDown(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1120", "the new tip is not listed") {
-		return
-	}
 	mara := inCells(t, 2).enrolling()
 	flood := make([]lanternpost.ID, 3*filing.MaxLogs)
 	var sources sync.WaitGroup
@@ -87,5 +77,5 @@ func TestTipsArriveAfterManyDeletionsWhileACellIsDown(t *testing.T) {
 	}
 	sources.Wait()
 	mara.tipInFirstCell("harbour")
-	mara.settles("the new tip is not listed", func() bool { return mara.shows("", "harbour") })
+	mara.awaits("the new tip is listed", func() bool { return mara.shows("", "harbour") })
 }

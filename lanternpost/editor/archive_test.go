@@ -1,0 +1,105 @@
+//go:build slowbugs
+
+package editor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A failingArchive can be down, have lost its large parts, or be too full for more of those.
+type failingArchive struct {
+	newsroom.Folder
+	down, lost, full atomic.Bool
+}
+
+var padding = strings.Repeat(".", 10_000)
+
+func (f *failingArchive) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	part, err := f.Folder.Get(ctx, name, n)
+	switch {
+	case f.down.Load():
+		return nil, errors.New("it is down")
+	case f.lost.Load() && len(part) > len(padding) && !strings.HasSuffix(name, "-memo"):
+		return nil, archive.ErrLost
+	}
+	return part, err
+}
+
+func (f *failingArchive) Put(ctx context.Context, name string, n int, part []byte) error {
+	if f.full.Load() && len(part) > len(padding) {
+		return errors.New("it is full")
+	}
+	return f.Folder.Put(ctx, name, n, part)
+}
+
+func folding(t *testing.T) (*world, *failingArchive) {
+	store := &failingArchive{Folder: newsroom.Folder(t.TempDir())}
+	return unsealedOn(t, func(t testing.TB, _ newsroom.Config) *rig.Rig {
+		return rig.Start(t, 1, 0, newsroom.Config{Archive: store, FoldAfter: time.Millisecond})
+	}), store
+}
+
+// folds waits until the text of a conversation's last entry has left the spool.
+func (w *world) folds(s *rig.Source) {
+	history := w.history(s)
+	last := history[len(history)-1].Text
+	w.awaits("all is folded", func() bool {
+		for r := range w.Rooms[0].Node().Records(w.t.Context(), s.Box(), "log/") {
+			if bytes.Contains(r.Value, last) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestADocumentThatIsDeletedInAnOutageLeavesTheIndex(t *testing.T) {
+	t.Parallel()
+	w, store := folding(t)
+	mara := w.enrolling()
+	store.full.Store(true) // so that the tip and the document are folded together
+	s := w.tip(0, padding)
+	must.Get(s.Upload(t.Context(), "", "payslip.txt", strings.NewReader("the figures")))(t)
+	w.say(s)
+	s.Close()
+	store.full.Store(false)
+	mara.lists("q=payslip", "payslip.txt")
+	w.awaits("the document's entry is folded", func() bool {
+		store.down.Store(true)
+		defer store.down.Store(false)
+		return must.Get(mara.desks.Logs(mara.context(), []filing.From{{ID: s.ID, Position: 1}}))(t)[0].Entries[0].Kind == lanternpost.Unavailable
+	})
+	store.down.Store(true)
+	must.Succeed(t, w.Rooms[0].DeleteDocument(t.Context(), s.ID, 1))
+	w.awaits("a search has followed the deletion", func() bool { return !mara.shows("q=payslip", s.ID.String()) })
+	w.awaits("the inbox has followed the deletion", func() bool { return mara.shows("", s.ID.String()) && !mara.shows("", "payslip") })
+}
+
+func TestASearchFindsWhatWasLostOnceItIsMended(t *testing.T) {
+	t.Parallel()
+	w, store := folding(t)
+	mara := w.enrolling()
+	mara.stop()
+	s := w.tip(0, "harbour "+padding)
+	w.folds(s)
+	store.lost.Store(true)
+	mara.start()
+	w.awaits("it is listed", func() bool { return mara.shows("", s.ID.String()) })
+	mara.awaitReady().explains("harbour", "the newsroom has lost")
+	store.lost.Store(false)
+	w.awaits("the search finds the tip", func() bool { return mara.shows("q=harbour", s.ID.String()) })
+	mara.lists("q=nowhere")
+}
