@@ -48,8 +48,8 @@ func (c openCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s was not opened: %w", c.File, c.advise(err))
 	}
 	fmt.Printf("%s has %s, %s in all. They may be hostile: keep this machine off any network.\n", c.Folder, screens.Count(report.Files, "file"), theme.Size(report.Bytes))
-	if len(report.Unopened) > 0 {
-		return fmt.Errorf("these are there only as they came, unopened:\n%w", c.advise(errors.Join(report.Unopened...)))
+	if err := report.Gaps(); err != nil {
+		return c.advise(err)
 	}
 	fmt.Println("All were checked, and are whole.")
 	return nil

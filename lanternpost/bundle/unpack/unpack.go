@@ -44,6 +44,9 @@ type Report struct {
 	Bytes int64
 	// Unopened has an error for each of an export's documents that is in the folder only as it came.
 	Unopened []error
+	// These count the entries whose text or document an export lacks: the newsroom had lost them,
+	// the editor who made it had no key to them, or they did not verify.
+	Lost, Closed, Forged int
 }
 
 // Open makes folder, which must not exist, from a file. After an error there is no folder.
@@ -177,7 +180,7 @@ func (o *opener) export(entries []*zip.File, left uint64) error {
 			return err
 		}
 	}
-	return nil
+	return o.countGaps(entries[1])
 }
 
 // exported writes an entry of an export. A source's document that does not open must not keep the others back.
