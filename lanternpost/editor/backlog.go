@@ -180,7 +180,8 @@ func (b *backlog) oldest(by time.Time) (oldest *errand, finished <-chan struct{}
 			if e.since.After(by) {
 				continue
 			}
-			oldest, by = &e, e.since
+			oldest = &e
+			by = e.since
 			if e.overdue() {
 				return oldest, nil
 			}

@@ -199,7 +199,8 @@ func beginsAs(text, prefix string) bool {
 	for prefix != "" && text != "" {
 		switch {
 		case text[0] == prefix[0], between(text[0]) && between(prefix[0]):
-			text, prefix = text[1:], prefix[1:]
+			text = text[1:]
+			prefix = prefix[1:]
 		case text[0] == joint[0]:
 			text = text[1:]
 		case prefix[0] == joint[0]:
