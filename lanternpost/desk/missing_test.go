@@ -188,7 +188,10 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 	return words, restrict, func() {
 		must.Succeed(t, o.Rooms[0].Delete(t.Context(), second))
 		testnet.Eventually(t, "it is not listed", func() bool { return d.catalogue.Card(second) == nil })
-		must.Succeed(t, d.redactAudit(t.Context(), o.now()))
+		testnet.Eventually(t, "no line has the words", func() bool { // a sweep that is answered too slowly leaves them to the next
+			must.Succeed(t, d.redactAudit(t.Context(), o.now()))
+			return count(func(after string) ([]event, auditRest, error) { return d.events(t.Context(), after) }) == 0
+		})
 	}
 }
 

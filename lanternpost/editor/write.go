@@ -20,6 +20,26 @@ func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, erro
 	if len(s.Messages) > filing.MaxBatch {
 		return nil, worded(http.StatusBadRequest, filing.ErrLargeBatch)
 	}
+	messages := s.Messages
+	positions, err := p.submit(ctx, s)
+	for err == screens.ErrIDTaken && len(positions) < len(messages) {
+		repeated, failure := p.findRepeat(ctx, s.ID, messages[len(positions)])
+		if failure != nil {
+			return positions, failure
+		}
+		positions = append(positions, repeated)
+		s.Messages = messages[len(positions):]
+		if len(s.Messages) == 0 {
+			return positions, nil
+		}
+		var more []int
+		more, err = p.submit(ctx, s)
+		positions = append(positions, more...)
+	}
+	return positions, err
+}
+
+func (p *Program) submit(ctx context.Context, s screens.Submission) ([]int, error) {
 	return p.write(ctx, s.Target, p.backlog.vouchesFor(s.ID), func(k *keyring, c *conversation) (batch, error) {
 		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages)}}
 		if !c.plain(k) || slices.ContainsFunc(s.Messages, func(m filing.Message) bool { return m.Note }) {

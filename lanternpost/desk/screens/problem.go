@@ -39,6 +39,7 @@ var (
 	ErrNoPage       = Problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, have expired, or be restricted to other editors."}
 	ErrNotAdmin     = Problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
 	ErrChanged      = Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or it is gone and its source has begun another. Look at it again."}
+	ErrIDTaken      = Problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
 	ErrUnseen       = Problem{http.StatusPreconditionRequired, "Nothing was done. To delete a conversation, or to let more editors read it, read it first, and name its version: ?version=V."}
 	ErrSignedOut    = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
 	ErrSealed       = Problem{http.StatusConflict, "This newsroom seals its messages, so its desk cannot write, search, restrict or export them. Do that through lanternpost-editor, on your own computer."}
@@ -66,7 +67,7 @@ func Explain(err error, log *slog.Logger) Problem {
 		return sentence(err)
 	}
 	if errors.Is(err, filing.ErrIDTaken) {
-		return Problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
+		return ErrIDTaken
 	}
 	if silent, ok := errors.AsType[Silence](err); ok {
 		return Problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
