@@ -16,6 +16,10 @@ a search that was taken up later, and a bundle that was lost: [395](bug-395-a-pa
 **Not chosen.** To show the words only to their editor would be 375 again. To keep such pages out of the bundles would let a program that searches fill the spool.
 
 **Cost.** A page of the log that has another editor's search of several pages reads the whole log, for five seconds at most. A node remembers what it found in each bundle for up to ten minutes.
-Where the log is too long for that, only the search's own editor sees its words. It was not timed. After a deletion the other pages' words are withheld, but still stored.
+Where the log is too long for that, only the search's own editor sees its words. It was not timed.
+
+**After a deletion** the other pages' words were at first only withheld, and still stored. The sweep that redacts the log now asks every cell for the same findings,
+and takes the words off each page of a search that found a deleted conversation. That costs one more reading of the spool's lines in each sweep. Where the log cannot be read in five seconds,
+the words may stay until a later sweep. The second test shows it.
 
 **Found by** the outside review of 2100203, where it looked at security.

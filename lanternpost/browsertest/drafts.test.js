@@ -103,6 +103,15 @@ test("typing during a slow send", { timeout: 480_000 }, async (t) => {
     });
   }
 
+  await t.test("a reply that is corrected after a failure goes whole", async () => {
+    await sendSlowly("Come at 1", async () => {}, { end: (route) => route.abort() });
+    await page.locator("#compose").getByRole("alert").waitFor();
+    await page.keyboard.type("1:30");
+    await reply.press("Control+Enter");
+    await until("the box to empty", async () => (await reply.inputValue()) === "");
+    assert.equal((await replies()).at(-1), "Come at 11:30");
+  });
+
   await t.test("a send that fails leaves all the text, and the cursor", async () => {
     const meanwhile = async () => {
       await page.keyboard.type(" More.");

@@ -124,14 +124,15 @@ function compose(form) {
   let given = ""; // what is to be sent next
   text.addEventListener("input", () => {
     if (!text.value.startsWith(leaving)) leaving = "";
-    if (!text.value.startsWith(unanswered)) {
+    // Any edit but typing on during a send makes the whole box a new message, even in the same words.
+    if (!sending.has(form) || !text.value.startsWith(unanswered)) {
       unanswered = "";
-      id.value = crypto.randomUUID(); // what is typed now is another message, even in the same words
+      id.value = crypto.randomUUID();
     }
     keep();
   });
   async function sendGiven() {
-    // The desk knows a repeat by its id and its text. So what was typed after it goes as another message.
+    // The desk knows a repeat by its id and its text. So what was typed while it was on its way goes as another message.
     const sent = unanswered && given.startsWith(unanswered) ? unanswered : given;
     const body = new URLSearchParams(new FormData(form));
     body.set(text.name, sent);
