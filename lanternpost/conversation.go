@@ -65,8 +65,11 @@ type Conversation struct {
 	thread    func() *sealing.Thread // has the secret's keys, which only a newsroom that seals has need of
 	opening   atomic.Bool            // a batch of entries is being opened
 	backlog   atomic.Pointer[backlog]
+	resealing atomic.Bool // a document is being sealed again
 	awaitList sync.Once
 	listless  atomic.Bool // listPatience has run out
+	caughtUp  atomic.Bool // this run has opened all that was waiting for it
+	listening atomic.Bool // a step is due, to see whether the newsroom is quiet
 
 	life    context.Context // ends at Close
 	endLife context.CancelFunc
@@ -80,7 +83,7 @@ type Conversation struct {
 	mu      sync.Mutex
 	feeding feederState
 	closed  bool
-	workers sync.WaitGroup // the feeder, the opening, and the moves
+	workers sync.WaitGroup // the feeder, the opening, the resealing, and the moves
 }
 
 // Open resumes the conversation in cfg.Wick.Dir, at once and even offline. If

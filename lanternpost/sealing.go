@@ -61,7 +61,7 @@ func readersOf(d *device.Device, trust *sealing.Trust) *Readers {
 	r.Undecided = asks
 	r.HandedOver = thread.Audience.HandedOver
 	thread.Fixed = true // as the next message will make it
-	r.Restricted = thread.Restricted()
+	r.Restricted = thread.Restricted() || thread.RestrictedByDesk()
 	r.OnlyRecovery = thread.OnlyRecovery(trust)
 	for _, team := range trust.Teams() {
 		r.Teams = append(r.Teams, Team{team.Number, team.Name})
@@ -79,6 +79,7 @@ type reading struct {
 	trust *sealing.Trust // nil if the newsroom does not seal
 	err   error
 
+	masthead  Masthead
 	documents map[uint16][]string // as in [Sealing]
 }
 
@@ -92,7 +93,7 @@ func readCard(address wick.Address, card wick.Card) *reading {
 	}
 	m, err := ParseMasthead(card.Text)
 	digest := sha256.Sum256(slices.Concat(card.Text, card.Delegated))
-	r = &reading{text: card.Text, err: err}
+	r = &reading{text: card.Text, masthead: m, err: err}
 	r.keys = device.Keys{Digest: binary.BigEndian.Uint64(digest[:]), Address: device.Hash(address), List: card.Delegated}
 	if err == nil && m.Sealing != nil {
 		r.keys.Recovery = m.Sealing.Recovery
@@ -166,6 +167,25 @@ func (c *Conversation) waitedForList() bool {
 		})
 	})
 	return c.listless.Load()
+}
+
+// listenEvery is how often a device that awaits its readers looks whether the newsroom has fallen quiet, which is no event.
+const listenEvery = 200 * time.Millisecond
+
+// listen tells the device how much this run has heard.
+func (s *step) listen(status wick.Status) {
+	c := s.c
+	if status.CaughtUp && s.Unopened == 0 {
+		c.caughtUp.Store(true)
+	}
+	s.Hear(device.Hearing{Run: c.run, Behind: !c.greeted.Load() && !c.caughtUp.Load(), Quiet: status.CaughtUp, Saved: chat{s}.Saved()})
+	if s.over || s.AllSent() || !s.AwaitsReaders() || c.listening.Swap(true) {
+		return
+	}
+	time.AfterFunc(listenEvery, func() {
+		c.listening.Store(false)
+		c.update(c.life, func(*step) error { return nil }) // if it fails, the next step does as well
+	})
 }
 
 func (s Secret) thread() *sealing.Thread {

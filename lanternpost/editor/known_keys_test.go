@@ -15,28 +15,8 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
-	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/sealing"
 )
-
-// returns opens a conversation on another device, and waits until that has a list of so many teams.
-func (w *world) returns(s *rig.Source, teams int) *rig.Source {
-	s.Close()
-	again := w.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
-	must.Succeed(w.t, again.WaitReady(w.t.Context()))
-	w.awaits("it has the list", func() bool {
-		readers := again.Status(w.t.Context()).Readers
-		return readers != nil && len(readers.Teams) == teams
-	})
-	return again
-}
-
-func (l *laptop) canRead(s *rig.Source, text string) func() bool {
-	return func() bool {
-		_, answer, _ := l.try("GET", path(s), nil)
-		return bytes.Contains(answer, []byte(`"text":"`+text+`"`))
-	}
-}
 
 func TestASourceWithNoHistoryIsAskedOnceTheirTeamHasEnded(t *testing.T) {
 	t.Parallel()
@@ -128,23 +108,6 @@ func TestTheSafesHandOverOutlastsItsKey(t *testing.T) {
 	w.hears(s, "good")
 	w.say(s, "my name")
 	w.settles("the heir cannot read the returning source", mara.canRead(s, "my name"))
-}
-
-func TestWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1025", "the message needs the safe again") {
-		return
-	}
-	w := inCells(t, 1)
-	mara := w.enrolling()
-	s := mara.hire("omar", true).sharedTip("omar")
-	omar := mara.hire("omar", true)
-	w.awaits("the source knows of the loss", func() bool { return s.Status(t.Context()).Readers.OnlyRecovery })
-	s.Close()
-	omar.recover(false)
-	s.Resume()
-	w.say(s, "my name")
-	w.settles("the message needs the safe again", omar.canRead(s, "my name"))
 }
 
 func TestAKeyThatCameAndWentIsAnnounced(t *testing.T) {

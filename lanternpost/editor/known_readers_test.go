@@ -2,82 +2,14 @@ package editor
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/desk/screens"
-	"example.org/wick/lanternpost/internal/rig"
-	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/sealing"
 )
-
-// withEarlierSource returns a newsroom that has begun to seal, where omar is the team Legal, and a source from before that, who is away.
-func withEarlierSource(t *testing.T) (mara, omar *laptop, s *rig.Source) {
-	w := inCells(t, 1)
-	s = w.tip(0, "an old tip")
-	s.Close()
-	mara = w.laptop("mara").join()
-	w.converted = newsroom.DayOf(time.Now())
-	w.name(mara)
-	omar = mara.awaitReady().hire("omar", true)
-	mara.staff("Legal", "omar")
-	return mara, omar, s
-}
-
-// inCells is unsealed with a stand-in for the authority, which publishes a list sooner.
-func inCells(t *testing.T, cells int) *world {
-	return unsealedOn(t, func(t testing.TB, cfg newsroom.Config) *rig.Rig { return rig.StartCells(t, cells, 1, cfg) })
-}
-
-func (w *world) chooses(s *rig.Source, team uint16) {
-	w.until("<nil>", func() string { return fmt.Sprint(s.ChooseTeam(w.t.Context(), team)) })
-}
-
-func TestAnEarlierRestrictedSourceReachesTheTeamThatTheyChoose(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1202", "the chosen team is not shown the tip") {
-		return
-	}
-	mara, omar, s := withEarlierSource(t)
-	mara.restrict(s, "mara")
-	s.Resume()
-	mara.chooses(s, 1)
-	mara.say(s, "for the lawyers")
-	status, _, err := omar.try("GET", path(s), nil)
-	must.Succeed(t, err)
-	if status == 404 {
-		t.Fatal("the chosen team is not shown the tip")
-	}
-	omar.lists("q=lawyers", "for the lawyers")
-}
-
-func TestAnEarlierSourcesDocumentIsKeptToItsTeam(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1203", "an editor outside the team fetches the document") {
-		return
-	}
-	mara, omar, s := withEarlierSource(t)
-	s.Resume()
-	mara.chooses(s, 1)
-	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
-	mara.say(s)
-	part := screens.Part{Target: screens.Target{ID: s.ID}, Position: len(mara.history(s)) - 1}
-	_, content, err := omar.desks.Document(omar.context(), part)
-	must.Succeed(t, err)
-	content.Close()
-	_, content, err = mara.desks.Document(mara.context(), part)
-	if err == nil {
-		content.Close()
-		t.Fatal("an editor outside the team fetches the document")
-	}
-	if err != screens.ErrNoPage {
-		t.Errorf("the desk gives %v", err)
-	}
-}
 
 func TestAFormerEditorsRestrictionOutlastsManyKeys(t *testing.T) {
 	t.Parallel()

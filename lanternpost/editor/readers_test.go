@@ -9,6 +9,8 @@ import (
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/sealing"
 )
 
 func (l *laptop) staff(team string, members ...string) {
@@ -200,4 +202,47 @@ func TestTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
 		t.Fatalf("the safe reports %+v", report)
 	}
 	omar.reads(s, "tip", "former go on", "my name")
+}
+
+func TestARestrictionSignedForTheWrongTeamEndsWithMembership(t *testing.T) {
+	t.Parallel()
+	w := unsealed(t)
+	mara := w.laptop("mara")
+	w.name(mara)
+	lena := mara.join().awaitReady().hire("lena", true)
+	mara.staff("Courts", "mara")
+	s := w.tip(1, "tip")
+
+	// This leaves the head as an earlier release did after the audience entry below: with both teams, and restricted to lena.
+	room := w.Rooms[0]
+	must.Succeed(t, room.HandOver(t.Context(), s.ID, must.Get(room.Look(t.Context(), s.ID))(t).Version(), "lena"))
+	mara.staff("Courts", "mara", "lena")
+	lena.reads(s, "no_key")
+	must.Get(lena.program.write(lena.context(), screens.Target{ID: s.ID}, false, func(_ *keyring, c *conversation) (b batch, _ error) {
+		b.Target = screens.Target{ID: s.ID, Seen: c.row.AllSeen()}
+		b.Messages = []filing.Message{audienceMessage([]sealing.Person{lena.program.person()})}
+		return b, nil
+	}))(t)
+
+	mara.staff("Courts", "mara")
+	w.say(s, "more")
+	if _, err := room.Look(newsroom.As(t.Context(), "lena"), s.ID); err == nil {
+		t.Error("lena has left the team, and still sees its conversation")
+	}
+	mara.stranded("[{lena/1 lena, team 1 1 [mara]}]")
+}
+
+func TestWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
+	t.Parallel()
+	w := inCells(t, 1)
+	mara := w.enrolling()
+	s := mara.hire("omar", true).sharedTip("omar")
+	omar := mara.hire("omar", true)
+	w.awaits("the source knows of the loss", func() bool { return s.Status(t.Context()).Readers.OnlyRecovery })
+	s.Close()
+	omar.recover(false)
+	connect := s.ResumeOffline()
+	s.Say("my name")
+	connect()
+	w.awaits("omar reads it", omar.canRead(s, "my name"))
 }

@@ -2,9 +2,12 @@ package newsroom
 
 import (
 	"context"
+	"slices"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/keystore"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // Members returns the teams of each account that has ever been enrolled, for [Filing.OpenTo]. An account whose key
@@ -60,4 +63,42 @@ func (n *Newsroom) checkAssignee(ctx context.Context, id lanternpost.ID, assigne
 		return ErrShutOut
 	}
 	return nil
+}
+
+// checkDocument refuses a team's document to an editor who has the conversation from before that team did.
+// Once the team has no member, the document goes with the conversation to whom the safe hands that over.
+func (n *Newsroom) checkDocument(ctx context.Context, h *head, d *conversation.Document) error {
+	editor := editorOf(ctx)
+	team, kept := h.KeptTo(d)
+	if !kept || editor == "" {
+		return nil
+	}
+	members, err := n.Members(ctx)
+	if err != nil {
+		return err
+	}
+	inherited := h.Restricted() && team <= n.keys.Teams().Last && !keyList{n.keys}.Staffed(team)
+	if !slices.Contains(members[editor], team) && !inherited {
+		return ErrNotFound
+	}
+	return nil
+}
+
+// A keyList is the cell's latest, as [conversation.Keys].
+type keyList struct{ store *keystore.Store }
+
+func (k keyList) Identities(accounts []string) (identities [][64]byte) {
+	teams := k.store.Teams()
+	if teams.List == nil {
+		return nil
+	}
+	for _, identity := range keysOf(&sealing.Trust{List: teams.List, Personnel: teams.Personnel}, accounts) {
+		identities = append(identities, identity)
+	}
+	return identities
+}
+
+func (k keyList) Staffed(team uint16) bool {
+	list := k.store.Teams().List
+	return list != nil && slices.ContainsFunc(list.Editors, func(e sealing.Listed) bool { return slices.Contains(e.Teams, team) })
 }

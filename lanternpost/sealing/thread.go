@@ -56,6 +56,10 @@ type State struct {
 	Fixed bool   `json:",omitempty"`
 
 	Audience Audience `json:",omitzero"`
+	// Unsigned are the editors to whom a desk says that it keeps the conversation, if it says so. Until there is an audience
+	// entry, a source seals to those alone. A desk can only shut editors out by that, and it bears on no verdict.
+	// It is a desk's word, and so is not stored with the rest.
+	Unsigned *[]Identity `json:"-"`
 	// Seen is the greatest serial in an entry that has been verified since the audience was set.
 	Seen uint32 `json:",omitempty"`
 
@@ -97,6 +101,11 @@ func (s *State) Restricted() bool {
 	return len(s.Audience.Named) > 0 && (!s.Fixed || s.Audience.Team == s.Team)
 }
 
+// RestrictedByDesk reports that entries go to the editors in Unsigned.
+func (s *State) RestrictedByDesk() bool {
+	return s.Unsigned != nil && s.Audience.Serial == 0 && s.Team == readers.AllEditors
+}
+
 // AudienceMissing reports that an entry was written under a later audience than this program has been given.
 func (s *State) AudienceMissing() bool { return s.Seen > s.Audience.Serial }
 
@@ -123,10 +132,14 @@ func (s *State) recipients(t *Trust, kind Kind) []PublicKey {
 		return keys
 	}
 	team, found := t.List.Team(s.Team)
-	if found && (kind == KindAudience || !s.Restricted()) {
+	named := s.Audience.Named
+	switch {
+	case s.RestrictedByDesk() && kind != KindIntroduction: // whoever is to sign the restriction needs the source's key
+		named = *s.Unsigned
+	case found && (kind == KindAudience || !s.Restricted()):
 		return []PublicKey{team.Key}
 	}
-	for _, editor := range s.Audience.Named {
+	for _, editor := range named {
 		if s.Admits(t, editor) && !slices.Contains(keys, editor.Key()) {
 			keys = append(keys, editor.Key())
 		}

@@ -31,6 +31,14 @@ func unshown(kind lanternpost.Kind) bool {
 	return kind == lanternpost.Audience || kind == lanternpost.Share
 }
 
+// Keys is what the rules need of the newsroom's key list.
+type Keys interface {
+	// Identities returns the present ones of some accounts.
+	Identities(accounts []string) [][64]byte
+	// Staffed reports that a team is known to have a member.
+	Staffed(team uint16) bool
+}
+
 // introduce keeps a source's latest introduction, unless editors can learn its key from a message.
 func (s *Step) introduce(e format.Entry) error {
 	if e.Kind != format.Introduction || e.Format != format.Sealed || len(e.Body) > format.MaxWrapping {
@@ -43,7 +51,19 @@ func (s *Step) introduce(e format.Entry) error {
 	if !s.Spoken {
 		s.Introduction = filing.Introduction{ID: lanternpost.EntryID(e.ID), Body: bytes.Clone(e.Body)}
 	}
+	if e.Number >= format.TeamsVersion {
+		s.notify(s.restriction())
+	}
 	return nil
+}
+
+// restriction leaves out one that does not bind the source's team, and one that only stands for a salvage's doubt.
+func (s *Step) restriction() format.Restriction {
+	chosen := len(s.Teams) > 0 && slices.Max(s.Teams) != readers.AllEditors
+	if s.Admits(Salvaged) || chosen || s.world.Keys == nil {
+		return format.Restriction{}
+	}
+	return format.Restriction{Restricted: true, Named: s.world.Keys.Identities(s.Editors)}
 }
 
 // noteSealed takes what it can from a source's message or document, before that is filed.
@@ -57,11 +77,14 @@ func (s *Step) noteSealed(e format.Entry) {
 		s.Introduction = filing.Introduction{}
 	}
 	team := format.Team(e.Body)
+	salvaged := s.Restricted() && s.Admits(Salvaged)
 	switch {
 	case len(s.Teams) > 0 && team == readers.AllEditors: // a device that has lost track, or a malformed body
 		return
+	case len(s.Teams) > 0 && !salvaged && s.world.Keys != nil && s.world.Keys.Staffed(team):
+		s.narrowTo(team) // an editor outside the team holds its conversation only while it has no member
 	case len(s.Teams) > 0 || team == readers.AllEditors:
-	case s.fromBeforeSealing() || s.Restricted() && s.Admits(Salvaged):
+	case s.fromBeforeSealing() || salvaged:
 		s.addTeam(0) // the editors who had it keep it
 	case s.Restricted(): // that does not bind the team that the source has now chosen, and might keep all of it out
 		s.setRestriction(nil)
@@ -72,6 +95,15 @@ func (s *Step) noteSealed(e format.Entry) {
 
 // fromBeforeSealing reports that all editors have had the conversation in the clear. They keep it when its source chooses a team.
 func (h *Head) fromBeforeSealing() bool { return h.PlainEnd > 0 || h.Converted }
+
+// KeptTo returns the team whose members alone may have a document, in a conversation that others keep from before sealing.
+func (h *Head) KeptTo(d *Document) (team uint16, kept bool) {
+	if d.Header.Format != format.Sealed || !h.fromBeforeSealing() {
+		return 0, false
+	}
+	team = format.Team(d.Text)
+	return team, team != readers.AllEditors
+}
 
 func (s *Step) addTeam(team uint16) {
 	if len(s.Teams) < maxTeams && !slices.Contains(s.Teams, team) {

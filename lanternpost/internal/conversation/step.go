@@ -65,6 +65,8 @@ type World struct {
 	Archive bool
 	// Sealing, if set, gives the masthead's.
 	Sealing func() *lanternpost.Sealing
+	// Keys, if set, is the key list.
+	Keys Keys
 }
 
 // Effects are what a step leaves to its caller, once it is saved.

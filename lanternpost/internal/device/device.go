@@ -44,6 +44,7 @@ type Device struct {
 	err     error    // the first record that could not be read
 
 	dress  dress
+	behind bool // as in Hearing
 	trust  *sealing.Trust
 	thread *sealing.Thread // has the source's keys; its state is not used
 

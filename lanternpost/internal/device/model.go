@@ -123,16 +123,21 @@ type Head struct {
 // Sealing is where a device stands with a newsroom that seals.
 type Sealing struct {
 	Thread sealing.State
+	// Unsigned is the thread's, which does not store it.
+	Unsigned *[]sealing.Identity `json:",omitempty"`
 	// Always says that the newsroom has never run unsealed.
 	Always bool `json:",omitempty"`
 	// Chosen says that the thread's team is no default: the person has named it here, or a history has.
 	Chosen bool `json:",omitempty"`
 	// MustChoose says that the readers may not be those whom the person means, so that they are to name the team.
 	MustChoose bool `json:",omitempty"`
+	// Unchecked says that a folder of version 4 may have overridden the team that another device chose. A return shows that.
+	Unchecked bool `json:",omitempty"`
 	// NextTeam is the team that the person has named since the newsroom denied the conversation.
 	NextTeam *uint16 `json:",omitempty"`
 	// Introduced is whom this session's introduction was sealed to.
 	Introduced Reach `json:",omitempty"`
+	Query      Query `json:",omitzero"`
 	// Next is the position from which entries are being opened, and Reached the furthest that it has been.
 	Next, Reached int `json:",omitempty"`
 	// History is how many entries there were when the last return was welcomed.
@@ -141,6 +146,13 @@ type Sealing struct {
 	Keys, Judged uint64 `json:",omitempty"`
 	// The positions of the first entry with a bad verdict, and of the first message and reply that were verified.
 	FirstBad, FirstMessage, FirstReply *int `json:",omitempty"`
+}
+
+// A Query is an introduction that asks for a [format.Restriction]. Each run makes one in each session.
+type Query struct {
+	Run      string
+	End      int64 `json:",omitempty"` // on the chat
+	Answered bool  `json:",omitempty"`
 }
 
 // A Reach says who can open an introduction.
@@ -219,6 +231,14 @@ type Copy struct {
 	File string
 	Key  format.DocumentKey
 	Size int64
+	// Sealing is set until the document is first offered.
+	Sealing CopySealing `json:",omitzero"`
+}
+
+// A CopySealing lets a copy be sealed again, if the newsroom's keys for documents change before it leaves.
+type CopySealing struct {
+	Recipients Hash     // their digest, even if there were none
+	FileKey    [16]byte `json:",omitzero"` // age's
 }
 
 // An Upload is a document of which there is a copy.

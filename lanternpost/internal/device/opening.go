@@ -7,6 +7,7 @@ import (
 	"bytes"
 
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/readers"
 	"example.org/wick/lanternpost/sealing"
 )
 
@@ -125,6 +126,9 @@ func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, tr
 	bySource := e.Own() && opened.Verdict == sealing.Verified
 	bySafe := opened.Applied && opened.Signer == trust.Recovery
 	if bySource || bySafe && d.Undecided {
+		d.learnTeam(th.Team)
+	} else if opened.Applied && d.closesChoice(e, th) {
+		th.Team = readers.AllEditors
 		d.learnTeam(th.Team)
 	}
 	th.Fixed = th.Fixed || s.Thread.Fixed

@@ -52,6 +52,10 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 			d.Teams = f
 			return nil
 		}
+	case format.Restriction:
+		if d.underWay() {
+			return d.takeRestriction(f)
+		}
 	case format.Restored:
 		if d.Restore == nil || d.Restore.Era != f.Era {
 			d.Restore = &Restore{f, d.Entries}

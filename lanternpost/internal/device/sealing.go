@@ -130,7 +130,7 @@ func (d *Device) wrap(e Entry, frame format.Entry) (_ format.Entry, ok bool) {
 }
 
 func (d *Device) seal(frame format.Entry, parents []sealing.Name) (_ format.Entry, ok bool) {
-	thread := d.thread.With(d.Sealing.Thread)
+	thread := d.thread.With(d.Sealing.outgoing())
 	thread.Heads = parents
 	batch, err := thread.Seal(d.trust, frame)
 	if err != nil {
@@ -149,12 +149,23 @@ func (d *Device) introduce(chat Chat) {
 	if !d.trust.InDate() {
 		reach = ToRecovery
 	}
-	if d.Sealing.Introduced >= reach {
+	asks := d.querying() && d.Sealing.Query.End == 0
+	if d.Sealing.Introduced >= reach && !asks {
 		return
 	}
 	frame, ok := d.seal(format.Entry{ID: format.NewEntryID(), Kind: format.Introduction}, nil)
-	if ok && chat.Write(frame) != 0 {
+	if !ok {
+		return
+	}
+	if asks {
+		frame.Number = format.Version
+	}
+	end := chat.Write(frame)
+	if end != 0 {
 		d.Sealing.Introduced = reach
+	}
+	if asks {
+		d.Sealing.Query.End = end
 	}
 }
 

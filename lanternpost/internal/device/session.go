@@ -31,6 +31,7 @@ func (d *Device) Leave(next Route) {
 	}
 	if d.Sealing != nil {
 		d.Sealing.Introduced = ToNobody
+		d.Sealing.Query = Query{}
 	}
 }
 
@@ -46,6 +47,9 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	}
 	d.Stage = Returning
 	d.Teams = nil
+	if d.Sealing != nil {
+		d.Sealing.Unchecked = false
+	}
 	d.doubtTeam()
 	d.Weight = [kinds]int64{}
 	hello.Return = true
@@ -130,6 +134,9 @@ func (d *Device) sendChoice(chat Chat, option format.Option) (written bool) {
 }
 
 func (d *Device) sendMessages(chat Chat) {
+	if d.AwaitsReaders() {
+		return
+	}
 	out := &d.Outbox
 	for ; out.Waiting > 0 && out.Next < d.Entries && len(out.Flight) < maxFlight; out.Next++ {
 		e := d.Entry(out.Next)
@@ -168,7 +175,9 @@ func (d *Device) sendCancels(chat Chat) {
 }
 
 // OffersWait reports that no upload may start, since it is not known how or to whom its offer is to be sealed.
-func (d *Device) OffersWait() bool { return d.AwaitsView() || d.AsksForTeam(d.trust) }
+func (d *Device) OffersWait() bool {
+	return d.AwaitsView() || d.AwaitsReaders() || d.AsksForTeam(d.trust)
+}
 
 // Offer returns the frame that opens an upload's stream, unless that must wait.
 func (d *Device) Offer(u Upload) (_ format.Entry, ok bool) {

@@ -164,6 +164,7 @@ func (s *Sealing) forgetReaders() {
 	s.Thread.Fixed = false
 	s.Thread.Audience = sealing.Audience{}
 	s.Thread.Seen = 0
+	s.Unsigned = nil
 	s.Chosen = false
 	s.MustChoose = s.Thread.Team != 0
 }
@@ -215,7 +216,7 @@ func (d *Device) NextReaders(trust *sealing.Trust) (thread sealing.State, asks b
 	if asks && !s.Thread.Fixed && ended >= 0 { // so that the person can be offered it
 		s.Thread.Team = d.Teams[ended]
 	}
-	return s.Thread, asks
+	return s.outgoing(), asks
 }
 
 // KnowDocumentKeys takes the masthead's keys for the documents of those teams that have their own.
@@ -296,7 +297,31 @@ func (d *Device) migrateChoice() {
 	case s == nil:
 	case s.Chosen && s.Thread.Team == 0:
 		s.Chosen = false
+		s.Unchecked = d.Next.Return
 	case s.Thread.Fixed:
 		s.Chosen = true
 	}
+}
+
+// checkOldTeam has a device that is Unchecked return before it sends anything more, if there may have been a choice to override.
+func (d *Device) checkOldTeam() {
+	if d.dress != sealed || !d.Sealing.Unchecked || d.Stage != Ready {
+		return
+	}
+	if d.Outbox.Waiting == 0 && !slices.ContainsFunc(d.Uploads, func(u Upload) bool { return u.Start == 0 }) {
+		return
+	}
+	d.Sealing.Unchecked = false
+	if len(d.trust.Teams()) != 1 && (d.Holed || d.wroteElsewhere()) {
+		d.Reconnect()
+	}
+}
+
+func (d *Device) wroteElsewhere() bool {
+	for position := range d.Entries {
+		if e := d.Entry(position); e.Own() && e.Foreign {
+			return true
+		}
+	}
+	return false
 }

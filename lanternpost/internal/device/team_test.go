@@ -189,6 +189,48 @@ func TestAFolderThatOverrodeTheHistoryAsksOnce(t *testing.T) {
 	k.sendsTo(5)
 }
 
+func TestAFolderThatOverrodeTheHistoryReturnsBeforeItSends(t *testing.T) {
+	k := begun(t)
+	first := writtenTo(t, 5)
+	k.comeBack(first, welcome)
+	k.shows("first verified")
+	k.Sealing.Thread.Team = 0
+	k.upgrade()
+	k.say("at once")
+	k.Hear(Hearing{})
+	k.sendsTo()
+	k.comeBack(first, format.Teams{5}, welcome)
+	k.sendsTo()
+	k.refuses(ErrChooseTeam)
+}
+
+func TestADeviceFromBeforeSealingWaitsForTheRestrictionOrForQuiet(t *testing.T) {
+	for _, answer := range []func(*sealedTale){
+		func(k *sealedTale) { k.hear(format.Restriction{}) },
+		func(k *sealedTale) { k.Hear(Hearing{Run: "a", Quiet: true, Saved: k.Sealing.Query.End}) },
+	} {
+		k := begun(t)
+		k.Sealing.Thread.BeganSealed = false
+		k.say("tip")
+		for range 2 {
+			k.Hear(Hearing{Run: "a", Quiet: true})
+			k.sendsTo()
+		}
+		answer(k)
+		k.sendsTo(0)
+	}
+}
+
+func TestADesksRestrictionDoesNotUndoAChosenTeam(t *testing.T) {
+	k := begun(t)
+	k.comeBack(writtenTo(t, 5), welcome)
+	k.shows("first verified")
+	k.Sealing.Thread.BeganSealed = false
+	k.hear(format.Restriction{Restricted: true, Named: [][64]byte{bo.Identity()}})
+	k.say("later")
+	k.sendsTo(5)
+}
+
 // audience returns ana's next change of who reads.
 func (k *sealedTale) audience(named ...sealing.Identity) format.Entry {
 	th := sealing.NewThread(ana, sealing.Editor, [16]byte{}, nil).With(k.state)

@@ -120,6 +120,8 @@ func (r *reader) frame(kind byte) Frame {
 		return Gap{sort == 1, sort == 2}
 	case kindTeams:
 		return r.teams()
+	case kindRestriction:
+		return r.restriction()
 	case kindProbe:
 		return Probe{}
 	case kindRestored:
@@ -274,4 +276,20 @@ func (r *reader) teams() (t Teams) {
 		t = append(t, r.uint16())
 	}
 	return t
+}
+
+func (f Restriction) appendBody(b []byte) []byte {
+	b = append(b, bit(f.Restricted), byte(len(f.Named)))
+	for _, identity := range f.Named {
+		b = append(b, identity[:]...)
+	}
+	return b
+}
+
+func (r *reader) restriction() Restriction {
+	f := Restriction{Restricted: r.bit()}
+	for range r.byte() {
+		f.Named = append(f.Named, [64]byte(r.take(64)))
+	}
+	return f
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	byVersion := [][]Frame{samples, append([]Frame{Teams{0, 5}}, samples...)}
+	byVersion := [][]Frame{samples, append([]Frame{Teams{0, 5}, Restriction{true, [][64]byte{{7}}}}, samples...)}
 	for i, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
 		for _, f := range byVersion[Version-Oldest] {
 			b = Append(b, f)

@@ -1,0 +1,105 @@
+package editor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// withEarlierSource returns a newsroom that has begun to seal, where omar is the team Legal, and a source from before that, who is away.
+func withEarlierSource(t *testing.T) (mara, omar *laptop, s *rig.Source) {
+	w := inCells(t, 1)
+	s = w.tip(0, "an old tip")
+	s.Close()
+	mara = w.laptop("mara").join()
+	w.converted = newsroom.DayOf(time.Now())
+	w.name(mara)
+	omar = mara.awaitReady().hire("omar", true)
+	mara.staff("Legal", "omar")
+	return mara, omar, s
+}
+
+// inCells is unsealed with a stand-in for the authority, which publishes a list sooner.
+func inCells(t *testing.T, cells int) *world {
+	return unsealedOn(t, func(t testing.TB, cfg newsroom.Config) *rig.Rig { return rig.StartCells(t, cells, 1, cfg) })
+}
+
+func (w *world) chooses(s *rig.Source, team uint16) {
+	w.until("<nil>", func() string { return fmt.Sprint(s.ChooseTeam(w.t.Context(), team)) })
+}
+
+func TestAnEarlierSourcesDocumentIsKeptToItsTeam(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	s.Resume()
+	mara.chooses(s, 1)
+	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
+	mara.say(s)
+	part := screens.Part{Target: screens.Target{ID: s.ID}, Position: len(mara.history(s)) - 1}
+	_, content, err := omar.desks.Document(omar.context(), part)
+	must.Succeed(t, err)
+	content.Close()
+	_, content, err = mara.desks.Document(mara.context(), part)
+	if err == nil {
+		content.Close()
+		t.Fatal("an editor outside the team fetches the document")
+	}
+	if err != screens.ErrNoPage {
+		t.Errorf("the desk gives %v", err)
+	}
+}
+
+func TestARestrictionFromBeforeSealingBindsItsSource(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
+	s.Resume()
+	mara.say(s, "at once")
+	s = mara.returns(s, 2)
+	mara.say(s, "from another device")
+	mara.reads(s, "plain an old tip", "at once", "from another device")
+	if got := omar.opens(s); slices.Contains(got, "at once") || slices.Contains(got, "from another device") {
+		t.Errorf("the editor who is shut out opens %q", got)
+	}
+
+	mara.restrict(s)
+	mara.awaits("the source has heard", func() bool { return !s.Status(t.Context()).Readers.Restricted })
+	mara.say(s, "for all")
+	omar.reads(s, "plain an old tip", "at once", "from another device", "for all")
+}
+
+func TestAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	s.Resume()
+	mara.chooses(s, 1)
+	s.Close()
+	mara.restrict(s, "mara")
+	connect := s.ResumeOffline()
+	s.Say("for the lawyers")
+	connect()
+	mara.say(s)
+	if slices.ContainsFunc(mara.history(s)[1:], func(e lanternpost.Entry) bool { return e.Kind == lanternpost.FromSource }) {
+		t.Fatal("the tip is saved for a team that is not shown it")
+	}
+	if err := s.ChooseTeam(t.Context(), 1); !errors.Is(err, lanternpost.ErrTeamFixed) {
+		t.Errorf("choosing the team again gives %v", err)
+	}
+	if _, err := s.Send(t.Context(), "", []byte("unasked")); !errors.Is(err, lanternpost.ErrChooseTeam) {
+		t.Errorf("writing gives %v", err)
+	}
+	mara.chooses(s, 0)
+	mara.say(s, "for you, then")
+	mara.reads(s, "plain an old tip", "for you, then")
+	omar.reads(s, "404")
+}

@@ -1,0 +1,96 @@
+package device
+
+// What a device hears from the newsroom before it seals. It waits only where the folder's word on the readers is likely to be wrong.
+
+import (
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/readers"
+	"example.org/wick/lanternpost/sealing"
+)
+
+// Hearing is how much a run of the program has heard from the newsroom.
+type Hearing struct {
+	Run string
+	// Behind says that the run has resumed a session, and has yet to open all that was waiting there.
+	Behind bool
+	// Quiet says that the newsroom seems to have nothing more to send, and Saved how much of the chat it has.
+	Quiet bool
+	Saved int64
+}
+
+// Hear comes before anything is sealed in a step.
+func (d *Device) Hear(h Hearing) {
+	d.behind = h.Behind
+	d.checkOldTeam()
+	if !d.mayPredateSealing() {
+		return
+	}
+	q := &d.Sealing.Query
+	if q.Run != h.Run {
+		*q = Query{Run: h.Run}
+	}
+	// A newsroom of the tip line's version 3 gives no answer.
+	q.Answered = q.Answered || h.Quiet && q.End > 0 && q.End <= h.Saved
+}
+
+// AwaitsReaders reports that messages and documents wait for word from the newsroom. A conversation from before sealing may
+// have a restriction that nobody has signed. And if all the readers have gone, the safe may have named others.
+func (d *Device) AwaitsReaders() bool {
+	if d.dress != sealed {
+		return false
+	}
+	return d.querying() || d.behind && d.trust.InDate() && new(d.Sealing.outgoing()).OnlyRecovery(d.trust)
+}
+
+// outgoing returns the thread by which entries are sealed.
+func (s *Sealing) outgoing() sealing.State {
+	thread := s.Thread
+	thread.Unsigned = s.Unsigned
+	return thread
+}
+
+func (d *Device) querying() bool {
+	return d.Sealing.Query.Run != "" && !d.Sealing.Query.Answered && d.mayPredateSealing()
+}
+
+func (d *Device) mayPredateSealing() bool {
+	s := d.Sealing
+	return s != nil && !s.Always && !s.Thread.BeganSealed && (d.Stage != Beginning || d.hasPlainEntry())
+}
+
+func (d *Device) hasPlainEntry() bool {
+	for position := range d.Entries {
+		if !d.Absent.Has(position) && d.Entry(position).Format == format.Plain {
+			return true
+		}
+	}
+	return false
+}
+
+// takeRestriction takes the answer to a query. The editors who have kept a conversation to themselves are its
+// readers, so no team can be chosen: that team could not be shown it without what came before.
+func (d *Device) takeRestriction(f format.Restriction) error {
+	s := d.Sealing
+	if s == nil || len(f.Named) > sealing.MaxNamed {
+		return format.ErrMalformed
+	}
+	s.Query.Answered = true
+	s.Unsigned = nil
+	if !f.Restricted || !d.mayPredateSealing() || d.Team() != readers.AllEditors && d.settled() {
+		return nil
+	}
+	named := []sealing.Identity{}
+	for _, identity := range f.Named {
+		named = append(named, identity)
+	}
+	s.Unsigned = &named
+	d.learnTeam(readers.AllEditors)
+	return nil
+}
+
+// closesChoice reports that an audience entry, which has come since the last history, does as such an answer would.
+func (d *Device) closesChoice(e Entry, thread *sealing.Thread) bool {
+	s := d.Sealing
+	return !s.Thread.Fixed && e.Position >= s.History && thread.Restricted() && thread.Audience.Team == readers.AllEditors &&
+		d.mayPredateSealing() && d.hasPlainEntry()
+}
