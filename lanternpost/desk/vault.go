@@ -22,7 +22,11 @@ func (d vault) AddToKeyStore(ctx context.Context, more filing.KeyStore) error {
 		if len(more.Wraps) == 0 && len(more.Applicants) > 0 {
 			action = "left an identity to be enrolled"
 		}
-		if err := d.record(v, action, ""); err != nil {
+		store, err := d.room.KeyStore(v.ctx)
+		if err != nil {
+			return err
+		}
+		if err := d.record(v, action, describeWraps(store, more.Wraps)); err != nil {
 			return err
 		}
 		return d.room.AddToKeyStore(v.ctx, more)
@@ -32,7 +36,12 @@ func (d vault) AddToKeyStore(ctx context.Context, more filing.KeyStore) error {
 // PublishList is for any editor, since the list is signed, and any program puts it back after a restore.
 func (d vault) PublishList(ctx context.Context, signed, personnel []byte) error {
 	return perform(ctx, d.Desk, editors, func(v *visit, _ none) error {
-		if err := d.record(v, "published a key list", ""); err != nil {
+		store, err := d.room.KeyStore(v.ctx)
+		if err != nil {
+			return err
+		}
+		next := filing.KeyStore{List: signed, Personnel: [][]byte{personnel}}
+		if err := d.record(v, "published a key list", describeList(keyListOf(store), keyListOf(next))); err != nil {
 			return err
 		}
 		return d.room.PublishList(v.ctx, signed, personnel)

@@ -103,3 +103,33 @@ func TestAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T)
 	mara.reads(s, "plain an old tip", "for you, then")
 	omar.reads(s, "404")
 }
+
+func TestTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	omar.restrict(s, "omar")
+	mara.awaits("the desk has the list", func() bool { return mara.Rooms[0].Node().Card().DelegatedSerial == mara.keys().Serial })
+	must.Get(mara.Rooms[0].SealStored(t.Context()))(t)
+	omar = mara.hire("omar", true)
+	nickname := omar.sees(s).Nickname()
+	report := fmt.Sprint(omar.recover(false))
+	if !strings.Contains(report, s.ID.String()) {
+		t.Fatalf("the safe reports %s", report)
+	}
+	if !strings.Contains(report, nickname) {
+		t.Errorf("the safe has another name for %s: %s", nickname, report)
+	}
+}
+
+func TestAnEditorLetsInATeamThatAnEarlierRestrictionShutsOut(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	s.Resume()
+	mara.chooses(s, 1)
+	mara.say(s, "for the lawyers")
+	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
+	mara.call(409, "PATCH", path(s), object{"editors": []string{"mara"}})
+	mara.refused(s, "none of its members has")
+	mara.restrict(s, "mara", "omar")
+	omar.reads(s, "plain an old tip", "for the lawyers")
+}

@@ -59,6 +59,8 @@ type KeyedTeam struct {
 	Number  uint16   `json:"number"`
 	Name    string   `json:"name"`
 	Members []string `json:"members"`
+	// Seen is for the page's form.
+	Seen string `json:"-"`
 }
 
 // Keys first takes what is new at the desks. If they fail, that is among its notices.
@@ -97,7 +99,7 @@ func (keys *Keys) describe(r *revision) {
 		keys.Editors = append(keys.Editors, KeyedEditor{editor.Name, editor.Account, editor.Identity.Fingerprint(), teams, len(teams) == 0})
 	}
 	for _, team := range r.list.Teams {
-		keyed := KeyedTeam{team.Number, team.Name, []string{}}
+		keyed := KeyedTeam{team.Number, team.Name, []string{}, string(keyOfTeam(team))}
 		for _, member := range r.members(team.Number) {
 			keyed.Members = append(keyed.Members, member.Name)
 		}
@@ -112,10 +114,12 @@ type order struct {
 	Members    []string
 	Codes      map[string]string
 	OldKey     string `json:"old_key"`
+	seen       *seenKey
 }
 
 func orderOf(form url.Values) order {
 	o := order{Name: form.Get("name"), Code: form.Get("code"), Earlier: form.Has("earlier"), Members: form["member"], Codes: map[string]string{}, OldKey: form.Get("old_key")}
+	o.seen = new(seenKey(form.Get("seen")))
 	for line := range strings.Lines(form.Get("codes")) {
 		if fields := strings.Fields(line); len(fields) > 0 {
 			o.Codes[fields[0]] = strings.Join(fields[1:], "")
@@ -129,9 +133,9 @@ func (p *Program) carryOut(ctx context.Context, verb string, o order) error {
 	case "enrol":
 		return p.Enrol(ctx, o.Name, o.Code, o.Earlier)
 	case "remove":
-		return p.Remove(ctx, o.Name)
+		return p.remove(ctx, o.Name, o.seen)
 	case "team":
-		return p.SetTeam(ctx, o.Name, o.Members)
+		return p.setTeam(ctx, o.Name, o.Members, o.seen)
 	case "share":
 		return p.Share(ctx, o.Name, o.Code)
 	case "renew":

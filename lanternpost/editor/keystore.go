@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick/internal/network/directory"
@@ -31,6 +32,9 @@ const (
 )
 
 func (p *Program) keepKeys(ctx context.Context) error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { p.watchAccounts(ctx) }) // apart, so that a slow roster holds no list back
 	for ctx.Err() == nil {
 		pause := keysEvery
 		if p.asEditor(ctx, p.tendKeys) != nil {
@@ -109,15 +113,27 @@ func (s *secrets) announce(list *sealing.List, personnel *sealing.Personnel, me 
 		return
 	}
 	s.News = slices.DeleteFunc(slices.Clone(s.News), func(n news) bool { return time.Since(n.Day) > newsLasts })
+	known := map[sealing.Identity]bool{}
+	for _, editor := range parsePersonnel(s.Verified.Personnel).Editors {
+		known[editor.Identity] = true
+	}
+	for _, editor := range personnel.Editors {
+		if !known[editor.Identity] && earlier.Member(me, 0) && !list.Member(editor.Identity.Fingerprint(), 0) {
+			s.tell(fmt.Sprintf("A key of %s joined the newsroom, and has been removed since. It could read what its teams had.", editor.Name))
+		}
+	}
 	for _, team := range list.Teams {
 		for _, editor := range present(list, personnel) {
 			them := editor.Identity.Fingerprint()
 			if earlier.Member(me, team.Number) && list.Member(them, team.Number) && !earlier.Member(them, team.Number) {
-				text := fmt.Sprintf("A key of %s has joined %s, and can read what is sent there.", editor.Name, describeTeam(team))
-				s.News = append(s.News, news{time.Now().UTC().Truncate(24 * time.Hour), text})
+				s.tell(fmt.Sprintf("A key of %s has joined %s, and can read what is sent there.", editor.Name, describeTeam(team)))
 			}
 		}
 	}
+}
+
+func (s *secrets) tell(text string) {
+	s.News = append(s.News, news{time.Now().UTC().Truncate(24 * time.Hour), text})
 }
 
 func describeTeam(team sealing.Team) string {
@@ -188,8 +204,7 @@ func (s *secrets) takeWraps(wraps []filing.Wrap, me *sealing.Keys, recovery seal
 // putBackKeys gives the desks the wraps, and then the list, that they lack.
 func (p *Program) putBackKeys(ctx context.Context, store filing.KeyStore) error {
 	s := p.folder.secrets()
-	theirs := setOf(store.Wraps)
-	lacking := slices.DeleteFunc(slices.Clone(s.Wraps), func(w filing.Wrap) bool { return !theirs.add(w) })
+	lacking := lackedBy(store, s.Wraps)
 	latest := s.Verified
 	if s.enrols() && !s.usurped() {
 		latest = s.Own
@@ -202,11 +217,26 @@ func (p *Program) putBackKeys(ctx context.Context, store filing.KeyStore) error 
 	if refusal, _ := errors.AsType[screens.Problem](err); refusal.Status != http.StatusBadRequest || unsound != nil {
 		return err
 	}
-	// This account has stored all that it may. The desks still take the wraps of the latest list's keys, once they have that list.
-	if err := p.putBackList(ctx, store, latest); err != nil {
+	// This account has stored all that it may. The desks still take the wraps of the latest list's keys, if they are shown that list.
+	needed := slices.DeleteFunc(lacking, func(w filing.Wrap) bool { return !list.HasKey(w.Key) })
+	if err := p.storeWrapsOf(ctx, latest.Signed, needed); err != nil {
 		return err
 	}
-	return p.storeWraps(ctx, slices.DeleteFunc(lacking, func(w filing.Wrap) bool { return !list.HasKey(w.Key) }))
+	return p.putBackList(ctx, store, latest)
+}
+
+func lackedBy(store filing.KeyStore, wraps []filing.Wrap) []filing.Wrap {
+	theirs := setOf(store.Wraps)
+	return slices.DeleteFunc(slices.Clone(wraps), func(w filing.Wrap) bool { return !theirs.add(w) })
+}
+
+// confirmWraps fails unless the desks have some wraps, or take them now.
+func (p *Program) confirmWraps(ctx context.Context, wraps []filing.Wrap) error {
+	store, err := p.desks.KeyStore(ctx)
+	if err != nil {
+		return err
+	}
+	return p.storeWraps(ctx, lackedBy(store, wraps))
 }
 
 func (p *Program) putBackList(ctx context.Context, store filing.KeyStore, latest edition) error {
@@ -221,8 +251,12 @@ func (p *Program) putBackList(ctx context.Context, store filing.KeyStore, latest
 }
 
 func (p *Program) storeWraps(ctx context.Context, wraps []filing.Wrap) error {
+	return p.storeWrapsOf(ctx, nil, wraps)
+}
+
+func (p *Program) storeWrapsOf(ctx context.Context, signedList []byte, wraps []filing.Wrap) error {
 	for some := range slices.Chunk(wraps, wrapsPerCall) {
-		if err := p.desks.AddToKeyStore(ctx, filing.KeyStore{Wraps: some}); err != nil {
+		if err := p.desks.AddToKeyStore(ctx, filing.KeyStore{List: signedList, Wraps: some}); err != nil {
 			return err
 		}
 	}

@@ -48,30 +48,6 @@ func TestAnExportWithoutTheKeysIsNotCalledWhole(t *testing.T) {
 	}
 }
 
-func TestTheAuditLogSaysWhoseKeysWereChanged(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1084", "the audit log does not name omar") {
-		return
-	}
-	mara := inCells(t, 1).enrolling()
-	code := mara.laptop("omar").join().keys().Code
-	lines := func() (naming int) {
-		for _, event := range must.Get(mara.program.Audit(mara.context(), screens.AuditQuery{}))(t).Events {
-			if line := string(encoded(event)); strings.Contains(line, "mara") && strings.Contains(line, "omar") {
-				naming++
-			}
-		}
-		return naming
-	}
-	for _, verb := range []string{"enrol", "share", "remove"} {
-		before := lines()
-		mara.call(204, "POST", "/api/keys/"+verb, object{"name": "omar", "code": code})
-		if lines() == before {
-			t.Errorf("the audit log does not name omar for %q", verb)
-		}
-	}
-}
-
 func TestASetUpThatIsRefusedMakesNoAccount(t *testing.T) {
 	t.Parallel()
 	if known.Bug(t, "1086", "the refused set-up has made the account") {

@@ -4,18 +4,13 @@ package editor
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"strings"
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
-	"example.org/wick/lanternpost/filing"
-	"example.org/wick/lanternpost/sealing"
 )
 
 func TestASourceWithNoHistoryIsAskedOnceTheirTeamHasEnded(t *testing.T) {
@@ -36,31 +31,6 @@ func TestASourceWithNoHistoryIsAskedOnceTheirTeamHasEnded(t *testing.T) {
 	}
 	if !errors.Is(err, lanternpost.ErrChooseTeam) {
 		t.Error(err)
-	}
-}
-
-func TestATeamAnswersASourceWhoseOnlyDocumentWasCancelled(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1208", "a member with every key cannot answer") {
-		return
-	}
-	w := inCells(t, 1)
-	mara := w.enrolling()
-	mara.staff("Legal", "mara")
-	mara.stop()
-	s := w.tip(1)
-	document := must.Get(s.Upload(t.Context(), "", "ledger", bytes.NewReader(make([]byte, 32<<20))))(t)
-	w.awaits("it is offered", func() bool { return len(w.history(s)) == 1 })
-	must.Succeed(t, s.Cancel(t.Context(), document.Position))
-	w.awaits("it is cancelled", func() bool { return w.history(s)[0].Document.Cancelled })
-	s.Close()
-	mara.start()
-	status, answer, err := mara.awaitReady().try("POST", path(s)+"/messages", object{"id": "a", "text": "go on"})
-	if status == 409 {
-		t.Fatalf("a member with every key cannot answer: %s", answer)
-	}
-	if status != 200 {
-		t.Errorf("the reply gives %d, %v", status, err)
 	}
 }
 
@@ -85,70 +55,6 @@ func TestAReplacedKeysProgramDropsWhatIsDeleted(t *testing.T) {
 	w.settles("the index keeps the deleted conversation", first.hasDropped(s))
 }
 
-func TestTheSafesHandOverOutlastsItsKey(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1022", "the heir cannot read the returning source") {
-		return
-	}
-	w := inCells(t, 1)
-	mara := w.enrolling()
-	s := mara.hire("omar", true).sharedTip("omar")
-	must.Succeed(t, mara.program.ChangeAccount(mara.context(), screens.AccountChange{Do: "remove", Of: "omar"}))
-	must.Succeed(t, mara.handOver("omar", "mara"))
-	mara.sees(s)
-	mara.recover(true)
-	mara.reply(s, "I have taken over")
-	w.hears(s, "I have taken over")
-	w.say(s, "good")
-	serial := mara.keys().Serial
-	w.recovery = sealing.NewSeed()
-	w.name(mara)
-	w.awaits("the list is renewed", func() bool { return mara.keys().Serial > serial })
-	s = w.returns(s, 1)
-	w.hears(s, "good")
-	w.say(s, "my name")
-	w.settles("the heir cannot read the returning source", mara.canRead(s, "my name"))
-}
-
-func TestAKeyThatCameAndWentIsAnnounced(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1027", "the key is never announced") {
-		return
-	}
-	mara := inCells(t, 1).enrolling()
-	omar := mara.hire("omar", true)
-	omar.stop()
-	mara.hire("kim", true)
-	mara.call(204, "POST", "/api/keys/remove", object{"name": "kim"})
-	omar.start()
-	omar.settles("the key is never announced", func() bool { return strings.Contains(fmt.Sprint(omar.keys().Notices), "kim") })
-}
-
-func TestEnrollingWithThePastGivesItOrSaysSo(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1028", "the enrolment is confirmed, and gives no past") {
-		return
-	}
-	w := inCells(t, 1)
-	mara := w.enrolling()
-	s := w.tip(0, "tip")
-	omar := w.laptop("omar").join()
-	for size := 1000; size > 0; {
-		var more filing.KeyStore
-		for range size {
-			more.Wraps = append(more.Wraps, filing.Wrap{Key: sealing.KeyID([]byte(rand.Text()))})
-		}
-		if mara.desks.AddToKeyStore(mara.context(), more) != nil {
-			size /= 2
-		}
-	}
-	status, _, err := mara.try("POST", "/api/keys/enrol", object{"name": "omar", "code": omar.keys().Code, "earlier": true})
-	must.Succeed(t, err)
-	if status == 204 {
-		omar.awaitReady().settles("the enrolment is confirmed, and gives no past", omar.canRead(s, "tip"))
-	}
-}
-
 func TestASourceHasOneFingerprintOrNone(t *testing.T) {
 	t.Parallel()
 	if known.Bug(t, "1085", "the source is shown under another fingerprint") {
@@ -169,25 +75,5 @@ func TestASourceHasOneFingerprintOrNone(t *testing.T) {
 	must.Succeed(t, mara.handOver("/1", "mara"))
 	if shown := mara.sees(s).Fingerprint; shown != fingerprint && shown != (lanternpost.ID{}) {
 		t.Error("the source is shown under another fingerprint")
-	}
-}
-
-func TestTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1090", "the safe has another name") {
-		return
-	}
-	mara, omar, s := withEarlierSource(t)
-	omar.restrict(s, "omar")
-	mara.awaits("the desk has the list", func() bool { return mara.Rooms[0].Node().Card().DelegatedSerial == mara.keys().Serial })
-	must.Get(mara.Rooms[0].SealStored(t.Context()))(t)
-	omar = mara.hire("omar", true)
-	nickname := omar.sees(s).Nickname()
-	report := fmt.Sprint(omar.recover(false))
-	if !strings.Contains(report, s.ID.String()) {
-		t.Fatalf("the safe reports %s", report)
-	}
-	if !strings.Contains(report, nickname) {
-		t.Errorf("the safe has another name for %s: %s", nickname, report)
 	}
 }

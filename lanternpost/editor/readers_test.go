@@ -1,6 +1,7 @@
 package editor
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -245,4 +246,48 @@ func TestWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
 	s.Say("my name")
 	connect()
 	w.awaits("omar reads it", omar.canRead(s, "my name"))
+}
+
+func TestATeamAnswersASourceWhoseOnlyDocumentWasCancelled(t *testing.T) {
+	t.Parallel()
+	w := inCells(t, 1)
+	mara := w.enrolling()
+	mara.staff("Legal", "mara")
+	mara.stop()
+	s := w.tip(1)
+	document := must.Get(s.Upload(t.Context(), "", "ledger", bytes.NewReader(make([]byte, 32<<20))))(t)
+	w.awaits("it is offered", func() bool { return len(w.history(s)) == 1 })
+	must.Succeed(t, s.Cancel(t.Context(), document.Position))
+	w.awaits("it is cancelled", func() bool { return w.history(s)[0].Document.Cancelled })
+	s.Close()
+	mara.start()
+	status, answer, err := mara.awaitReady().try("POST", path(s)+"/messages", object{"id": "a", "text": "go on"})
+	if status == 409 {
+		t.Fatalf("a member with every key cannot answer: %s", answer)
+	}
+	if status != 200 {
+		t.Errorf("the reply gives %d, %v", status, err)
+	}
+}
+
+func TestTheSafesHandOverOutlastsItsKey(t *testing.T) {
+	t.Parallel()
+	w := inCells(t, 1)
+	mara := w.enrolling()
+	s := mara.hire("omar", true).sharedTip("omar")
+	must.Succeed(t, mara.program.ChangeAccount(mara.context(), screens.AccountChange{Do: "remove", Of: "omar"}))
+	must.Succeed(t, mara.handOver("omar", "mara"))
+	mara.sees(s)
+	mara.recover(true)
+	mara.reply(s, "I have taken over")
+	w.hears(s, "I have taken over")
+	w.say(s, "good")
+	serial := mara.keys().Serial
+	w.recovery = sealing.NewSeed()
+	w.name(mara)
+	w.awaits("the list is renewed", func() bool { return mara.keys().Serial > serial })
+	s = w.returns(s, 1)
+	w.hears(s, "good")
+	w.say(s, "my name")
+	w.awaits("the heir reads it", mara.canRead(s, "my name"))
 }

@@ -73,15 +73,17 @@ func (r *revision) add(editor sealing.Person, teams []uint16) {
 	r.setTeams(editor.Identity, slices.Concat(teams, r.endAbsence(editor.Account)))
 }
 
+// teamCalled returns the index of a team that sources can choose, or -1.
+func (r *revision) teamCalled(name string) int {
+	return slices.IndexFunc(r.list.Teams, func(t sealing.Team) bool { return t.Name == name && t.Number != 0 })
+}
+
 // setTeam makes a team or changes its members. With none it ends the team, whose number is never used again.
 func (r *revision) setTeam(name string, members []sealing.Person) {
-	i := slices.IndexFunc(r.list.Teams, func(t sealing.Team) bool { return t.Name == name && t.Number != 0 })
+	i := r.teamCalled(name)
 	if i < 0 {
 		i = len(r.list.Teams)
-		team := sealing.Team{Number: 1, Name: name}
-		for _, key := range r.personnel.Keys {
-			team.Number = max(team.Number, key.Team+1)
-		}
+		team := sealing.Team{Number: r.personnel.LastTeam() + 1, Name: name}
 		r.list.Teams = append(r.list.Teams, team)
 	}
 	number := r.list.Teams[i].Number
@@ -151,6 +153,31 @@ func (r *revision) rotate(t *sealing.Trust, team *sealing.Team, me sealing.Ident
 	return nil
 }
 
+// fitFormer marks the former recovery keys, which are those that the personnel lack. If the list is then
+// too long, the oldest former editors make way, and after them those keys.
+func (r *revision) fitFormer() {
+	var editors, others, marks []sealing.Fingerprint
+	for _, editor := range r.personnel.Editors {
+		editors = append(editors, editor.Identity.Fingerprint())
+	}
+	for _, e := range r.list.Editors {
+		if !slices.Contains(editors, e.Fingerprint) {
+			others = append(others, e.Fingerprint)
+			marks = append(marks, sealing.RecoveryMark(e.Fingerprint))
+		}
+	}
+	for i, mark := range marks {
+		if !slices.Contains(marks, others[i]) && !slices.Contains(others, mark) {
+			r.list.Editors = append(r.list.Editors, sealing.Listed{Fingerprint: mark})
+		}
+	}
+	for _, f := range slices.Concat(editors, marks, others) {
+		if len(r.list.Editors) > sealing.MaxEditors {
+			r.list.Editors = slices.DeleteFunc(r.list.Editors, func(e sealing.Listed) bool { return len(e.Teams) == 0 && e.Fingerprint == f })
+		}
+	}
+}
+
 // sign completes the revision.
 func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e edition, err error) {
 	keys := len(r.personnel.Keys)
@@ -161,13 +188,8 @@ func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e ed
 			return e, err
 		}
 	}
-	for _, editor := range r.personnel.Editors { // the oldest former ones make way
-		if len(r.list.Editors) > sealing.MaxEditors {
-			r.list.Editors = slices.DeleteFunc(r.list.Editors, func(e sealing.Listed) bool {
-				return len(e.Teams) == 0 && e.Fingerprint == editor.Identity.Fingerprint()
-			})
-		}
-	}
+	r.fitFormer()
+
 	e = edition{Serial: r.serial + 1, Personnel: r.personnel.Marshal(), Recovery: t.Recovery}
 	grows := len(r.personnel.Keys) > keys && seats(r.list) >= r.seats && !r.rekey
 	if grows && len(e.Personnel) > sealing.MaxPersonnel-roomToRemove {

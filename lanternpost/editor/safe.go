@@ -160,7 +160,7 @@ func (r *recovery) recover(c requested) {
 	keys := r.open(thread, c.Entries)
 	named, replaced := renamed(&r.Trust, &thread.State, r.editor, c.Removed)
 	admitted := thread.Admits(&r.Trust, r.editor.Identity)
-	line := fmt.Sprintf("%s (%s)", search.Nickname(lanternpost.ID(thread.Anchor)), c.ID)
+	line := fmt.Sprintf("%s (%s)", search.Nickname(cmp.Or(lanternpost.ID(thread.Anchor), c.ID)), c.ID)
 	theirs := (admitted || replaced) && !thread.AudienceMissing()
 	if !r.handOver && (len(keys.others) > 0 || !theirs) {
 		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries", line, len(keys.others)))

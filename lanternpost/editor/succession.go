@@ -13,6 +13,10 @@ import (
 	"example.org/wick/lanternpost/sealing"
 )
 
+// unseenTeams is how many numbers a new enrolment key passes over. After a restore, the old key may have
+// made teams in lists that neither the folder nor the desks have. This allows for four lists of new teams alone.
+const unseenTeams = 4 * sealing.MaxTeams
+
 var errNeedsOldKey = screens.BadInput("This folder never saw the last key list, and the desks have none that is signed by a key that it knows. " +
 	"Give the old enrolment key, as the masthead's file had it.")
 
@@ -27,6 +31,7 @@ func (s *secrets) succeeding(store filing.KeyStore, oldKey string) (*revision, e
 		return nil, err
 	}
 	r.keepHistory(earlier.Personnel)
+	r.personnel.Reserved = r.personnel.LastTeam() + unseenTeams
 	r.serial = 0
 	r.rekey = true
 	return r, nil

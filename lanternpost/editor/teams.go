@@ -27,12 +27,47 @@ func (c *conversation) likelyTeam() uint16 {
 	return slices.Max(c.row.Teams)
 }
 
+// adoptTeam takes the desk's word on the team, if all that the source sent has been deleted or cancelled. That can only
+// narrow the readers, from all editors. The source's next entry fixes the team.
+func (c *conversation) adoptTeam() {
+	maySay := func(it item) bool {
+		return standsIn(it.Kind) || it.Kind == lanternpost.FromSource || it.Kind == lanternpost.Upload && !it.deleted()
+	}
+	if c.thread.Fixed || c.thread.Team != readers.AllEditors || len(c.row.Teams) != 1 || c.outcome() != whole {
+		return
+	}
+	if slices.ContainsFunc(c.items, func(it item) bool { return it.deleted() }) && !slices.ContainsFunc(c.items, maySay) {
+		c.thread.Team = c.row.Teams[0]
+	}
+}
+
+var errTeamShutOut = conflict("The source has chosen a team, and none of its members has this conversation. " +
+	"So nobody reads what the source now sends. Add one of them to the readers, who is then shown what came before too.")
+
+// shutsOutTeam reports that a restriction from before sealing keeps out all the members of the team that the source has chosen since.
+func (c *conversation) shutsOutTeam(k *keyring) bool {
+	earlier := func(it item) bool {
+		return (it.Kind == lanternpost.FromSource || it.File != nil) && it.Format != lanternpost.SealedBody
+	}
+	_, listed := k.List.Team(c.likelyTeam())
+	return listed && !k.Converted.IsZero() && slices.ContainsFunc(c.items, earlier) && !c.admitsTeam(k, c.row.Editors)
+}
+
+// admitsTeam reports whether a restriction to some accounts, or with none no restriction, admits a member of the likely team.
+func (c *conversation) admitsTeam(k *keyring, accounts []string) bool {
+	members := k.List.Members(k.Personnel)
+	return len(accounts) == 0 || slices.ContainsFunc(accounts, func(account string) bool { return slices.Contains(members[account], c.likelyTeam()) })
+}
+
 // checkReadersKnown fails if the entries that say who may read are closed to this program. The thread's team and
 // audience are then only defaults, and nothing may be signed for those.
 func (c *conversation) checkReadersKnown(k *keyring) error {
+	c.adoptTeam()
 	switch {
 	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
 		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case c.likelyTeam() != c.thread.Team && k.InDate() && c.shutsOutTeam(k):
+		return errTeamShutOut
 	case c.likelyTeam() != c.thread.Team:
 		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write, or ask the safe.")
 	case c.audienceClosed(k):

@@ -14,6 +14,7 @@ type Vault interface {
 	// KeyStore returns all of it.
 	KeyStore(ctx context.Context) (KeyStore, error)
 	// AddToKeyStore adds what the store lacks. It passes over personnel of which it has no list, and the List itself.
+	// Wraps of the keys in that List, if it is the latest, are taken even from an account that has stored all that it may.
 	AddToKeyStore(ctx context.Context, more KeyStore) error
 	// PublishList saves a key list that the enrolment key has signed, with its personnel, and has the authorities publish it.
 	// It does not wait for them. A list that is not the latest changes nothing.

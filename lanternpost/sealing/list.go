@@ -189,6 +189,17 @@ type Personnel struct {
 	Absent map[string][]uint16 `json:"absent,omitempty"`
 	// Dormant has the names of the teams whose members are all absent. Those are not in the list.
 	Dormant map[uint16]string `json:"dormant,omitempty"`
+	// Reserved is the highest number that a team may have had in a list which is lost.
+	Reserved uint16 `json:"reserved,omitempty"`
+}
+
+// LastTeam returns the highest number that is not free for a new team.
+func (p *Personnel) LastTeam() uint16 {
+	last := p.Reserved
+	for _, key := range p.Keys {
+		last = max(last, key.Team)
+	}
+	return last
 }
 
 // A Person is one enrolment of an editor. An account has several if its laptop was replaced.
@@ -270,11 +281,23 @@ func (t *Trust) present(editor Identity) bool {
 	return t.InDate() && t.List.Member(editor.Fingerprint(), 0)
 }
 
-// knows reports whether an identity is, or has been, an editor's.
+// RecoveryMark returns what a list has, as one more former editor, to say that a former fingerprint was the recovery key's.
+func RecoveryMark(f Fingerprint) Fingerprint { return Fingerprint(hash("former recovery", f[:])) }
+
+func (t *Trust) wasRecovery(signer Identity) bool {
+	mark, listed := t.List.Editor(RecoveryMark(signer.Fingerprint()))
+	return listed && len(mark.Teams) == 0
+}
+
+// knows reports whether an identity is, or has been, an editor's. A full list may have dropped some, and a source has no
+// personnel. It then takes any signer for a former editor, since nobody else has been given the key that it opens by.
 func (t *Trust) knows(signer Identity) bool {
 	if t.List == nil || t.List.Address != t.Address {
 		return false
 	}
 	_, listed := t.List.Editor(signer.Fingerprint())
-	return listed || t.Personnel != nil && slices.ContainsFunc(t.Personnel.Editors, func(p Person) bool { return p.Identity == signer })
+	if t.Personnel == nil {
+		return listed || len(t.List.Editors) == MaxEditors
+	}
+	return listed || slices.ContainsFunc(t.Personnel.Editors, func(p Person) bool { return p.Identity == signer })
 }

@@ -24,6 +24,8 @@ type Opened struct {
 	Serial  uint32 // of the audience under which it was written, or which it sets
 	// Applied says that an audience entry has replaced the audience.
 	Applied bool
+	// BySafe says that it did so as the recovery key's, and so has set the team too.
+	BySafe bool
 	// Wider says that its writer had not learnt of the restriction, and sealed it to someone who is shut out.
 	Wider bool
 }

@@ -87,7 +87,7 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 		return Verified
 	case l.kind.FromSource() || l.origin == beganSealed:
 		return Forged
-	case l.Signer == t.Recovery && Recovery.writes(l.kind):
+	case th.bySafe(t, l) && Recovery.writes(l.kind):
 		return Verified
 	case l.kind == KindAudience && th.maySetAudience(t, l.Signer), th.Admits(t, l.Signer):
 		return Verified
@@ -95,6 +95,15 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 		return Former
 	}
 	return Forged
+}
+
+// bySafe reports that the recovery key signed a letter. One that has been replaced may have been stolen, so it counts only
+// for handing over a conversation that no editor could read, and must leave serials for its successor.
+func (s *State) bySafe(t *Trust, l *Letter) bool {
+	if l.Signer == t.Recovery {
+		return true
+	}
+	return l.kind == KindAudience && l.Serial <= math.MaxUint32/2 && t.InDate() && t.wasRecovery(l.Signer) && s.OnlyRecovery(t)
 }
 
 // judgeStray is for what an editor wrote under another conversation's ID. One from before sealing may get a new ID when its
@@ -178,15 +187,16 @@ func (s *State) maxStep(l *Letter) uint32 {
 }
 
 func (s *State) setAudience(t *Trust, l *Letter) (applied bool) {
-	recovery := l.Signer == t.Recovery
+	recovery := s.bySafe(t, l)
 	if l.Serial <= s.Audience.Serial || !recovery && l.Serial-s.Audience.Serial > s.maxStep(l) {
 		return false
 	}
 	named := parseAudience(l.Text)
 	newcomer := func(editor Identity) bool { return !slices.Contains(s.Audience.Named, editor) }
 	widens := s.Restricted() && (len(named) == 0 || l.Team != s.Audience.Team || slices.ContainsFunc(named, newcomer))
-	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: named, HandedOver: widens && !recovery && !t.present(l.Signer)}
+	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: named, HandedOver: widens && l.Signer != t.Recovery && !t.present(l.Signer)}
 	s.Seen = 0
+	l.BySafe = recovery
 	if recovery {
 		s.Team = l.Team
 		s.Fixed = true

@@ -124,8 +124,7 @@ func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, tr
 		return opened
 	}
 	bySource := e.Own() && opened.Verdict == sealing.Verified
-	bySafe := opened.Applied && opened.Signer == trust.Recovery
-	if bySource || bySafe && d.Undecided {
+	if bySource || opened.BySafe && d.Undecided {
 		d.learnTeam(th.Team)
 	} else if opened.Applied && d.closesChoice(e, th) {
 		th.Team = readers.AllEditors

@@ -19,11 +19,7 @@ func teamsOf(l list) *Teams {
 	if err != nil {
 		return new(Teams)
 	}
-	t := &Teams{List: keys, Personnel: personnel}
-	for _, key := range personnel.Keys {
-		t.Last = max(t.Last, key.Team)
-	}
-	return t
+	return &Teams{List: keys, Personnel: personnel, Last: personnel.LastTeam()}
 }
 
 func parse(l list) (*sealing.List, *sealing.Personnel, error) {

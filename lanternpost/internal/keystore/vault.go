@@ -42,7 +42,7 @@ func (s *Store) Add(ctx context.Context, editor string, more filing.KeyStore) er
 	if err != nil {
 		return err
 	}
-	news, err := here.newWraps(editor, more.Wraps)
+	news, err := here.newWraps(editor, more.Wraps, s.coming(here, more.List))
 	if err != nil {
 		return refusal(err)
 	}
@@ -70,8 +70,18 @@ func (s *Store) Add(ctx context.Context, editor string, more filing.KeyStore) er
 	return s.spread(ctx, news)
 }
 
+// coming returns the teams of a signed list that is about to be published, or else those of the store's latest.
+func (s *Store) coming(here *snapshot, signed []byte) *Teams {
+	serial, text, err := s.node.ReadDelegated(signed)
+	if err != nil || s.outdated(here, list{Serial: serial, Text: text}) {
+		return here.teams
+	}
+	keys, _ := sealing.ParseList(text) // one that is not sound has no keys
+	return &Teams{List: keys}
+}
+
 // newWraps returns as items those of some wraps that the contents lack.
-func (c *snapshot) newWraps(editor string, offered []filing.Wrap) (contents, error) {
+func (c *snapshot) newWraps(editor string, offered []filing.Wrap, latest *Teams) (contents, error) {
 	known := map[string][]wrap{}
 	given := map[string]int{}
 	total := 0
@@ -99,7 +109,7 @@ func (c *snapshot) newWraps(editor string, offered []filing.Wrap) (contents, err
 		switch {
 		case len(w.Sealed) > maxWrap:
 			return nil, errors.New("one is not a wrapped key")
-		case (total > maxWrapsGiven || len(given) > maxKeysGiven) && !c.teams.has(o.Key), given[key] > maxWrapsOfAKey:
+		case (total > maxWrapsGiven || len(given) > maxKeysGiven) && !latest.has(o.Key), given[key] > maxWrapsOfAKey:
 			return nil, errors.New("this account has stored all that one may, so use another")
 		}
 	}

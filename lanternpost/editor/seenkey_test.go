@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package editor
 
 import (
@@ -11,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -34,9 +31,6 @@ func (l *laptop) keysForm(button string) (send func(url.Values)) {
 
 func TestThePageOfKeysChangesNoTeamUnasked(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1206", "has put omar in the team") {
-		return
-	}
 	mara := inCells(t, 1).enrolling()
 	mara.hire("omar", true)
 	mara.staff("Legal", "omar")
@@ -46,5 +40,17 @@ func TestThePageOfKeysChangesNoTeamUnasked(t *testing.T) {
 		if slices.Contains(mara.keys().Teams[1].Members, "omar") {
 			t.Errorf("%s has put omar in the team", button)
 		}
+	}
+
+	mara.keysForm("Set the members")(url.Values{"name": {"Legal"}, "member": {"mara", "omar"}})
+	if len(mara.keys().Teams[1].Members) != 2 {
+		t.Error("a fresh page does not set the members")
+	}
+
+	remove := mara.keysForm("Remove omar")
+	mara.hire("omar", true)
+	remove(url.Values{"name": {"omar"}})
+	if !slices.Contains(mara.keys().Teams[0].Members, "omar") {
+		t.Error("an old tab has removed a key that it did not show")
 	}
 }
