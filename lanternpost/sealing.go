@@ -38,6 +38,8 @@ type Readers struct {
 	Missing bool
 	// OnlyRecovery says that no editor's key is at hand, so that only the key in the newsroom's safe opens what is written now.
 	OnlyRecovery bool
+	// Expired says that the newsroom has no key list in date. No new reply can be verified until it has.
+	Expired bool
 }
 
 // A Team is some editors, or one journalist, whom a source may choose. Number 0 is all editors.
@@ -59,6 +61,7 @@ func readersOf(d *device.Device, trust *sealing.Trust) *Readers {
 	thread, asks := d.NextReaders(trust)
 	r := &Readers{Team: Team{Number: thread.Team}, Fixed: thread.Fixed, Missing: thread.AudienceMissing()}
 	r.Undecided = asks
+	r.Expired = !trust.InDate()
 	r.HandedOver = thread.Audience.HandedOver
 	thread.Fixed = true // as the next message will make it
 	r.Restricted = thread.Restricted() || thread.RestrictedByDesk()

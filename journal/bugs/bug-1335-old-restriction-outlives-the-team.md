@@ -1,4 +1,4 @@
-# 1335: a restriction that 34c37f7a stored for the wrong team outlives membership
+# 1335: a restriction that 34c37f7a stored for the wrong team outlived membership
 
 **Found by** the test of the rule for who may read.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Her entry was signed for team 0, and that release added the team to the head.
 
-**Open.** No fix was built. The head is the same as after a true hand-over to an heir outside the team, so a desk that narrowed it would shut out such heirs. The members' programs cannot see the conversation. A fix needs the head to record a hand-over, and an administrator's word on the heads that are stored.
+**Fix.** A source's entry for a team that has a member keeps the conversation to that team. It is then stranded, and can be handed over. A true heir outside the team is not touched: the team has no member, or the safe has moved the source to team 0.
 
-**Test.** `TestARestrictionSignedForTheWrongTeamEndsWithMembership`, marked as known. It makes the head through a hand-over, so a fix that records those must give it a stored head instead.
+**Test.** `TestARestrictionSignedForTheWrongTeamEndsWithMembership`. Its source now writes once more, and it also checks that the conversation is stranded.
+
+**Cost.** If the source has not written since the upgrade, she keeps the documents that she had, and the conversation is not yet counted as stranded.
+
+**What lost.** Narrowing every such head as it is read: that shuts out true heirs, whose heads are the same.

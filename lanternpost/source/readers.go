@@ -100,7 +100,7 @@ func describeReaders(l *words.Language, r *lanternpost.Readers) (said Readers) {
 		said.Warnings = append(said.Warnings, l.Say("An editor who no longer has this conversation chose who reads it now."))
 	}
 	if r.Undecided && r.Fixed {
-		said.Warnings = append(said.Warnings, l.Say("That was settled on another device, and is not what you chose here. Nothing is sent until you choose the same."))
+		said.Warnings = append(said.Warnings, l.Say("That was settled earlier, and is not what you chose here. Nothing is sent until you choose the same."))
 	}
 	said.Teams = []Choice{{0, l.Say("All the editors")}}
 	for _, team := range r.Teams {
@@ -181,7 +181,7 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 			item.Caution = l.Say("Not sealed: the newsroom's servers could have read or written this")
 		}
 		if !e.Seal.Good() {
-			item = verdictItem(l, e)
+			item = verdictItem(l, e, status.Readers)
 		}
 		items = append(items, item)
 	}
@@ -192,10 +192,14 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 }
 
 // verdictItem stands in for an entry that is not to be trusted.
-func verdictItem(l *words.Language, e lanternpost.Entry) (item Item) {
+func verdictItem(l *words.Language, e lanternpost.Entry, r *lanternpost.Readers) (item Item) {
 	switch e.Seal {
 	case sealing.Former:
 		item = notice(e, e.Seal, l.Say("Here is a reply from someone who no longer has this conversation, or whose key was replaced. If it is new to you, do not act on it."))
+		if r != nil && r.Expired {
+			item = notice(e, e.Seal, l.Say("Here is a reply that cannot be checked until the newsroom renews its list of editors."))
+			item.Key += "-expired"
+		}
 		item.Doubted = strings.ToValidUTF8(string(e.Doubted), "\uFFFD")
 	case sealing.NoKey:
 		item = notice(e, e.Seal, l.Say("Something here is sealed to a key that you do not have."))

@@ -53,3 +53,11 @@ func TestANameMeansOneTeamOrNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiredListMakesNoStrangerOfAnEditor(t *testing.T) {
+	status := lanternpost.Status{Readers: &lanternpost.Readers{Expired: true}}
+	item := new(Client).items([]lanternpost.Entry{{Seal: sealing.Former, Doubted: []byte("go on")}}, []Item{{}}, lanternpost.Masthead{}, status)[0]
+	if !strings.Contains(item.Text, "cannot be checked until") || item.Doubted != "go on" {
+		t.Errorf("it shows %+v", item)
+	}
+}

@@ -206,7 +206,7 @@ func TestAFolderThatOverrodeTheHistoryReturnsBeforeItSends(t *testing.T) {
 
 func TestADeviceFromBeforeSealingWaitsForTheRestrictionOrForQuiet(t *testing.T) {
 	for _, answer := range []func(*sealedTale){
-		func(k *sealedTale) { k.hear(format.Restriction{}) },
+		func(k *sealedTale) { must.Succeed(t, k.Receive(k.moment(), Place{}, format.Restriction{})) },
 		func(k *sealedTale) { k.Hear(Hearing{Run: "a", Quiet: true, Saved: k.Sealing.Query.End}) },
 	} {
 		k := begun(t)
