@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -87,6 +88,7 @@ func applicants(store filing.KeyStore) (editors []sealing.Person) {
 // former, and the new one takes its teams. With earlier, it also does what [Program.Share] does.
 func (p *Program) Enrol(ctx context.Context, name, code string, earlier bool) error {
 	var editor sealing.Person
+	var past []filing.Wrap
 	err := p.revise(ctx, p.latest, func(r *revision, store filing.KeyStore) (err error) {
 		editor, err = p.vouchedFor(name, code, append(r.present(), applicants(store)...))
 		if err != nil {
@@ -109,19 +111,31 @@ func (p *Program) Enrol(ctx context.Context, name, code string, earlier bool) er
 			r.add(editor, []uint16{0})
 		}
 		if earlier {
-			r.wraps, err = p.earlierWraps(editor, r.list)
+			past, err = p.earlierWraps(editor, r.list)
+			r.wraps = slices.Clip(past)
 		}
 		return err
 	})
 	if err != nil || !earlier {
 		return err
 	}
+	if err := p.confirmWraps(ctx, past); err != nil { // a list is published even if the desks refuse these
+		problem, _ := errors.AsType[screens.Problem](local(err))
+		return screens.Refusal(problem.Status, editor.Name+" is enrolled, but may not have the past. A colleague can share that. "+problem.Text)
+	}
 	return p.shareConversations(ctx, editor)
 }
 
 // Remove makes an editor's key former, and gives their teams new keys. Their account is the desks' affair.
-func (p *Program) Remove(ctx context.Context, name string) error {
-	return p.revise(ctx, p.latest, func(r *revision, _ filing.KeyStore) error { return p.strikeOff(r, name) })
+func (p *Program) Remove(ctx context.Context, name string) error { return p.remove(ctx, name, nil) }
+
+func (p *Program) remove(ctx context.Context, name string, seen *seenKey) error {
+	return p.revise(ctx, p.latest, func(r *revision, _ filing.KeyStore) error {
+		if err := seen.checkEditor(r, name); err != nil {
+			return err
+		}
+		return p.strikeOff(r, name)
+	})
 }
 
 // RemoveWithoutDesks is Remove for when they will not let this editor sign in. It returns the signed list, for an authority's operator to publish.
@@ -149,6 +163,10 @@ func (p *Program) strikeOff(r *revision, name string) error {
 
 // SetTeam makes a team that sources can choose, or sets its members. With none it ends the team.
 func (p *Program) SetTeam(ctx context.Context, team string, names []string) error {
+	return p.setTeam(ctx, team, names, nil)
+}
+
+func (p *Program) setTeam(ctx context.Context, team string, names []string, seen *seenKey) error {
 	team = norm.NFC.String(screens.PlainLabel(team))
 	if team == "" || len(team) > sealing.MaxTeamName || strings.ContainsFunc(team, unicode.IsControl) {
 		return screens.BadInput(fmt.Sprintf("Give the team a name of up to %d bytes. Sources will see it.", sealing.MaxTeamName))
@@ -161,6 +179,9 @@ func (p *Program) SetTeam(ctx context.Context, team string, names []string) erro
 				return screens.BadInput(fmt.Sprintf("No editor called %q is enrolled.", name))
 			}
 			members = append(members, editor)
+		}
+		if err := seen.checkTeam(r, team, members); err != nil {
+			return err
 		}
 		before := len(r.list.Teams)
 		r.setTeam(team, members)

@@ -43,6 +43,8 @@ type Keys struct {
 	// Waiting names the accounts whose programs have left a key that is not enrolled. It is a desk's word.
 	Waiting []string `json:"waiting"`
 	Notices []string `json:"notices"`
+
+	seen map[uint16]seenKey // by team
 }
 
 // A KeyedEditor is one enrolment.
@@ -59,8 +61,6 @@ type KeyedTeam struct {
 	Number  uint16   `json:"number"`
 	Name    string   `json:"name"`
 	Members []string `json:"members"`
-	// Seen is for the page's form.
-	Seen string `json:"-"`
 }
 
 // Keys first takes what is new at the desks. If they fail, that is among its notices.
@@ -99,7 +99,8 @@ func (keys *Keys) describe(r *revision) {
 		keys.Editors = append(keys.Editors, KeyedEditor{editor.Name, editor.Account, editor.Identity.Fingerprint(), teams, len(teams) == 0})
 	}
 	for _, team := range r.list.Teams {
-		keyed := KeyedTeam{team.Number, team.Name, []string{}, string(keyOfTeam(team))}
+		keyed := KeyedTeam{team.Number, team.Name, []string{}}
+		keys.seen = with(keys.seen, team.Number, keyOfTeam(team))
 		for _, member := range r.members(team.Number) {
 			keyed.Members = append(keyed.Members, member.Name)
 		}
@@ -173,7 +174,8 @@ func (p *Program) showKeys(r *http.Request, cause error) (string, template.HTML,
 	err = keysPage.Execute(&page, struct {
 		Keys
 		Done bool
-	}{keys, r.Form.Has("done")})
+		Seen map[uint16]seenKey
+	}{keys, r.Form.Has("done"), keys.seen})
 	return "Keys", template.HTML(page.String()), cmp.Or(cause, err)
 }
 
