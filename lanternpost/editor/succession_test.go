@@ -39,7 +39,7 @@ func TestANewEnrolmentKeyExtendsAListThatItsFolderNeverSaw(t *testing.T) {
 	omar.takeEnrolment()
 	omar.call(204, "POST", "/api/keys/restart", object{"codes": object{"lena": lena.keys().Code}})
 	omar.call(204, "POST", "/api/keys/team", object{"name": "Sport", "members": []string{"omar"}})
-	if teams := fmt.Sprint(omar.keys().Teams[1:]); teams != "[{1 Lena [lena]} {2 Sport [omar]}]" {
+	if teams := fmt.Sprint(omar.keys().Teams[1:]); teams != fmt.Sprintf("[{1 Lena [lena]} {%d Sport [omar]}]", 2+unseenTeams) {
 		t.Fatalf("the teams are %s", teams)
 	}
 	omar.reads(open, "for all")
