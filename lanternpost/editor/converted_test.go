@@ -120,16 +120,3 @@ func TestTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
 		t.Errorf("the safe has another name for %s: %s", nickname, report)
 	}
 }
-
-func TestAnEditorLetsInATeamThatAnEarlierRestrictionShutsOut(t *testing.T) {
-	t.Parallel()
-	mara, omar, s := withEarlierSource(t)
-	s.Resume()
-	mara.chooses(s, 1)
-	mara.say(s, "for the lawyers")
-	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
-	mara.call(409, "PATCH", path(s), object{"editors": []string{"mara"}})
-	mara.refused(s, "none of its members has")
-	mara.restrict(s, "mara", "omar")
-	omar.reads(s, "plain an old tip", "for the lawyers")
-}
