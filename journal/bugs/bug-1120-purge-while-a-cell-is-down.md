@@ -8,6 +8,6 @@
 
 **The fix.** The backlog asks for no log that could only wait for a silent cell: neither a deleted one, nor one of that cell's. See [gaps.md](../gaps.md).
 
-**The test.** `TestTipsArriveAfterManyDeletionsWhileACellIsDown`.
+**The test.** `TestTipsArriveAfterManyDeletionsWhileACellIsDown`, with the tag `slowbugs`.
 
 **The cost.** None.

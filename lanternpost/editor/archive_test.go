@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package editor
 
 import (

@@ -1,16 +1,9 @@
-//go:build slowbugs
-
 package editor
 
 import (
 	"bytes"
-	"slices"
-	"sync"
 	"testing"
 
-	"example.org/wick/internal/rigs/must"
-	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -53,29 +46,4 @@ func TestADeletionReachesProgramsWhileAnotherCellIsDown(t *testing.T) {
 	mara.call(204, "DELETE", path(s)+"?version="+mara.version(s), nil)
 	mara.awaits("it has left the list", func() bool { return !mara.shows("", "harbour") })
 	mara.awaits("it has left the index", mara.hasDropped(s))
-}
-
-func TestTipsArriveAfterManyDeletionsWhileACellIsDown(t *testing.T) {
-	t.Parallel()
-	mara := inCells(t, 2).enrolling()
-	flood := make([]lanternpost.ID, 3*filing.MaxLogs)
-	var sources sync.WaitGroup
-	for some := range slices.Chunk(flood, 48) {
-		sources.Go(func() {
-			for i := range some {
-				s := mara.BeginIn(0)
-				some[i] = s.ID
-				s.Close()
-			}
-		})
-	}
-	sources.Wait()
-	mara.awaits("the flood is listed", func() bool { return len(slices.Collect(mara.program.allRows())) == len(flood) })
-	mara.Stop(1)
-	for _, id := range flood {
-		sources.Go(func() { must.Succeed(t, mara.Rooms[0].Delete(t.Context(), id)) })
-	}
-	sources.Wait()
-	mara.tipInFirstCell("harbour")
-	mara.awaits("the new tip is listed", func() bool { return mara.shows("", "harbour") })
 }

@@ -1,8 +1,7 @@
-//go:build slowbugs
-
 package editor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strings"
@@ -109,4 +108,22 @@ func TestAProgramThatWasPausedKnowsThatItIsBehind(t *testing.T) {
 		t.Error("an old search calls itself complete")
 	}
 	mara.lists("q=harbour", "harbour")
+}
+
+func TestAReplacedKeysProgramDropsWhatIsDeleted(t *testing.T) {
+	t.Parallel()
+	w := inCells(t, 1)
+	mara := w.enrolling()
+	first := mara.hire("omar", true)
+	s := w.tip(0, "harbour")
+	first.lists("", "harbour")
+	mara.hire("omar", true)
+	w.awaits("the first key is former", func() bool { return first.program.keyring.Load().checkReader(first.program.me.Identity()) == errFormer })
+	first.join()
+	mara.call(204, "DELETE", path(s)+"?version="+mara.version(s), nil)
+	w.awaits("it has left the list", func() bool {
+		_, answer, err := first.try("GET", "/api/conversations", nil)
+		return err == nil && !bytes.Contains(answer, []byte("harbour"))
+	})
+	w.awaits("it has left the index", first.hasDropped(s))
 }

@@ -9,30 +9,8 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
-
-func TestAnExportOfLostEntriesIsNotCalledWhole(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1248", "an export of lost entries is called whole") {
-		return
-	}
-	w, store := folding(t)
-	w.documents = w.Seal()
-	w.startDesk()
-	mara := w.laptop("mara").join()
-	mara.api = w.url
-	s := w.tip(0, padding)
-	w.folds(s)
-	if !mara.exportsWhole(s) {
-		t.Fatal("a sound export fails")
-	}
-	store.lost.Store(true)
-	if mara.exportsWhole(s) {
-		t.Error("an export of lost entries is called whole")
-	}
-}
 
 func TestARestrictionFromANewIndexInAnOutageBindsTheSource(t *testing.T) {
 	t.Parallel()

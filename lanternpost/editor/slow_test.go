@@ -7,10 +7,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -67,4 +70,29 @@ func TestEverySearchIsRightOrSaysThatItLacksSomething(t *testing.T) {
 	}
 	store.lost.Store(false)
 	w.awaits("no search has gaps once the faults have ended", allWhole)
+}
+
+func TestTipsArriveAfterManyDeletionsWhileACellIsDown(t *testing.T) {
+	t.Parallel()
+	mara := inCells(t, 2).enrolling()
+	flood := make([]lanternpost.ID, 3*filing.MaxLogs)
+	var sources sync.WaitGroup
+	for some := range slices.Chunk(flood, 48) {
+		sources.Go(func() {
+			for i := range some {
+				s := mara.BeginIn(0)
+				some[i] = s.ID
+				s.Close()
+			}
+		})
+	}
+	sources.Wait()
+	mara.awaits("the flood is listed", func() bool { return len(slices.Collect(mara.program.allRows())) == len(flood) })
+	mara.Stop(1)
+	for _, id := range flood {
+		sources.Go(func() { must.Succeed(t, mara.Rooms[0].Delete(t.Context(), id)) })
+	}
+	sources.Wait()
+	mara.tipInFirstCell("harbour")
+	mara.awaits("the new tip is listed", func() bool { return mara.shows("", "harbour") })
 }
