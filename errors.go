@@ -24,7 +24,7 @@ var (
 	// may never arrive. Its records can still be read and changed.
 	ErrFailed = driver.ErrFailed
 	// ErrUnconfirmed comes with [ErrFailed] if a source was ending a session that the service no longer has. The service
-	// may have agreed and then forgotten it, or may have aborted or lost it. The source cannot tell which.
+	// has aborted or lost it, or else agreed so long ago that it has forgotten that too. The source cannot tell which.
 	ErrUnconfirmed = driver.ErrUnconfirmed
 	// ErrEnded means that the session was ended in good order, with all delivered, and carries nothing more.
 	ErrEnded = driver.ErrEnded

@@ -251,3 +251,40 @@ func TestARunningSessionThatIsNotLoadedKeepsItsRecords(t *testing.T) {
 		t.Errorf("the refusal is %v", err)
 	}
 }
+
+func TestALargeWatchThatIsBehindAPackingGivesNoValueAfterALaterOne(t *testing.T) {
+	d := startDiary(t, 1)
+	ctx := t.Context()
+	node := d.Nodes[0]
+	whole := make(chan struct{})
+	behind := make(chan struct{})
+	values := make(chan string, 32)
+	go node.WatchLarge(ctx, "log", func(r intake.Record) {
+		<-behind
+		values <- string(r.Value)
+	}, func() { close(whole) })
+	<-whole
+	var packed atomic.Value // the last value to lose its key
+	var kept string
+	go node.Watch(ctx, "log", func(r intake.Record) {
+		if r.Value == nil {
+			packed.Store(kept)
+		}
+		kept = string(r.Value)
+	})
+	box := must.Get(newDiary.Ask(ctx, node, d.dial(7).ID(), struct{}{}))(t)
+	must.Get(leaveDiary.Ask(ctx, node, box, struct{}{}))(t)
+	for _, line := range []string{"a;", "b;"} {
+		log := must.Get(postDiary.Ask(ctx, node, box, line))(t)
+		testnet.Eventually(t, "the packing", func() bool { return packed.Load() == log })
+	}
+	close(behind)
+	must.Succeed(t, node.CatchUp(ctx, "log"))
+	var told []string
+	for len(values) > 0 {
+		told = append(told, <-values)
+	}
+	if !slices.IsSorted(told) || !slices.Contains(told, ";a;b;") {
+		t.Errorf("it told %q", told)
+	}
+}

@@ -27,3 +27,20 @@ func TestGoldenTally(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageOfLastRepliesKeepsTheNewestForAMonth(t *testing.T) {
+	const today = 100
+	var page []byte
+	for day := today; day > 0; day-- {
+		page = append(page, byte(day))
+		page = append(page, "a check of keys.\x07\x7f"...) // and a life, and a length
+		page = append(page, make([]byte, 0x7f)...)
+	}
+	kept := parseLastReplies(page)
+	size := len(page) / today
+	for day, want := range map[uint64]int{today: lastReplyPage / size, today + lastReplyDays: 1, today + lastReplyDays + 1: 0} {
+		if got := marshalLastReplies(kept, day); string(got) != string(page[:want*size]) {
+			t.Errorf("on day %d it keeps %d, and not the first %d", day, len(got)/size, want)
+		}
+	}
+}

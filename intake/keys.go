@@ -10,15 +10,16 @@ import (
 	"example.org/wick/internal/service/store"
 )
 
-// The store's key space. The first five, and the vaults, are written only by a session's owner. The store keeps j/ for itself.
+// The store's key space. The first six, and the vaults, are written only by a session's owner. The store keeps j/ for itself.
 const (
-	stateSpace  = "s/"    // s/<shard>/<session>/<the state machine's key>
-	tombSpace   = "t/"    // t/<session>: how it ended, for as long as it has records
-	recordSpace = "r/"    // r/<table>/<session><the rest of the record's key>
-	holderSpace = "h/"    // h/<box>: the session that is attached to it
-	boxSpace    = "b/"    // b/<session>: the box that it is attached to
-	sharedSpace = "e/"    // e/<the entry's key>
-	seatsKey    = "seats" // the operator's order, and seats/<shard>: see ledger.go
+	stateSpace     = "s/"    // s/<shard>/<session>/<the state machine's key>
+	tombSpace      = "t/"    // t/<session>: how it ended, for as long as it has records
+	recordSpace    = "r/"    // r/<table>/<session><the rest of the record's key>
+	holderSpace    = "h/"    // h/<box>: the session that is attached to it
+	boxSpace       = "b/"    // b/<session>: the box that it is attached to
+	lastReplySpace = "l/"    // l/<shard>/<page>: see lastreply.go
+	sharedSpace    = "e/"    // e/<the entry's key>
+	seatsKey       = "seats" // the operator's order, and seats/<shard>: see ledger.go
 )
 
 // idDigits is the length of a session's ID in a key.

@@ -60,7 +60,7 @@ func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {
 }
 
 // WatchLarge is Watch for a table with too many records to keep their keys in memory, as Watch does. It calls
-// whole once fn has had them all. Around a packing, an earlier value may come again before the latest.
+// whole once fn has had them all. Around a packing, a value may come twice.
 // If it falls far behind it returns nil: forget all that it told, and call it again.
 func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), whole func()) error {
 	ctx, err := n.AsOfNow(ctx)
@@ -71,23 +71,23 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 	w := &markedWatch{Spool: n.store, table: table, asked: make(chan struct{}, 1)}
 	n.watches.Store(w, nil)
 	defer n.watches.Delete(w)
-	ahead := map[string]int64{} // the revisions of values that were told before their turn
+	ahead := lookahead{revisions: map[string]int64{}}
 	each := func(e store.Entry) error {
+		ahead.reach(e.Revision)
 		if e.Key == "" {
 			w.mark.Store(e.Revision)
 			return nil
 		}
-		if e.Revision < ahead[e.Key] {
+		if _, told := ahead.revisions[e.Key]; told {
 			return nil
 		}
-		delete(ahead, e.Key)
 		r, err := parseRecord(e)
 		var revision int64
 		if e.Value == nil {
 			r, revision, err = n.afterDeletion(ctx, e)
 		}
-		if revision > 0 {
-			ahead[e.Key] = revision
+		if revision > e.Revision {
+			ahead.note(e.Key, revision)
 		}
 		if err == nil {
 			fn(r)
@@ -99,6 +99,25 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 		return nil
 	}
 	return err
+}
+
+// A lookahead has the keys whose values a watch has told as of a revision that it has yet to pass.
+type lookahead struct {
+	revisions map[string]int64
+	keys      []string // in the order of their revisions
+}
+
+func (l *lookahead) note(key string, revision int64) {
+	l.revisions[key] = revision
+	l.keys = append(l.keys, key)
+}
+
+// reach forgets the keys that were told as of an earlier revision.
+func (l *lookahead) reach(revision int64) {
+	for len(l.keys) > 0 && l.revisions[l.keys[0]] < revision {
+		delete(l.revisions, l.keys[0])
+		l.keys = l.keys[1:]
+	}
 }
 
 // A markedWatch is the history that one WatchLarge follows, with marks in it that say how far that has got.

@@ -186,24 +186,23 @@ func unpackAll(e store.Entry, prefix string, fn func(Record)) error {
 }
 
 // afterDeletion returns the value of a record whose key a watch has seen deleted, which may only mean that it was
-// packed. If the key is back, it also returns that value's revision. ctx is from [Node.AsOfNow].
+// packed, and the revision as of which that is so. ctx is from [Node.AsOfNow].
 func (n *Node) afterDeletion(ctx context.Context, deleted store.Entry) (r Record, revision int64, err error) {
+	page := pager(func(prefix, after string, limit int) (entries []store.Entry, err error) {
+		entries, revision, err = n.readAt(ctx, revision, prefix, after, limit)
+		return entries, err
+	})
 	r, err = parseRecord(deleted)
-	for looked := false; err == nil; {
-		var e store.Entry
-		e, err = n.store.Get(ctx, deleted.Key)
-		switch {
-		case err != nil || e.Value == nil && looked:
-			return r, 0, err
-		case e.Value == nil: // and what this finds may have been put since, so the key is asked again
-			r.Value, err = n.Record(ctx, r.Session, r.Key)
-			looked = true
-		case e.Revision > deleted.Revision:
-			r.Value = e.Value
-			return r, e.Revision, nil
-		default:
-			time.Sleep(time.Millisecond) // a watch hears of a write just before it can be read
-		}
+	if err != nil {
+		return r, 0, err
 	}
-	return r, 0, err
+	for {
+		revision = 0
+		r.Value, err = valueOf(page.keptOrPacked(r.Session, r.Key, ""), r.Key)
+		early := err == nil && revision < deleted.Revision // a watch hears of a write just before it can be read
+		if !early && !errors.Is(err, store.ErrCompacted) {
+			return r, revision, err
+		}
+		time.Sleep(time.Millisecond)
+	}
 }

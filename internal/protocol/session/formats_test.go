@@ -150,7 +150,7 @@ func TestGoldenSession(t *testing.T) {
 			t.Errorf("the hello is %+v", hello)
 		}
 		_, _, sealed, _ := unwrap(g.Verdict)
-		if cause, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
+		if cause, _, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
 			t.Errorf("the verdict is %v, %v", cause, err)
 		}
 		if _, apart := g.Source["c"]; apart && reflect.DeepEqual(source.Streams.Cuts(), stream.Cuts("")) {

@@ -73,7 +73,7 @@ type report struct {
 
 	acked  uint64 // of what this end wrote
 	closed bool
-	final  uint64 // what this end has written, if it is closed or the stream is bulk
+	final  uint64 // what this end has written, if it is closed, the stream is bulk, or it is the intake
 
 	received  uint64
 	sum       uint32 // of the bytes received

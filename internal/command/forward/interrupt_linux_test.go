@@ -11,7 +11,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -20,9 +19,6 @@ import (
 // A connection must come between the last that is taken and the listener's closing, so it tries many interrupts.
 func TestAConnectionDuringAnInterruptIsRefusedOrCounted(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "159", "arrived, and the end succeeded") {
-		return
-	}
 	const interrupts = 500
 	const orders = 20
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})

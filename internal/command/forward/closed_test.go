@@ -7,7 +7,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -16,9 +15,6 @@ import (
 // The first part may be acknowledged before anything shows that the server has gone, as with TCP.
 func TestWhatIsSaidToAServerThatHasClosedIsRefused(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "151", "were acknowledged, and the server got") {
-		return
-	}
 	const parts = 4
 	const size = 1000
 	ctx := testservice.Context(t)

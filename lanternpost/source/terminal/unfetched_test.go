@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -29,9 +28,6 @@ func (s *stopper) Write(p []byte) (int, error) {
 
 func TestAPipeDoesNotSucceedWithRepliesUnprinted(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "K23", "it succeeds, having printed") {
-		return
-	}
 	const replies = 160
 	s := &stopper{script: newScript(t)}
 	for n := range replies {

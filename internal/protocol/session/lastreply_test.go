@@ -1,0 +1,40 @@
+package session
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/sim"
+)
+
+func TestALastReplyTellsOfAGoodEndAndHidesNoLoss(t *testing.T) {
+	for restored, want := range map[bool]Cause{false: Closed, true: Unknown} {
+		w := newWorld(t, 1, gentle().losing(0)).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		backup := maps.Clone(w.ends[stream.Intake].disk)
+		w.require(w.until(eventually, w.say(stream.Source, id, 100)), "it never arrived")
+		w.run(time.Minute)
+		intake := w.intake
+		if restored {
+			intake = must.Get((&party{disk: backup}).restoreIntake(w.Now, &w.config, w.source.ID()))(t)
+		}
+		w.require(intake.LastReply() == nil, "a running session has a last reply")
+		intake.Close()
+		intake.Flush(w.Now, w.View) // and its replies are lost
+
+		later := w.Now.Add(2 * limits.FarewellFor)
+		knock := must.Get(ParseHello(sim.ServiceKEM, w.source.hello(later)))(t)
+		last := intake.LastReply()
+		must.Succeed(t, w.source.Take(later, last.Answer(knock)[0].Message))
+		if got := w.source.Cause(); got != want || !w.source.Agreed() {
+			t.Errorf("it ended as %q, and not %q", got, want)
+		}
+		knock.life--
+		w.require(last.Answer(knock) == nil, "an earlier life is answered")
+	}
+}
