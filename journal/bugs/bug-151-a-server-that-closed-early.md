@@ -12,3 +12,17 @@ The first write after such a close even succeeds.
 **Cost.** Nothing tells a lost order from the last word of TLS that answers a server's close. So that too costs `wick-connect` its exit code of 0. No connection is cut for it.
 
 **Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.
+
+## What was left: `serve` went on acknowledging what it threw away
+
+**Found by** a reading of the fix above.
+
+**How it showed.** `WaitSaved` succeeded for up to 1 MiB that was said to a server which had closed.
+
+**Cause.** Both sides ignored that much, though only a socket must: closing one can drop its answer, and closing a stream cannot.
+
+**Fix.** Once the server's answer is on the stream, `serve` closes that at the first byte which it cannot pass on.
+
+**Test.** `TestWhatIsSaidToAServerThatHasClosedIsRefused`. `TestASideThatStopsListeningIsStillHeard` had required those acknowledgements. It now talks until it is refused, and still wants the whole answer.
+
+**Cost.** What arrives before that close is still acknowledged, as with TCP. `End` fails for it, as before.

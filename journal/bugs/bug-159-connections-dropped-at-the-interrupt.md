@@ -13,3 +13,19 @@
 **Not taken.** Accepting until a short deadline passes, which a starved process can miss with the queue full.
 
 **Found by** a tester of the clients, on the real programs.
+
+## What was left: a connection made during the interrupt was reset, uncounted
+
+**Found by** a reading of the cost above.
+
+**How it showed.** A client connected, sent and left between the last that was taken and the listener's closing.
+
+**Cause.** The kernel completes handshakes for as long as the listener is open.
+
+**Fix.** On Linux a socket filter first stops new handshakes. The queue is then taken until it has been empty for 100 ms.
+
+**Test.** `TestAShutDoorLetsNobodyInAndKeepsThoseWhoCameBefore`, and the slow `TestAConnectionDuringAnInterruptIsRefusedOrCounted`.
+
+**Cost.** 100 ms at the interrupt. A client that comes just then is refused a second later. Other systems still have the gap.
+
+**Not taken.** Keeping the listener open and counting each late connection as cut. The gap would only move to its closing.

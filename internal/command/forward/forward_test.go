@@ -89,9 +89,13 @@ func TestASideThatStopsListeningIsStillHeard(t *testing.T) {
 	must.Get(server.Write(answer))(t)
 	server.Close()
 
-	for range 4 {
-		must.Get(client.Write([]byte(".")))(t)
-		must.Succeed(t, client.WaitSaved(ctx))
+	var refusal error
+	for refusal == nil {
+		_, refusal = client.Write([]byte("."))
+		refusal = errors.Join(refusal, client.WaitSaved(ctx))
+	}
+	if !errors.Is(refusal, wick.ErrReset) || client.Session().Err() != nil {
+		t.Errorf("its words are refused with %v, in a session that gives %v", refusal, client.Session().Err())
 	}
 	if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, answer) {
 		t.Errorf("got %d bytes of %d, and %v", len(got), len(answer), err)
