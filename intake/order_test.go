@@ -137,7 +137,8 @@ func (g *game) play(end int, m move) {
 }
 
 func (g *game) check(end int, r moveResult) {
-	own, other := &g.ends[end], &g.ends[1-end]
+	own := &g.ends[end]
+	other := &g.ends[1-end]
 	if r.Record != own.record {
 		g.t.Fatalf("end %d has the record %q, and not %q", end, r.Record, own.record)
 	}
