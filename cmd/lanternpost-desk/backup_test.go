@@ -673,3 +673,18 @@ func TestMendingAnArchiveIsNotConfirmedWhileTheDesksAreSilent(t *testing.T) {
 		t.Errorf("it gives %v, and copies %d parts", err, held("new"))
 	}
 }
+
+func TestABackupDoesNotTakeTheLiveFolderForItsOwn(t *testing.T) {
+	layFolders(t, "backup/archive")
+	checkArchive := func() error {
+		_, err := must.Get(loadConfig("old.toml"))(t).checkArchive(t.Context())
+		return err
+	}
+	must.Succeed(t, checkArchive())
+	if backUp(t, left.empty, "") == nil {
+		t.Error("the backup has taken the live folder, and succeeds with nothing copied")
+	}
+	if err := checkArchive(); err != nil {
+		t.Errorf("the backup has taken the live folder from the desk: %v", err)
+	}
+}

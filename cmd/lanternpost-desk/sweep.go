@@ -6,13 +6,22 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/command/backupfile"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/desk"
 )
+
+// eraPatience is how long a cell has to say which cluster it is.
+const eraPatience = 15 * time.Second
 
 // A sweep makes a backup, to learn what every cell needs. That also copies all that the sweep then removes, so
 // `restore --archive-only` can bring back a part that a stalled desk had yet to name.
@@ -26,8 +35,7 @@ func (c sweepCmd) Run(ctx context.Context) error {
 	if store == nil {
 		return errors.New("the desk's file has no folder or bucket, so there is nothing to sweep")
 	}
-	// A rehearsal knows nothing of what the live desks have added.
-	if err := archive.CheckTenancy(ctx, store, cfg.node.Dir, wick.Cell(cfg.node.Cell)); err != nil {
+	if err := checkTenancies(ctx, cfg, store); err != nil {
 		return err
 	}
 	listed, err := archive.ListNames(ctx, store)
@@ -38,11 +46,9 @@ func (c sweepCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing is removed, since the backup is not whole: %w", err)
 	}
 	spool := filepath.Join(c.Folder, spoolBackup)
-	saved := backupfile.Cells(cfg.node, spool)
-	for _, cell := range cells.Load(cfg.node.Dir) {
-		if !cell.Emptied && !slices.Contains(saved, wick.Cell(cell.Number)) {
-			return fmt.Errorf("nothing is removed, since cell %d has not said what it needs: start it, or if it is lost for good, take it off the roster", cell.Number)
-		}
+	// Again, since a cell may have been restored meanwhile.
+	if err := errors.Join(checkAllSaved(cfg, spool, listed), checkTenancies(ctx, cfg, store)); err != nil {
+		return err
 	}
 	unnamed, err := archive.Unnamed(listed, cfg.node, spool, desk.KeptBy)
 	if err != nil {
@@ -52,5 +58,67 @@ func (c sweepCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Removed %d documents and histories that no cell knows of. Only %s has them now.\n", len(unnamed), c.Folder)
+	return nil
+}
+
+// checkTenancies fails unless every cell may remove from the archive. One that was restored, and has not taken over,
+// knows nothing of what its earlier desks have added.
+func checkTenancies(ctx context.Context, cfg config, store archive.Archive) error {
+	if err := archive.CheckTenancy(ctx, store, cfg.node.Dir, cfg.node.Cell); err != nil {
+		return err
+	}
+	for _, cell := range cells.Load(cfg.node.Dir) {
+		if cell.Emptied || wick.Cell(cell.Number) == cfg.node.Cell {
+			continue
+		}
+		era, err := askEra(ctx, cfg, cell)
+		if err == nil {
+			err = archive.CheckTenant(ctx, store, wick.Cell(cell.Number), era)
+		} else if cell.Lost() {
+			err = cells.ErrLost
+		}
+		if err != nil {
+			return fmt.Errorf("nothing is removed, because of cell %d: %w", cell.Number, err)
+		}
+	}
+	return nil
+}
+
+func askEra(ctx context.Context, cfg config, cell cells.Cell) (uint64, error) {
+	spool, err := spoolconfig.OfCell(cfg.node, cell)
+	if err != nil {
+		return 0, err
+	}
+	client, err := replica.NewClient(spool)
+	if err != nil {
+		return 0, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, eraPatience)
+	defer cancel()
+	return cells.MethodEra.Ask(ctx, peer.NewRemote(client).Any(cell.Addresses()), peer.None{})
+}
+
+// checkAllSaved fails unless a spool's backup has every cell that this desk or the archive knows of, and no other:
+// the tenancy of that would not have been checked.
+func checkAllSaved(cfg config, spool string, listed map[string]bool) error {
+	keys, err := keyfile.Load(cfg.node.Key)
+	if err != nil {
+		return err
+	}
+	list := cells.Load(cfg.node.Dir).With(cells.Cell{Number: uint8(cfg.node.Cell)})
+	inBackup := backupfile.Cells(cfg.node, spool)
+	for number, standing := range keys.Charter.Cells {
+		cell, known := list.Find(uint8(number))
+		saved := slices.Contains(inBackup, wick.Cell(number))
+		hasParts := standing != charter.Retired && archive.UsedBy(listed, wick.Cell(number))
+		switch {
+		case saved && !known:
+			return fmt.Errorf("nothing is removed, since this desk has not heard of cell %d: see `wick cluster status`", number)
+		case !saved && !cell.Emptied && (known || hasParts):
+			return fmt.Errorf("nothing is removed, since cell %d has not said what it needs: start it, or if it is gone for good, "+
+				"retire it with `wick key cells`, give this desk the new key file, and take the cell off the roster", number)
+		}
+	}
 	return nil
 }

@@ -18,7 +18,6 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/backupfile"
-	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
 )
@@ -29,8 +28,6 @@ const (
 	zipMagic         = "PK"
 	cellMagic        = "wick spool backup "
 )
-
-var errCellsUnknown = fmt.Errorf("%w if there are others, which no node can say until it has a view of the mix network: see `wick cluster status`", backupfile.ErrIncomplete)
 
 func cellEntry(cell cells.Cell) string { return fmt.Sprintf(cells.BackupName, cell.Number) }
 
@@ -44,23 +41,26 @@ func (c *clusterBackup) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.unconfirmed = s.confirmCells(ctx)
 	return s.backUp(ctx, c.File)
 }
 
 func (s *service) backUp(ctx context.Context, path string) error {
 	makeWay := func(path, next string) error { return backupfile.MakeWay(s.cfg, path, next) }
-	if len(s.cells) > 1 {
-		return writeBackup(path, makeWay, func(w io.Writer) error { return s.backUpAll(ctx, w) })
-	}
-	return s.withAdmin(s.cells[0], func(admin *replica.Admin) error {
-		return writeBackup(path, makeWay, func(w io.Writer) error {
-			err := admin.Backup(ctx, w)
-			if err == nil && !s.known {
-				return errCellsUnknown
-			}
-			return err
-		})
+	return writeBackup(path, makeWay, func(w io.Writer) error {
+		err := s.copyCells(ctx, w)
+		if err == nil && s.unconfirmed != nil {
+			return fmt.Errorf("%w if there are others, and %w", backupfile.ErrIncomplete, s.unconfirmed)
+		}
+		return err
 	})
+}
+
+func (s *service) copyCells(ctx context.Context, w io.Writer) error {
+	if len(s.cells) > 1 {
+		return s.backUpAll(ctx, w)
+	}
+	return s.withAdmin(s.cells[0], func(admin *replica.Admin) error { return admin.Backup(ctx, w) })
 }
 
 // writeBackup leaves at path either a whole backup or what was there before. makeWay is given
@@ -130,10 +130,7 @@ func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 	var missing error
 	archive := zip.NewWriter(w)
 	for _, cell := range s.cells.Lasting() {
-		if cell.Lost() {
-			fmt.Printf("Cell %d: left out, since the root has retired it and it is down.\n", cell.Number)
-		}
-		if cell.Admission == directory.Retired {
+		if cell.Emptied {
 			continue
 		}
 		entry, err := archive.CreateHeader(&zip.FileHeader{Name: cellEntry(cell), Method: zip.Store}) // it is encrypted, and would not shrink
@@ -141,6 +138,9 @@ func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 			return err
 		}
 		if err := s.withAdmin(cell, func(admin *replica.Admin) error { return admin.Backup(ctx, entry) }); err != nil {
+			if cell.Lost() {
+				err = cells.ErrLost
+			}
 			missing = errors.Join(missing, fmt.Errorf("cell %d: %w", cell.Number, err))
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -181,4 +182,36 @@ func TestALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup(t *testing.T) {
 	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
 	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
 	must.Succeed(t, (&clusterBackup{fileOf(t, o.Configs[0]), filepath.Join(t.TempDir(), "backup")}).Run(t.Context()))
+}
+
+// A sweep goes by such a backup, and removes the documents of any cell that it lacks.
+func TestABackupByANodeWithAnOldViewLacksNoNewCell(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{Authorities: 1}, intake.Config{})
+	connected, cut := context.WithCancel(t.Context())
+	defer cut()
+	s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		toMixNetwork := !strings.Contains(address, ":1500")
+		if toMixNetwork && connected.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if toMixNetwork && err == nil {
+			context.AfterFunc(connected, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	s.Start()
+	file := fileOf(t, s.Configs[0])
+	statusSays(t, file, true)
+	cut()
+	s.AddCell()
+	s.StartNodes([]int{1})
+	must.Get(dialCell(s, 1))(t)
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	err := (&clusterBackup{file, backup}).Run(testservice.Context(t))
+	if err == nil && !slices.Contains(backupfile.Cells(s.Configs[0], backup), 1) {
+		t.Error("the backup succeeds without cell 1")
+	}
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -28,7 +27,8 @@ const (
 type service struct {
 	cfg   intake.Config
 	cells cells.List // just the node's own, if it knows of no other
-	known bool       // a node, or what one left in this machine's folder, has said which cells there are. One with no view may not.
+	// unconfirmed says why there may be more, to a backup that still saves these.
+	unconfirmed error
 }
 
 func (f intakeFile) findService(ctx context.Context) (*service, error) {
@@ -43,7 +43,6 @@ func (f intakeFile) findService(ctx context.Context) (*service, error) {
 	if len(s.cells) == 0 {
 		s.cells = cells.Load(cfg.Dir)
 	}
-	s.known = len(s.cells) > 0
 	if _, listed := s.cells.Find(uint8(cfg.Cell)); !listed {
 		s.cells = append(s.cells, s.own())
 	}
@@ -100,15 +99,7 @@ func (s *service) isOwn(cell cells.Cell) bool { return wick.Cell(cell.Number) ==
 
 // spool returns the key and the addresses by which a cell is reached.
 func (s *service) spool(cell cells.Cell) (store.Config, error) {
-	cfg := s.cfg
-	if !s.isOwn(cell) {
-		addresses := cell.Addresses()
-		if len(addresses) == 0 {
-			return store.Config{}, errors.New("none of its nodes has been heard with a cluster address: start them, with cluster set")
-		}
-		cfg = intake.Config{Key: s.cfg.Key, Cell: wick.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]}
-	}
-	return spoolconfig.Of(cfg)
+	return spoolconfig.OfCell(s.cfg, cell)
 }
 
 func (s *service) withAdmin(cell cells.Cell, use func(*replica.Admin) error) error {

@@ -21,6 +21,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/store/replica"
 )
 
 func fileOf(t *testing.T, cfg intake.Config) intakeFile {
@@ -204,8 +205,13 @@ func TestABackupNeverDestroysTheOnlyCopyOfARetiredCell(t *testing.T) {
 			if !emptied {
 				wantError(t, backup.Run(ctx), "only copy")
 				must.Succeed(t, os.Rename(path, kept))
+				wantError(t, backup.Run(ctx), "off the roster")
+				if lost := must.Get(s.Nodes[0].ConfirmCells(ctx))(t); !slices.Equal(lost, []wick.Cell{1}) {
+					t.Errorf("the node calls the cells %v lost", lost)
+				}
+			} else {
+				must.Succeed(t, backup.Run(ctx))
 			}
-			must.Succeed(t, backup.Run(ctx))
 			if !bytes.Equal(must.Get(os.ReadFile(kept))(t), whole) {
 				t.Error("the backup that had the cell is gone")
 			}
@@ -308,5 +314,14 @@ func TestABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
 	s.Start()
 	if got := must.Get(s.Nodes[0].Record(ctx, id, "note/"))(t); string(got) != "kept" {
 		t.Errorf("the restored cell has %q", got)
+	}
+}
+
+func TestStatusFailsWhileTheServiceIsPaused(t *testing.T) {
+	t.Parallel()
+	node := replica.NodeStatus{Up: true}
+	node.Paused = "run `wick cluster finish-upgrade`"
+	if printCells(io.Discard, []cellStatus{{nodes: []replica.NodeStatus{node}}}) == nil {
+		t.Error("status succeeds while nobody is served")
 	}
 }

@@ -33,11 +33,13 @@ type keyCertify struct {
 	Days   int               `default:"90" help:"How long the certificates last."`
 }
 
-func (c *keyCertify) sign(revoke bool) error {
+func (c *keyCertify) sign(order intake.Order) error {
 	if c.Days < 1 || c.Days > maxDays {
 		return fmt.Errorf("set --days to a number from 1 to %d", maxDays)
 	}
-	order := intake.Order{Add: c.Add, Remove: c.Remove, Lifetime: time.Duration(c.Days) * 24 * time.Hour, Revoke: revoke}
+	order.Add = c.Add
+	order.Remove = c.Remove
+	order.Lifetime = time.Duration(c.Days) * 24 * time.Hour
 	if err := intake.Certify(c.Root, c.Out, order); err != nil {
 		return err
 	}
@@ -45,7 +47,7 @@ func (c *keyCertify) sign(revoke bool) error {
 }
 
 func (c *keyCertify) Run() error {
-	if err := c.sign(false); err != nil {
+	if err := c.sign(intake.Order{}); err != nil {
 		return err
 	}
 	fmt.Println("If that date is not what you expect, set this machine's clock and run this again.")
@@ -66,11 +68,20 @@ func (c *keyRevoke) Run(ctx context.Context) error {
 	if len(c.Remove) == 0 && !c.KeepAll {
 		return errors.New("name each node that was stolen with --remove, or the thief would be certified again; if none was, say --keep-all")
 	}
-	if err := c.checkLatest(ctx); err != nil {
+	published, err := c.checkLatest(ctx)
+	if err != nil {
 		return err
 	}
-	if err := c.sign(true); err != nil {
+	order := intake.Order{Revoke: true}
+	if published != nil {
+		order.Published = []byte(published.Signed)
+	}
+	if err := c.sign(order); err != nil {
 		return err
+	}
+	if published == nil {
+		fmt.Println("NOT CONFIRMED: the network could not be asked whether these files were the latest. Run `wick key show` on a node's present key file. " +
+			"If that has as many revocations as this one, a later card or more cells, copy it to " + c.Out + ", and revoke again.")
 	}
 	fmt.Printf("Stop every intake node, copy %s to each, and start them. The first to start publishes the revocation.\n", c.Out)
 	fmt.Println(`The rest is in docs/deploy.md, under "After a theft".`)
@@ -79,31 +90,36 @@ func (c *keyRevoke) Run(ctx context.Context) error {
 
 // checkLatest fails if the network knows of a revocation that neither file does. They would count to that one again,
 // and derive the secrets that have now been stolen. A revocation must not wait for the network, so the operator may give the count instead.
-func (c *keyRevoke) checkLatest(ctx context.Context) error {
+// It returns the published charter, or nil if the network cannot be asked.
+func (c *keyRevoke) checkLatest(ctx context.Context) (*charter.Charter, error) {
 	root, err := keyfile.Load(c.Root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	known := root.Charter.Revocations
 	if nodes, err := keyfile.Load(c.Out); err == nil { // signing reports one that is damaged
 		known = max(known, nodes.Charter.Revocations)
 	}
-	published, err := deploy.Revocations(ctx, filepath.Join(filepath.Dir(c.Out), netplan.NetworkFile), root)
+	latest, err := deploy.PublishedCharter(ctx, filepath.Join(filepath.Dir(c.Out), netplan.NetworkFile), root)
 	if ctx.Err() != nil {
-		return fmt.Errorf("nothing was revoked: %w", ctx.Err())
+		return nil, fmt.Errorf("nothing was revoked: %w", ctx.Err())
 	}
 	if err != nil && c.Above == nil {
-		return fmt.Errorf("nothing was revoked, since the network cannot be asked whether these files are the latest: %w. "+
+		return nil, fmt.Errorf("nothing was revoked, since the network cannot be asked whether these files are the latest: %w. "+
 			"Run `wick key show` on the key file of a node that was not stolen, and give its count of revocations with --above", err)
+	}
+	var published uint32
+	if latest != nil {
+		published = latest.Revocations
 	}
 	if c.Above != nil {
 		published = max(published, *c.Above)
 	}
 	if published > known {
-		return fmt.Errorf("%s and %s are old copies, from before revocation %d, and would revoke nothing. Use the latest of either, "+
+		return nil, fmt.Errorf("%s and %s are old copies, from before revocation %d, and would revoke nothing. Use the latest of either, "+
 			"or copy the key file of a node that was not stolen to %[2]s. If you have none of those, see docs/keys.md", c.Root, c.Out, published)
 	}
-	return nil
+	return latest, nil
 }
 
 type keyShow struct {

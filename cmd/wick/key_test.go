@@ -11,11 +11,13 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/deploy"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/keyfile"
 )
 
 // An offline is a service whose root is on none of its nodes.
@@ -235,4 +237,29 @@ func TestOldCopiesRevokeNothingWhereNoNetworkCanBeAsked(t *testing.T) {
 		t.Error("it has written the nodes' file")
 	}
 	wantError(t, revoke(spare, new(uint32(1))), "old copies")
+}
+
+func TestARevocationFromOldCopiesRollsNoCardBack(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{}, 0)
+	must.Succeed(t, intake.SignCard(o.root, []byte("the old card"), o.nodes))
+	spare := t.TempDir()
+	for name, original := range map[string]string{"root.key": o.root, "service.key": o.nodes, "network.toml": o.Configs[0].Network} {
+		must.Succeed(t, os.WriteFile(filepath.Join(spare, name), must.Get(os.ReadFile(original))(t), 0o600))
+	}
+	must.Succeed(t, intake.SignCard(o.root, []byte("the new card"), o.nodes))
+	o.Start()
+	o.Net.AwaitEveryGateway(t)
+	o.Net.Await(t, func(v *directory.View) bool { return string(v.Charter(o.Address).Card) == "the new card" })
+
+	keys := must.Get(keyfile.Load(o.nodes))(t)
+	testnet.Eventually(t, "the gateways to have the card", func() bool {
+		_, err := deploy.PublishedCharter(t.Context(), o.Configs[0].Network, keys)
+		return err == nil
+	})
+	revoke := keyRevoke{keyCertify{Root: spare + "/root.key", Out: spare + "/service.key", Days: 90}, true, nil}
+	must.Succeed(t, revoke.Run(testservice.Context(t)))
+	if card := must.Get(keyfile.Load(revoke.Out))(t).Charter.Card; string(card) != "the new card" {
+		t.Errorf("the revocation publishes %q", card)
+	}
 }

@@ -20,8 +20,8 @@ func (c *clusterFinishUpgrade) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !s.known {
-		return errors.New("no node has said which cells there are: see `wick cluster status`")
+	if err := s.confirmCells(ctx); err != nil {
+		return err
 	}
 	states := s.inspectAll(ctx)
 	u := upgradeOf(states)

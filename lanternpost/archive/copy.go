@@ -56,6 +56,11 @@ func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (co
 
 // BackUp is [Copy], to an archive that no desk is to use.
 func BackUp(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
+	if to != nil && from != nil {
+		if err := checkApart(ctx, to, from); err != nil {
+			return 0, err
+		}
+	}
 	c := new(copying)
 	m, err := c.run(ctx, to, from, needed)
 	if err == nil && from != nil {

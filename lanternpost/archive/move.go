@@ -152,7 +152,7 @@ func checkApart(ctx context.Context, to, from Archive) error {
 	}
 	same, err := readMark(ctx, from, name, new(mark))
 	if same {
-		err = errors.New("both files lead to the same folder or bucket: do not empty it")
+		err = errors.New("the copy would go to the same folder or bucket that it comes from: choose another place, and do not empty this one")
 	}
 	return errors.Join(err, timed{to}.Delete(ctx, name))
 }

@@ -45,12 +45,22 @@ func CheckTenancy(ctx context.Context, a Archive, dir string, cell wick.Cell) er
 	if err != nil || u.Era == 0 {
 		return err
 	}
+	return CheckTenant(ctx, a, u.Cell, u.Era)
+}
+
+// CheckTenant fails if a cell's tenancy of an archive is another cluster's than that of this era.
+func CheckTenant(ctx context.Context, a Archive, cell wick.Cell, era uint64) error {
 	var t tenancy
-	_, err = readMark(ctx, a, tenancyName(u.Cell), &t)
-	if u.yieldsTo(t) {
+	_, err := readMark(ctx, a, tenancyName(cell), &t)
+	if (user{Era: era}).yieldsTo(t) {
 		return errOtherCluster
 	}
 	return err
+}
+
+// UsedBy reports whether an archive with these names shows that a cell has used it, or the one that it was copied from.
+func UsedBy(listed map[string]bool, cell wick.Cell) bool {
+	return listed[tenancyName(cell)] || listed[signatureName(cell)]
 }
 
 // TakeOver gives an archive's tenancy to the cluster of the node whose spool is in dir. The cluster that had it
@@ -75,13 +85,15 @@ func TakeOverAtStart(dir string) error {
 	return durable.WriteFile(filepath.Join(dir, takingFile), nil, 0o600)
 }
 
-// CheckUnused fails if any desk has used an archive, which may be nil.
+// CheckUnused fails unless an archive, which may be nil, is empty. One with no mark may be the target of a move.
 func CheckUnused(ctx context.Context, a Archive) error {
-	used, err := readMark(ctx, a, markName, new(mark))
-	if used {
-		return errors.New("the folder or bucket has been used, and may be the live one: rehearse on an empty one")
+	if a == nil {
+		return nil
 	}
-	return err
+	for _, err := range (timed{a}).Parts(ctx) {
+		return cmp.Or(err, errors.New("the folder or bucket has been used, and may be the live one: rehearse on an empty one"))
+	}
+	return nil
 }
 
 // Reserve keeps cells that are about to be restored from the tenancy of an archive that is in use and has none,

@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -95,27 +96,50 @@ func CheckPeersEmpty(ctx context.Context, cfg intake.Config, path string) error 
 // lineages returns where each of a backup's cells comes from. If it fails, it still names the cells that it can.
 func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error) {
 	found := map[uint8]replica.Lineage{}
+	return found, eachCell(cfg, path, func(cell wick.Cell, spool store.Config, backup io.Reader) (err error) {
+		found[uint8(cell)], err = replica.ReadLineage(spool, backup)
+		return err
+	})
+}
+
+// eachCell calls use with each cell's part of a backup, even after one has failed.
+func eachCell(cfg intake.Config, path string, use func(wick.Cell, store.Config, io.Reader) error) error {
 	read := func(backup io.ReadCloser, err error) error {
 		if err != nil {
 			return err
 		}
 		defer backup.Close()
 		spool, err := spoolconfig.Of(cfg)
-		if err == nil {
-			found[uint8(cfg.Cell)], err = replica.ReadLineage(spool, backup)
+		if err != nil {
+			return err
 		}
-		return err
+		return use(cfg.Cell, spool, backup)
 	}
 	several, err := zip.OpenReader(path)
 	if err != nil {
-		return found, read(os.Open(path))
+		return read(os.Open(path))
 	}
 	defer several.Close()
 	for number, file := range cells.PartsOf(&several.Reader) {
 		cfg.Cell = wick.Cell(number)
 		err = errors.Join(err, read(file.Open()))
 	}
-	return found, err
+	return err
+}
+
+// Supersedes reports that the backup at later is known to follow from every cell of the one at earlier.
+func Supersedes(cfg intake.Config, later, earlier string) bool {
+	before, err := lineages(cfg, earlier)
+	if err != nil || len(before) == 0 {
+		return false
+	}
+	after, err := lineages(cfg, later)
+	for number, lineage := range before {
+		if !after[number].Continues(lineage) {
+			return false
+		}
+	}
+	return err == nil
 }
 
 // Cells returns the cells that a backup has. cfg is that of the node that is to restore it.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"sync"
 
-	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/service/cells"
@@ -56,14 +55,7 @@ func Refresh(ctx context.Context, cfg intake.Config, path, next string) error {
 }
 
 func backUpCell(ctx context.Context, cfg intake.Config, cell cells.Cell, path string) error {
-	if wick.Cell(cell.Number) != cfg.Cell {
-		addresses := cell.Addresses()
-		if len(addresses) == 0 {
-			return replica.ErrNobodyAnswers
-		}
-		cfg = intake.Config{Key: cfg.Key, Cell: wick.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]}
-	}
-	spool, err := spoolconfig.Of(cfg)
+	spool, err := spoolconfig.OfCell(cfg, cell)
 	if err != nil {
 		return err
 	}

@@ -147,6 +147,19 @@ func (c *Clock) HearsMajority(now time.Time) bool {
 	return c.Unheard(now) <= len(c.readings)-c.network.Majority()
 }
 
+// HeardMajoritySince reports whether most of the authorities have been heard after an instant, on links that still stand.
+func (c *Clock) HeardMajoritySince(then time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heard := 0
+	for _, r := range c.readings {
+		if r.at.After(then) {
+			heard++
+		}
+	}
+	return heard >= c.network.Majority()
+}
+
 // Unheard returns how many authorities have not been heard in the last few seconds.
 func (c *Clock) Unheard(now time.Time) int {
 	c.mu.Lock()

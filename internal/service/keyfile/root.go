@@ -135,6 +135,20 @@ func (k *Root) CatchUp(other *Keys) error {
 	return nil
 }
 
+// Adopt takes the card and the cells that another copy of the root has since signed. A charter with more
+// revocations outranks all others, so a revocation would otherwise bring back the earlier ones.
+func (k *Root) Adopt(signed string) error {
+	published, err := charter.Parse(signed)
+	if err != nil {
+		return err
+	}
+	if published.Address != k.Charter.Address || published.Revocations > k.Charter.Revocations {
+		return errors.New("the published charter is another service's, or follows a revocation that these files lack: use the latest copies")
+	}
+	k.Charter = k.signer().Sign(merge(k.Charter, published))
+	return nil
+}
+
 // merge returns all that two copies of the root have signed. One may have revoked, and the other signed a card or listed a cell.
 func merge(a, b *charter.Charter) charter.Charter {
 	merged := *a
