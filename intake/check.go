@@ -1,8 +1,11 @@
 package intake
 
 import (
+	"slices"
+
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -12,6 +15,9 @@ import (
 func CheckStart(cfg Config, addresses ...string) (string, error) {
 	if _, err := directory.LoadNetwork(cfg.Network); err != nil {
 		return "", err
+	}
+	if cfg.Cluster != "" {
+		addresses = append(slices.Clip(addresses), peer.ListenAddress(cfg.Cluster))
 	}
 	if err := cfg.common().CheckAddresses(addresses...); err != nil {
 		return "", err

@@ -196,6 +196,7 @@ func (n *Node) examine() (troubles []health.Trouble) {
 		}
 	}
 	add(health.Keys, n.refusal())
+	add(health.NoPath, n.Superseded())
 	if why, grave := n.port.Trouble(); grave {
 		add(health.NoRelays, why)
 	} else {

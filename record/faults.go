@@ -221,6 +221,11 @@ func (s *storm) blow(r *rand.Rand) {
 }
 
 func (s *storm) operator(op string, n *node, args ...string) bool {
+	_, err := s.command(op, n, args...)
+	return err == nil
+}
+
+func (s *storm) command(op string, n *node, args ...string) (string, error) {
 	e := Event{Kind: "fault", Op: op, Node: n.name, T0: now()}
 	out, err := n.operate(60, args...)
 	e.Arg = out
@@ -228,7 +233,7 @@ func (s *storm) operator(op string, n *node, args ...string) bool {
 		e.Err = err.Error()
 	}
 	note(e)
-	return err == nil
+	return out, err
 }
 
 // backUp tries under the faults, and then without them.

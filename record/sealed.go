@@ -65,7 +65,8 @@ func (s *storm) turnSealingOn(r *rand.Rand) {
 }
 
 func (s *storm) sealStored(n *node) bool {
-	return s.operator("seal stored", n, "lanternpost-desk", "seal-stored", "desk.toml", "--yes")
+	said, err := s.command("seal stored", n, "lanternpost-desk", "seal-stored", "desk.toml", "--yes")
+	return err == nil || strings.Contains(said, "some text is still in the clear") // which waits for sources, and says that all else is done
 }
 
 // crashPrograms kills one of the staff's now and then, until the storm is over.

@@ -172,7 +172,7 @@ func (c config) checkCertificate(context.Context) (string, error) {
 }
 
 func (c config) checkNew(ctx context.Context) error {
-	if c.Documents != "" && !exists(c.Documents) { // it is for the desk's user to make
+	if _, err := os.Stat(c.Documents); c.Documents != "" && errors.Is(err, os.ErrNotExist) { // it is for the desk's user to make
 		return nil
 	}
 	store, err := c.archive()

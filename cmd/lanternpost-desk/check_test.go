@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,11 +10,15 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testmail"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 func TestCheckSaysWhatToDo(t *testing.T) {
@@ -114,5 +119,20 @@ func TestCheckFailsOnAHostThatNoBrowserWouldName(t *testing.T) {
 		if err := (config{Host: "desk", OtherHosts: []string{host}}).checkHosts(); (err == nil) != good {
 			t.Errorf("%q gives %v", host, err)
 		}
+	}
+}
+
+func TestCheckFailsIfEditorsAreGivenTheClustersPort(t *testing.T) {
+	node := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
+	t.Chdir(t.TempDir())
+	must.Succeed(t, os.WriteFile("intake.toml", must.Get(toml.Marshal(node))(t), 0o600))
+	check := func(listen string) error {
+		must.Succeed(t, os.WriteFile("desk.toml", fmt.Appendf(nil, "intake = 'intake.toml'\nlisten = %q", listen), 0o600))
+		return checkCmd{configArg: configArg{"desk.toml"}}.Run(t.Context())
+	}
+	host, _, _ := net.SplitHostPort(node.Cluster)
+	must.Succeed(t, check(host+":16000"))
+	if check(node.Cluster) == nil {
+		t.Error("check passes a file with one port used twice")
 	}
 }

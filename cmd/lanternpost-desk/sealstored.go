@@ -51,6 +51,9 @@ func printStored(out io.Writer, stored newsroom.Stored) error {
 	if stored.LostBundles > 0 {
 		return fmt.Errorf("the folder or bucket lacks %d parts of the audit log, which may have the words of searches: bring them back with `restore --archive-only`, and run this again", stored.LostBundles)
 	}
+	if stored.Waiting > 0 {
+		return errors.New("some text is still in the clear, and a new backup would have it: keep the earlier backups until this has succeeded")
+	}
 	fmt.Fprintln(out, "Make a backup in a new folder. Once that has succeeded, destroy every earlier one: nothing can seal those.")
 	return nil
 }

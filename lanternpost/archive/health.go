@@ -115,6 +115,9 @@ func (c *Client) keepReading(ctx context.Context) {
 		when.Sleep(ctx, readEvery)
 		brief, cancel := context.WithTimeout(ctx, fetchTimeout)
 		_, err := c.store.Get(brief, markName, 0)
+		if err == nil {
+			c.heedTakeOver(brief)
+		}
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -124,6 +127,16 @@ func (c *Client) keepReading(ctx context.Context) {
 			c.log.Error("the archive cannot be read in time", "err", err)
 		}
 		c.health.readFailed.Store(!answered)
+	}
+}
+
+// heedTakeOver tells the node if the operator has said, by a take-over elsewhere, that its cluster is gone. The probe reports all else.
+func (c *Client) heedTakeOver(ctx context.Context) {
+	s, err := c.checkMark(ctx)
+	if err == nil {
+		c.node.Supersede("")
+	} else if err == errOtherCluster && s.tenancy.Era != someEra {
+		c.node.Supersede(err.Error())
 	}
 }
 
@@ -158,6 +171,9 @@ func tryArchive(ctx context.Context, a Archive) error {
 
 func (c *Client) probe(ctx context.Context) error {
 	err := c.Claim(ctx)
+	if err == errOtherCluster {
+		c.heedTakeOver(ctx)
+	}
 	if err == nil && c.store != nil {
 		err = c.use(ctx, tryArchive)
 	}

@@ -32,10 +32,15 @@ func CheckNew(ctx context.Context, a Archive, address wick.Address, cell wick.Ce
 	return err
 }
 
+// CheckSigned fails if an archive is known to have nothing of a cell's.
+func CheckSigned(ctx context.Context, a Archive, cell wick.Cell) error {
+	return user{Cell: cell}.checkSigned(ctx, a)
+}
+
 // CheckTenancy fails if another cluster has an archive than that of the node whose spool is in dir, or may have.
 func CheckTenancy(ctx context.Context, a Archive, dir string, cell wick.Cell) error {
 	u, found, err := loadUser(dir)
-	if err == nil && !found { // it may have just been restored
+	if err == nil && (!found || u.Era != 0 && lacksSpool(dir)) { // it may have just been restored
 		used, err := readMark(ctx, a, tenancyName(cell), new(tenancy))
 		if used {
 			return ErrNotStarted
@@ -67,7 +72,7 @@ func UsedBy(listed map[string]bool, cell wick.Cell) bool {
 // refuses the archive from then on.
 func TakeOver(ctx context.Context, a Archive, dir string) error {
 	u, _, err := loadUser(dir)
-	if err != nil || u.Era == 0 {
+	if err != nil || u.Era == 0 || lacksSpool(dir) {
 		return cmp.Or(err, ErrNotStarted)
 	}
 	u.Noted = false
@@ -116,4 +121,17 @@ func Reserve(ctx context.Context, a Archive, cells []wick.Cell) error {
 // ForgetCluster has a folder that is about to get a restored spool name no earlier cluster.
 func ForgetCluster(dir string) error {
 	return errors.Join(unlessMissing(os.Remove(filepath.Join(dir, markedFile))), unlessMissing(os.Remove(filepath.Join(dir, takingFile))))
+}
+
+// ForgetLostCluster is [ForgetCluster] for a node that is about to start, if its data has gone: it may be given a restored cluster's.
+func ForgetLostCluster(dir string) error {
+	if !lacksSpool(dir) {
+		return nil
+	}
+	return ForgetCluster(dir)
+}
+
+func lacksSpool(dir string) bool {
+	data, err := os.ReadDir(filepath.Join(dir, "member"))
+	return len(data) == 0 && unlessMissing(err) == nil
 }

@@ -40,6 +40,9 @@ func (d *Desk) health(ctx context.Context) error {
 // ready is for a load balancer. It asks whether this node can let editors in, and serve them as well as another
 // would. A trouble that every node has does not count, since editors must get in to end it.
 func (d *Desk) ready(ctx context.Context) error {
+	if err := d.checkNotSuperseded(); err != nil {
+		return err
+	}
 	if why := d.node.Withdrawn(); why != "" {
 		return screens.Refusal(http.StatusServiceUnavailable, "another desk is better off, since "+why)
 	}
@@ -47,4 +50,12 @@ func (d *Desk) ready(ctx context.Context) error {
 		return err
 	}
 	return d.awaitRound(ctx, staleAfter)
+}
+
+// checkNotSuperseded fails at a desk that a restore has replaced. No reply would leave it, and it hears of no editor's removal.
+func (d *Desk) checkNotSuperseded() error {
+	if why := d.node.Superseded(); why != "" {
+		return screens.Refusal(http.StatusServiceUnavailable, "This desk has been replaced. Ask its operator which to use, and tell them that "+why+".")
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
@@ -74,6 +75,10 @@ func (n *Newsroom) SealStored(ctx context.Context) (all Stored, err error) {
 	if _, err := n.trust(); err != nil {
 		return all, err
 	}
+	lost, err := n.node.ConfirmCells(ctx)
+	if err != nil {
+		return all, fmt.Errorf("this desk cannot say which cells there are, since %w", err)
+	}
 	for _, cell := range n.cells.All() {
 		for from := new(lanternpost.ID); from != nil; {
 			batch, err := sealStoredMethod.Ask(ctx, n.node, cell, *from)
@@ -83,6 +88,9 @@ func (n *Newsroom) SealStored(ctx context.Context) (all Stored, err error) {
 			all.add(batch.Stored)
 			from = batch.Next
 		}
+	}
+	if len(lost) > 0 {
+		return all, fmt.Errorf("cell %d: %w", lost[0], cells.ErrLost)
 	}
 	return all, nil
 }
@@ -175,8 +183,14 @@ func (n *Newsroom) sealConversation(ctx context.Context, box wick.SessionID) (do
 
 func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Stored, err error) {
 	before, err := n.savedHead(ctx, box)
-	if err != nil || before.PlainEnd == 0 {
+	if err != nil {
 		return done, err
+	}
+	if before.PlainEnd == 0 {
+		if before.Converted && before.Owed && !before.Over { // an earlier release called it sealed while a plain history waited
+			done.Waiting = 1
+		}
+		return done, nil
 	}
 	var storing conversation.Storing
 	for more := true; more; more = storing.After != "" {
