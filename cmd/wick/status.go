@@ -40,17 +40,20 @@ type clusterStatus struct{ intakeFile }
 func (c *clusterStatus) Run(ctx context.Context) error { return c.print(ctx, os.Stdout) }
 
 func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
-	return c.printOnly(ctx, w, func(v health.Verdict) health.Verdict { return v })
+	return c.printOnly(ctx, w, nil)
 }
 
+// printOnly counts every trouble if counts is nil.
 func (c *clusterStatus) printOnly(ctx context.Context, w io.Writer, counts func(health.Verdict) health.Verdict) error {
 	s, err := c.findService(ctx)
 	if err != nil {
 		return err
 	}
 	states := s.inspectAll(ctx)
-	for _, state := range states {
-		state.keepOnly(counts)
+	if counts != nil {
+		for i := range states {
+			states[i].keepOnly(counts)
+		}
 	}
 	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
 		defer upgradeOf(states).print(w)
@@ -99,10 +102,13 @@ type cellStatus struct {
 	nodes []replica.NodeStatus
 	state *cells.State // nil if no node could say
 	err   error        // why its nodes could not even be asked
+
+	mayPause bool // a pause for a conversion is no failure
 }
 
-// keepOnly drops the troubles that do not count.
-func (c cellStatus) keepOnly(counts func(health.Verdict) health.Verdict) {
+// keepOnly drops the troubles that do not count. It is for a script that restarts nodes, and must get as far as the pause.
+func (c *cellStatus) keepOnly(counts func(health.Verdict) health.Verdict) {
+	c.mayPause = true
 	for i, node := range c.nodes {
 		c.nodes[i].Verdict = counts(node.Verdict)
 	}
@@ -150,7 +156,7 @@ func (c cellStatus) printAlone(w io.Writer) error {
 	if c.err != nil {
 		return c.err
 	}
-	well := printNodes(w, c.nodes)
+	well := printNodes(w, c.nodes) && (c.mayPause || !c.isPaused())
 	c.printReaders(w)
 	if c.Admission == directory.Closed {
 		fmt.Fprintf(w, "New sessions are refused, until `wick cluster open` is run for cell %d.\n", c.Number)
@@ -171,7 +177,7 @@ func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 		return false
 	case c.isPaused():
 		fmt.Fprintf(w, "Cell %d: paused\n", c.Number)
-		return printNodes(w, c.nodes)
+		return printNodes(w, c.nodes) && c.mayPause
 	case c.state == nil:
 		fmt.Fprintf(w, "Cell %d: not serving\n", c.Number)
 	default:
@@ -220,6 +226,11 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 		fmt.Fprintf(table, "%s\t-\t%d\t%s\t-\twaiting for %s\n", n.Address, n.Commit, n.Release, n.Waiting)
 		return false
 	case n.Paused != "":
+		for _, t := range n.Verdict {
+			if t.Kind == health.DiskFull {
+				n.Paused += "; and " + t.Why
+			}
+		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tpaused: %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Paused)
 		return true
 	}

@@ -49,6 +49,17 @@ type Part struct {
 // maxPart is more than any part or segment takes.
 const maxPart = 4 << 20
 
+// maxMemo is far more, since the key store's memo grows with every editor and key.
+const maxMemo = 256 << 20
+
+// maxStored returns how much is read of a part with this name.
+func maxStored(name string) int64 {
+	if strings.HasSuffix(name, conversation.MemoSuffix) {
+		return maxMemo
+	}
+	return maxPart
+}
+
 // parsePart reads the end of a path. What is not a part, such as a file that is half written, is not ok.
 // Nor is a name by which a bucket could lead a backup out of its folder.
 func parsePart(at string) (p Part, ok bool) {

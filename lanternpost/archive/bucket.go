@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -59,6 +60,9 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 // Put implements Archive.
 func (b *Bucket) Put(ctx context.Context, name string, n int, part []byte) error {
 	stored := withSum(part)
+	if int64(len(stored)) > maxStored(name) {
+		return fmt.Errorf("%s/%d has %d bytes, which is more than would be read back", name, n, len(stored))
+	}
 	_, err := b.client.PutObject(ctx, b.name, name+"/"+strconv.Itoa(n), bytes.NewReader(stored), int64(len(stored)),
 		minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true})
 	return err
@@ -81,7 +85,7 @@ func (b *Bucket) object(ctx context.Context, name string, n int) ([]byte, error)
 		return nil, err
 	}
 	defer object.Close()
-	stored, err := io.ReadAll(io.LimitReader(object, maxPart))
+	stored, err := io.ReadAll(io.LimitReader(object, maxStored(name)))
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
@@ -94,7 +98,7 @@ func (b *Bucket) confirmDamage(ctx context.Context, name, key string, read int) 
 		if object.Err != nil {
 			return object.Err
 		}
-		if object.Key == key && (object.Size == 0 || min(object.Size, maxPart) == int64(read)) {
+		if object.Key == key && (object.Size == 0 || min(object.Size, maxStored(name)) == int64(read)) {
 			return ErrLost
 		}
 	}
@@ -110,6 +114,9 @@ func (b *Bucket) Delete(ctx context.Context, name string) error {
 		if err := b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{}); err != nil {
 			return err
 		}
+	}
+	if b.versions.suspended.Load() {
+		return b.deleteVersions(ctx, name)
 	}
 	return ctx.Err()
 }

@@ -53,5 +53,11 @@ func isStoresAnswer(method string, answer *http.Response, body []byte) bool {
 	case method == http.MethodDelete:
 		return answer.StatusCode == http.StatusNoContent
 	}
-	return isXML && slices.Contains([]string{"ListBucketResult", "ListBucketV2Result", "LocationConstraint", "VersioningConfiguration"}, document.XMLName.Local)
+	return isXML && slices.Contains(storeDocuments, document.XMLName.Local)
+}
+
+// storeDocuments are the roots of what a store answers with. SeaweedFS gives its region in a CreateBucketConfiguration.
+var storeDocuments = []string{
+	"ListBucketResult", "ListBucketV2Result", "ListVersionsResult", "ListBucketVersionsResult",
+	"LocationConstraint", "CreateBucketConfiguration", "VersioningConfiguration",
 }

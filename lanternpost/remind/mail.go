@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/mail"
 	"net/smtp"
+	"net/textproto"
 	"slices"
 	"strings"
 	"time"
@@ -33,14 +34,19 @@ func (Mail) Name() string { return "mail" }
 // Send implements Channel. One editor's wrong address does not keep the mail from the others.
 func (m Mail) Send(ctx context.Context, r Reminder) (sent bool, err error) {
 	err = m.converse(ctx, func(c *smtp.Client) error {
-		accepted, refusals := m.address(c)
-		if accepted == 0 {
+		accepted, deferred, refusals := m.address(c, r.Reached)
+		if len(accepted) == 0 {
 			return refusals
 		}
 		if err := m.write(c, r); err != nil {
 			return fmt.Errorf("the mail server did not take the message (%w): see its log", err)
 		}
-		sent = true
+		for _, to := range accepted {
+			if r.Reached != nil {
+				r.Reached[to] = true
+			}
+		}
+		sent = !deferred
 		return refusals
 	})
 	return sent, err
@@ -49,7 +55,7 @@ func (m Mail) Send(ctx context.Context, r Reminder) (sent bool, err error) {
 // Check implements Channel.
 func (m Mail) Check(ctx context.Context) error {
 	return m.converse(ctx, func(c *smtp.Client) error {
-		_, refusals := m.address(c)
+		_, _, refusals := m.address(c, nil)
 		return refusals
 	})
 }
@@ -65,7 +71,8 @@ func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	defer stop()
 
-	settings := &tls.Config{ServerName: host, RootCAs: m.Roots}
+	local := conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
+	settings := m.tlsSettings(host, local)
 	line := conn
 	if port == implicitTLSPort {
 		line = tls.Client(conn, settings)
@@ -78,7 +85,7 @@ func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
 	if err := c.Hello(name); err != nil {
 		return fmt.Errorf("the mail server refused this desk's greeting, as %s (%w): set host to this machine's full name, and see that the server relays for it", name, err)
 	}
-	if err := secure(c, settings, conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
+	if err := secure(c, settings, local); err != nil {
 		return err
 	}
 	if err := m.signIn(c, host); err != nil {
@@ -87,6 +94,23 @@ func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
 	err = fn(c)
 	c.Quit() // a courtesy: the server has answered for the message already
 	return err
+}
+
+// tlsSettings checks no name for a server on this machine, whose certificate has the machine's and not "localhost".
+// Such a server need have no TLS at all, so who signed its certificate matters only if it is to be given a password.
+func (m Mail) tlsSettings(host string, local bool) *tls.Config {
+	settings := &tls.Config{ServerName: host, RootCAs: m.Roots, InsecureSkipVerify: local}
+	if local && m.User != "" {
+		settings.VerifyConnection = func(state tls.ConnectionState) error {
+			options := x509.VerifyOptions{Roots: m.Roots, Intermediates: x509.NewCertPool()}
+			for _, certificate := range state.PeerCertificates[1:] {
+				options.Intermediates.AddCert(certificate)
+			}
+			_, err := state.PeerCertificates[0].Verify(options)
+			return err
+		}
+	}
+	return settings
 }
 
 // greeting returns a full name, or else an address in brackets, as RFC 5321 asks. Some relays hang up on anything else.
@@ -155,19 +179,27 @@ func (answers *loginAuth) Next(_ []byte, asked bool) ([]byte, error) {
 	return []byte(answer), nil
 }
 
-// address gives the server the sender and the recipients, and returns how many of those it took.
-func (m Mail) address(c *smtp.Client) (accepted int, refusals error) {
+// address gives the server the sender and the recipients who are not yet reached. It returns
+// those that it took, and whether it has put any off until later.
+func (m Mail) address(c *smtp.Client, reached map[string]bool) (accepted []string, deferred bool, refusals error) {
 	if err := c.Mail(m.From.Address); err != nil {
-		return 0, fmt.Errorf("the mail server refused the sender (%w): check from, and whether it wants credentials", err)
+		return nil, false, fmt.Errorf("the mail server refused the sender (%w): check from, and whether it wants credentials", err)
 	}
 	for _, to := range m.To {
-		if err := c.Rcpt(to.Address); err != nil {
-			refusals = errors.Join(refusals, fmt.Errorf("the mail server refused %s (%w): correct it in to, or check whether it wants credentials", to.Address, err))
-		} else {
-			accepted++
+		if reached[to.Address] {
+			continue
 		}
+		err := c.Rcpt(to.Address)
+		if err == nil {
+			accepted = append(accepted, to.Address)
+			continue
+		}
+		if answer, is := errors.AsType[*textproto.Error](err); is && answer.Code/100 == 4 {
+			deferred = true
+		}
+		refusals = errors.Join(refusals, fmt.Errorf("the mail server refused %s (%w): correct it in to, or check whether it wants credentials", to.Address, err))
 	}
-	return accepted, refusals
+	return accepted, deferred, refusals
 }
 
 func (m Mail) write(c *smtp.Client, r Reminder) error {

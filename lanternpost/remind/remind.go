@@ -17,6 +17,8 @@ import (
 type Reminder struct {
 	Due  time.Time
 	Desk string // the address at which editors sign in
+	// Reached, if set, has the recipients of earlier tries. A channel passes over those, and adds any that it reaches.
+	Reached map[string]bool
 }
 
 const subject = "Time to look at the desk"
@@ -33,6 +35,7 @@ type Channel interface {
 	// Name is "mail" or "webhook".
 	Name() string
 	// Send stops when ctx ends. It may report an error although it has sent: some recipients were refused.
+	// It does not count as sent while a recipient has only been put off.
 	Send(ctx context.Context, r Reminder) (sent bool, err error)
 	// Check goes as far as it can without sending anything.
 	Check(ctx context.Context) error

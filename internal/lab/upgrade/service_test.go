@@ -164,6 +164,9 @@ func (s *service) awaitWell(asker build) (status string) {
 	s.t.Helper()
 	eventually(s.t, "every node to serve", func() (err error) {
 		status, err = s.cluster(asker, "status")
+		if err != nil && strings.Contains(status+err.Error(), "IS PAUSED") {
+			status, err = s.cluster(asker, "status", "--serving")
+		}
 		if err != nil {
 			return err
 		}

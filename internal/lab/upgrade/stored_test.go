@@ -59,10 +59,10 @@ func openWithThis(t *testing.T, commit string, open func(*testing.T, *fixture.Wo
 func finishUpgrade(t *testing.T, w *fixture.World) {
 	w.StartDesks()
 	w.Eventually("the desks to pause", func() error {
-		_, err := w.Run(w.Etc(0), "wick", "cluster", "status", "intake.toml")
+		_, err := w.Run(w.Etc(0), "wick", "cluster", "status", "intake.toml", "--serving")
 		return err
 	})
-	if status := must.Get(w.Run(w.Etc(0), "wick", "cluster", "status", "intake.toml"))(t); !strings.Contains(status, "PAUSED") {
+	if status := must.Get(w.Run(w.Etc(0), "wick", "cluster", "status", "intake.toml", "--serving"))(t); !strings.Contains(status, "PAUSED") {
 		t.Fatalf("the status does not say that the service is paused:\n%s", status)
 	}
 	must.Get(w.Run(w.Etc(0), "wick", "cluster", "finish-upgrade", "intake.toml"))(t)

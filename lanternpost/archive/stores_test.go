@@ -1,6 +1,8 @@
 package archive_test
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,16 +13,12 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/archive"
 )
 
 func TestABucketOnSeaweedFSNeedsNoRegion(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1100", "that is not the store") {
-		return
-	}
 	store := s3mem.New()
 	must.Succeed(t, store.CreateBucket("tips"))
 	s3 := gofakes3.New(store).Server()
@@ -40,9 +38,6 @@ func TestABucketOnSeaweedFSNeedsNoRegion(t *testing.T) {
 // With versioning suspended, S3 puts the marker "null" over a part that was stored before, and keeps the part.
 func TestADeletedPartLeavesABucketWhoseVersioningIsSuspendedOrTheCheckFails(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1068", "the check passes, and the bucket keeps") {
-		return
-	}
 	store := s3mem.New()
 	must.Succeed(t, store.CreateBucket("tips"))
 	must.Succeed(t, store.SetVersioningConfiguration("tips", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
@@ -67,5 +62,22 @@ func TestADeletedPartLeavesABucketWhoseVersioningIsSuspendedOrTheCheckFails(t *t
 		if version, is := item.(*gofakes3.Version); is && strings.HasPrefix(version.Key, "minutes/") {
 			t.Errorf("the check passes, and the bucket keeps %d bytes of %s", version.Size, version.Key)
 		}
+	}
+}
+
+func TestALargeKeyStoreIsReadBackFromABucket(t *testing.T) {
+	t.Parallel()
+	store := s3mem.New()
+	must.Succeed(t, store.CreateBucket("tips"))
+	bucket := bucketAt(t, gofakes3.New(store).Server())
+	name := strings.Repeat("ab", 16) + "-memo"
+	memo := make([]byte, 5<<20)
+	must.Succeed(t, bucket.Put(t.Context(), name, 0, memo))
+	got, err := bucket.Get(t.Context(), name, 0)
+	if errors.Is(err, archive.ErrLost) {
+		t.Fatal("a sound memo is called damaged")
+	}
+	if err != nil || !bytes.Equal(got, memo) {
+		t.Errorf("it gives %d bytes, and %v", len(got), err)
 	}
 }
