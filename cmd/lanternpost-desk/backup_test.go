@@ -232,6 +232,7 @@ func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
 
 func TestAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
 	layFolders(t, "old").Close()
+	standIn(t, left.empty, "")
 	must.Succeed(t, errors.Join(os.MkdirAll("new/mi/minutes", 0o700), os.WriteFile("new/mi/minutes/7", []byte{2}, 0o600)))
 	must.Succeed(t, moveCmd{Old: "old.toml", New: "new.toml"}.Run(t.Context()))
 	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
@@ -425,6 +426,7 @@ func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
 	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
 	started := bytes.Replace(tenancy, []byte(`"Era":`), []byte(`"Era":7`), 1) // as the restored desk writes it
 	must.Succeed(t, os.WriteFile("spool/archive-is-marked", started, 0o600))
+	must.Succeed(t, os.MkdirAll("spool/member/wal", 0o700))
 	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", ArchiveOnly: true}.Run(ctx))
 	if move.Run(ctx) == nil {
 		t.Fatal("the live archive is closed, and is to be emptied")
@@ -607,6 +609,7 @@ func TestARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
 
 func TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
 	desk := layFolders(t, "old")
+	standIn(t, left.empty, "")
 	move := moveCmd{Old: "old.toml", New: "new.toml", ReadOnly: true}
 	if move.Run(t.Context()) == nil {
 		t.Error("it ends while a desk runs")

@@ -3,11 +3,15 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost/archive"
 )
@@ -84,5 +88,28 @@ func TestASweepWaitsForARetiredCellThatWasNeverEmptied(t *testing.T) {
 	must.Succeed(t, cells.List{{Number: 0}, {Number: 1, Admission: directory.Retired}}.Save("spool"))
 	if err := sweep(t, "old.toml", left.empty, ""); err == nil || held("old") != len(left.archive) {
 		t.Errorf("it gives %v, and leaves %d parts", err, held("old"))
+	}
+}
+
+func TestASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), archive.Folder("old").Put(t.Context(), "mark-1", 0, nil)))
+	if err := sweep(t, "old.toml", left.empty, ""); err == nil || held("old") != len(left.archive) {
+		t.Errorf("it gives %v, and leaves %d parts", err, held("old"))
+	}
+	must.Succeed(t, intake.ListCells("service.key", intake.CellOrder{Retire: []wick.Cell{1}}))
+	must.Succeed(t, sweep(t, "old.toml", left.empty, ""))
+}
+
+func TestASweepWaitsForAnotherCellToTakeOver(t *testing.T) {
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	cfg := config{node: s.Configs[0]}
+	store := archive.Folder(t.TempDir())
+	must.Succeed(t, store.Put(ctx, "mark", 0, nil))
+	testnet.Eventually(t, "the other cell to answer", func() bool { return len(cells.Load(cfg.node.Dir)) == 2 && checkTenancies(ctx, cfg, store) == nil })
+	must.Succeed(t, archive.Reserve(ctx, store, []wick.Cell{1})) // so the tenancy is some earlier cluster's
+	if err := checkTenancies(ctx, cfg, store); err == nil || !strings.Contains(err.Error(), "take-over") {
+		t.Errorf("it gives %v", err)
 	}
 }

@@ -12,4 +12,4 @@
 
 **The cost.** It reads the serving cells' newer parts too, and may name one that is being deleted just then.
 
-**What is left.** A cell that is down, or newer than the backup, is not asked. The next backup names what it lacks.
+**Cells that cannot be asked.** One that is down fails the restore, by name. So does one that the root lists, and of which neither the backup nor the archive has a trace: `TestARestoreNamesACellThatIsNewerThanItsBackup`.

@@ -16,3 +16,8 @@ The first said that the folder held the whole newsroom. A restore from it named 
 **Found by** a tester of the operator's tools, on the real programs.
 
 **Attacked** on the real programs. Four backups were started at once into one folder, and one was then killed: the late ones were refused, and the next after the kill was whole. The test fails without the fix.
+
+## The limit, closed
+
+A backup also makes the file `being-written`, only if it is absent, with its machine's name. It takes over one that is there only if that has its own name and the system's lock shows that no other backup runs here.
+The test is `TestABackupKeepsOutOfAFolderThatAnotherMachineWritesTo`. The cost: after a kill on a file system with no locks, or from another machine, the operator must remove that file, and is told so.

@@ -27,3 +27,5 @@ An operator who had only old copies was refused, and told no way on. `docs/keys.
 ## Closed
 
 If the network cannot be asked, `revoke` fails unless it is given `--above N`, the count on a node. It then treats that as it does the gateways' count. So a thief who keeps the gateways away costs the operator one more command. A wrong number still gets through: no file can show that it is the latest. `TestOldCopiesRevokeNothingWhereNoNetworkCanBeAsked` has lost its mark.
+
+A revocation that went by `--above` alone now prints that it is not confirmed, and how to compare it with a node's file.

@@ -1,6 +1,9 @@
 package newsroom
 
-import "example.org/wick/lanternpost/internal/conversation"
+import (
+	"example.org/wick"
+	"example.org/wick/lanternpost/internal/conversation"
+)
 
 // HasChecked reports that Watch has noted its cluster, by which a restored one knows that it is not new.
 func (n *Newsroom) HasChecked() bool {
@@ -37,3 +40,13 @@ func (n *Newsroom) DrawRatchet() error {
 
 // Remember has a node believe that a conversation is in some box.
 var Remember = (*Newsroom).remember
+
+// CallSealed marks a conversation as an earlier release did, whatever its chat holds.
+func (n *Newsroom) CallSealed(box wick.SessionID) error {
+	const mark order[none] = "test.call-sealed"
+	mark.serve(n, func(s *step, _ none) error {
+		s.PlainEnd = 0
+		return s.ListRefolded(*s.Refold(0, conversation.Storing{}))
+	})
+	return mark.tell(n.ctx, n, box, none{})
+}

@@ -151,6 +151,14 @@ func TestASegmentThatAnotherSealingHasReplacedIsNotCalledLost(t *testing.T) {
 }
 
 func TestSealingWaitsForAHistoryThatIsOnItsWayInTheClear(t *testing.T) {
+	sealWhileAHistoryWaits(t, false)
+}
+
+func TestSealingWaitsForAHistoryThatAnEarlierReleasePassedOver(t *testing.T) {
+	sealWhileAHistoryWaits(t, true)
+}
+
+func sealWhileAHistoryWaits(t *testing.T, markedEarlier bool) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	c := call(t, r, nil)
@@ -168,6 +176,13 @@ func TestSealingWaitsForAHistoryThatIsOnItsWayInTheClear(t *testing.T) {
 		if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Waiting != 1 {
 			t.Fatalf("with the history in the spool it has done %+v", done)
 		}
+	}
+	if markedEarlier {
+		must.Succeed(t, r.Rooms[0].CallSealed(c.head().Session))
+		if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Waiting != 1 {
+			t.Errorf("after an earlier release's run it has done %+v", done)
+		}
+		return
 	}
 	testnet.Eventually(t, "the source has saved it", func() bool {
 		must.Succeed(t, c.session.Update(t.Context(), func(tx *wick.Tx) error {

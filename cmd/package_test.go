@@ -10,16 +10,12 @@ import (
 	"regexp"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
 // It needs git and dpkg, which make test does not ask for.
 func TestALaterCommitsPackageHasALaterVersion(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1096", "is not later than") {
-		return
-	}
 	dir := t.TempDir()
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "Makefile"), must.Get(os.ReadFile("../Makefile"))(t), 0o600))
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "CHANGELOG.md"), []byte("## Unreleased\n"), 0o600))

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestARehearsalCallsNoDeskAndLeavesNothingToServeFrom(t *testing.T) {
+	layFolders(t, "old").Close()
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	must.Succeed(t, backUp(t, left.full, ""))
+	standIn(t, left.full, "touch called")
+	rehearsal := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", Rehearse: true}
+	must.Succeed(t, rehearsal.Run(t.Context()))
+	if exists("called") || exists("spool/member") {
+		t.Error("it has called the desks, or left a spool")
+	}
+	if held("new") != len(left.archive) || archive.CheckMark(t.Context(), archive.Folder("new"), "spool") == nil {
+		t.Errorf("its folder has %d parts, or a desk would take it", held("new"))
+	}
+	for path := range left.archive {
+		must.Succeed(t, os.Remove("backup/archive/"+path))
+	}
+	must.Succeed(t, os.RemoveAll("new"))
+	if err := rehearsal.Run(t.Context()); !errors.Is(err, archive.ErrLost) {
+		t.Errorf("with parts missing it gives %v", err)
+	}
+}
+
+func TestAWholeBackupRemovesOnlyTheIncompleteOnesThatItFollowsFrom(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	must.Succeed(t, backUp(t, left.empty, ""))
+	const earlier, later = "backup/spool.next.incomplete", "backup/spool.next.incomplete.kept-1"
+	must.Succeed(t, errors.Join(os.WriteFile(earlier, left.empty, 0o600), os.WriteFile(later, left.emptied, 0o600)))
+	must.Succeed(t, backUp(t, left.full, ""))
+	if exists(earlier) || !exists(later) {
+		t.Errorf("the earlier one is there: %t; the later one: %t", exists(earlier), exists(later))
+	}
+}
+
+func TestABackupKeepsOutOfAFolderThatAnotherMachineWritesTo(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, backUp(t, left.empty, "cp backup/"+lockFile+" own"))
+	must.Succeed(t, os.WriteFile("backup/"+lockFile, []byte("desk2.example.org"), 0o600))
+	if err := backUp(t, left.empty, ""); err == nil || !strings.Contains(err.Error(), "desk2") {
+		t.Errorf("it gives %v", err)
+	}
+	must.Succeed(t, os.Rename("own", "backup/"+lockFile)) // as a backup that was killed here leaves it
+	if createLockFile("backup/"+lockFile, false) == nil {
+		t.Error("with no locks, it takes this machine's other backup for dead")
+	}
+	must.Succeed(t, backUp(t, left.empty, ""))
+}
+
+func TestARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
+	layFolders(t, "old").Close()
+	for _, name := range []string{"marked-by", "marked-by-0"} {
+		must.Succeed(t, archive.Folder("old").Put(t.Context(), name, 0, nil))
+	}
+	must.Succeed(t, backUp(t, left.empty, ""))
+	must.Succeed(t, intake.ListCells("service.key", intake.CellOrder{Add: []wick.Cell{1}}))
+	must.Succeed(t, archive.Folder("old").Put(t.Context(), "marked-by-1", 0, nil))
+	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(t.Context()))
+	if err := (restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "cell 1") {
+		t.Errorf("onto an empty folder it gives %v", err)
+	}
+}
+
+func TestAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive(t *testing.T) {
+	layFolders(t, "old").Close()
+	standIn(t, left.empty, "exit 1")
+	if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
+		t.Errorf("it gives %v", err)
+	}
+	must.Get(archive.Folder("new").Get(t.Context(), "minutes", 7))(t)
+}
+
+func TestSealingFailsWhileAnythingWaitsInTheClear(t *testing.T) {
+	var said strings.Builder
+	if err := printStored(&said, newsroom.Stored{Sealed: 1, Waiting: 1}); err == nil || strings.Contains(said.String(), "destroy") {
+		t.Errorf("it gives %v, and says %s", err, &said)
+	}
+}
+
+func TestADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster(t *testing.T) {
+	layFolders(t, "old").Close()
+	must.Succeed(t, archive.Reserve(t.Context(), archive.Folder("old"), []wick.Cell{0}))
+	tenancy := must.Get(archive.Folder("old").Get(t.Context(), "mark-0", 0))(t)
+	must.Succeed(t, errors.Join(os.WriteFile("spool/archive-is-marked", tenancy, 0o600), os.MkdirAll("spool/member/wal", 0o700)))
+	check := func() error { return archive.CheckTenancy(t.Context(), archive.Folder("old"), "spool", 0) }
+	must.Succeed(t, errors.Join(archive.ForgetLostCluster("spool"), check(), os.RemoveAll("spool/member")))
+	if check() == nil {
+		t.Error("before it starts, it may move the live archive")
+	}
+	must.Succeed(t, errors.Join(archive.ForgetLostCluster("spool"), os.MkdirAll("spool/member/wal", 0o700)))
+	if check() == nil {
+		t.Error("while it copies a restored spool, it may move the live archive")
+	}
+}
