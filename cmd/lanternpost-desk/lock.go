@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"example.org/wick/internal/base/durable"
 )
 
 // lockFile is in a backup's folder while that is being written, and names the machine that writes.
@@ -33,7 +35,7 @@ func lockFolder(folder string) (unlock func(), err error) {
 		return nil, err
 	}
 	return func() {
-		os.Remove(path) // one that stays is as a killed backup's
+		durable.Remove(path) // one that stays is as a killed backup's
 		syscall.Close(lock)
 	}, nil
 }
@@ -57,7 +59,7 @@ func createLockFile(path string, aloneHere bool) error {
 	}
 	_, err = f.WriteString(machine)
 	if err := errors.Join(err, f.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+		return errors.Join(err, durable.Remove(path))
 	}
 	return nil
 }

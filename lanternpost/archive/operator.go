@@ -120,7 +120,7 @@ func Reserve(ctx context.Context, a Archive, cells []wick.Cell) error {
 
 // ForgetCluster has a folder that is about to get a restored spool name no earlier cluster.
 func ForgetCluster(dir string) error {
-	return errors.Join(unlessMissing(os.Remove(filepath.Join(dir, markedFile))), unlessMissing(os.Remove(filepath.Join(dir, takingFile))))
+	return errors.Join(unlessMissing(durable.Remove(filepath.Join(dir, markedFile))), unlessMissing(durable.Remove(filepath.Join(dir, takingFile))))
 }
 
 // ForgetLostCluster is [ForgetCluster] for a node that is about to start, if its data has gone: it may be given a restored cluster's.

@@ -38,6 +38,8 @@ type Reminders struct {
 	Channels []remind.Channel
 	// Desk is the address that a reminder gives.
 	Desk string
+
+	mailed delivery // only the mail's goroutine uses it
 }
 
 // A dispatch is how one channel's latest reminder stands. It is part of the staff, of which every cell has a copy.
@@ -88,7 +90,7 @@ func (d *Desk) remind(ctx context.Context, channel remind.Channel) {
 	// The deadline also stops a node that was paused from sending in another's turn.
 	sending, stop := context.WithDeadline(ctx, began.Add(left))
 	defer stop()
-	sent, err := channel.Send(sending, remind.Reminder{Due: due, Desk: d.cfg.Reminders.Desk})
+	sent, err := channel.Send(sending, remind.Reminder{Due: due, Desk: d.cfg.Reminders.Desk, Reached: d.cfg.Reminders.reachedBy(channel, due)})
 	outcome := dispatch{Channel: claim.Channel, Due: due, Turn: claim.Turn, Tried: true, Sent: sent}
 	if err != nil {
 		outcome.Failure = err.Error()
@@ -97,6 +99,23 @@ func (d *Desk) remind(ctx context.Context, channel remind.Channel) {
 	telling, stop := context.WithTimeout(context.WithoutCancel(ctx), reminderTurn-sendingTime) // even if the node is stopping
 	defer stop()
 	d.publishOver(telling, e.Key, outcome) // if that fails, a second copy goes out
+}
+
+// A delivery is whom this node has sent one reminder to. Another node that tries again sends those a second copy.
+type delivery struct {
+	due     time.Time
+	reached map[string]bool
+}
+
+// reachedBy returns this node's record of a reminder's recipients. Only mail has several.
+func (r *Reminders) reachedBy(channel remind.Channel, due time.Time) map[string]bool {
+	if channel.Name() != (remind.Mail{}).Name() {
+		return nil
+	}
+	if !r.mailed.due.Equal(due) {
+		r.mailed = delivery{due, map[string]bool{}}
+	}
+	return r.mailed.reached
 }
 
 // mayClaim lets a clock that has not been checked go only one reminder on. A claim by one that is

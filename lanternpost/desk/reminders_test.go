@@ -2,8 +2,11 @@ package desk
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"log/slog"
+	"net/mail"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,7 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testmail"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/remind"
 )
 
@@ -159,5 +164,30 @@ func TestADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing
 		if latest := d.dispatches(t.Context())[0]; channel.sent.Load() != step.sent || (latest.Failure != "") != step.failing {
 			t.Fatalf("at %+v, %d have been sent, and the pages are given %+v", step, channel.sent.Load(), latest)
 		}
+	}
+}
+
+func TestARecipientWhomTheMailServerPutsOffIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCells(t, 1, 1, newsroom.Config{})
+	d := c.all[0]
+	server := testmail.Start(t)
+	channel := remind.Mail{Server: server.Address, User: testmail.User, Password: testmail.Password, Roots: x509.NewCertPool()}
+	channel.From = &mail.Address{Address: "desk@example.org"}
+	channel.To = []*mail.Address{{Address: "ada@example.org"}, {Address: "later@example.org"}}
+	channel.Roots.AppendCertsFromPEM(server.CA)
+	schedule := must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
+	d.cfg.Reminders.Schedule = schedule
+	c.clock.Store(schedule.Latest(c.now()).Add(24 * time.Hour).UnixNano())
+	testnet.Eventually(t, "the first try", func() bool {
+		d.remind(t.Context(), channel)
+		return len(server.Reached()) > 0
+	})
+	for range 10 {
+		c.pass(reminderTurn)
+		d.remind(t.Context(), channel)
+	}
+	if got := server.Reached(); !slices.Equal(got, []string{"ada@example.org", "later@example.org"}) {
+		t.Errorf("the reminder has reached %q", got)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"example.org/wick"
@@ -66,7 +65,7 @@ func Keep(path, why string) error {
 		_, err = os.Lstat(kept)
 		if errors.Is(err, fs.ErrNotExist) {
 			fmt.Printf("The earlier backup is kept as %s, since %s. Delete it once you know that nothing is missing.\n", kept, why)
-			return errors.Join(os.Rename(path, kept), durable.SyncDir(filepath.Dir(path)))
+			return durable.Rename(path, kept)
 		}
 	}
 	return err
