@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
