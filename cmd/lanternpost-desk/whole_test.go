@@ -39,7 +39,8 @@ func TestAWholeBackupRemovesOnlyTheIncompleteOnesThatItFollowsFrom(t *testing.T)
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	must.Succeed(t, backUp(t, left.empty, ""))
-	const earlier, later = "backup/spool.next.incomplete", "backup/spool.next.incomplete.kept-1"
+	const earlier = "backup/spool.next.incomplete"
+	const later = earlier + ".kept-1"
 	must.Succeed(t, errors.Join(os.WriteFile(earlier, left.empty, 0o600), os.WriteFile(later, left.emptied, 0o600)))
 	must.Succeed(t, backUp(t, left.full, ""))
 	if exists(earlier) || !exists(later) {
