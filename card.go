@@ -87,6 +87,13 @@ func (tx *Tx) Charter() (list Charter) {
 	return list
 }
 
+// Retired reports that a cell takes no session ever again. It says so itself some time before the root lists that.
+func (tx *Tx) Retired(cell Cell) bool {
+	source, ok := tx.Session().driver().End().(*source)
+	said := ok && source.view != nil && source.view.Cell(source.address, uint8(cell)).Admission == directory.Retired
+	return said || slices.Contains(tx.Charter().Retired, cell)
+}
+
 // charters are the latest that a source has seen, so that no view can take them back.
 type charters struct {
 	charter   *charter.Charter

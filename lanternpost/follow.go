@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
 	"time"
 
 	"example.org/wick"
@@ -109,7 +108,7 @@ func (c *Conversation) limitWait(session *wick.Session, patience time.Duration) 
 }
 
 func (s *step) retired(cell uint8) bool {
-	return slices.Contains(s.tx.Charter().Retired, wick.Cell(cell))
+	return s.tx.Retired(wick.Cell(cell))
 }
 
 func (s *step) leave(next device.Route) {

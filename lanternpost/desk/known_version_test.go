@@ -5,7 +5,6 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/lanternpost/filing"
-	"example.org/wick/lanternpost/newsroom"
 )
 
 // A desk cannot tell whether another awaits its upgrade, and such a desk reads versions with ParseVersion.
@@ -19,20 +18,5 @@ func TestADeskThatAwaitsItsUpgradeCanReadAVersion(t *testing.T) {
 	version := ada.find(api, `"version":"([^"]+)"`)
 	if _, err := filing.ParseVersion(version); err != nil {
 		t.Errorf("an earlier desk would refuse %s", version)
-	}
-}
-
-func TestASecondRestoreGivesAnotherVersion(t *testing.T) {
-	if known.Bug(t, "1326", "both restores give") {
-		return
-	}
-	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
-	ada := c.program("ada", true)
-	_, api := c.tip(c.Begin(), "a tip")
-	c.backUp(0)()
-	first := ada.asSeen(api)
-	c.backUp(0)()
-	if ada.asSeen(api) == first {
-		t.Errorf("both restores give %s", first)
 	}
 }

@@ -23,7 +23,7 @@ const Uncounted = -1
 func (s *Summary) AllSeen() Seen {
 	seen := Seen{Version: s.Version(), Entries: s.Entries, Arrived: s.Arrived}
 	if !s.Restored.IsZero() {
-		seen.Restore = s.Restored.Unix() + int64(s.RestoredAt)
+		seen.Restore = s.Restored.UnixNano() + int64(s.RestoredAt)
 	}
 	return seen
 }

@@ -54,7 +54,7 @@ type Summary struct {
 	// Mark is random, and Changed is when an editor last filed it. Together they are its [Version].
 	Mark    int64     `json:",omitempty"`
 	Changed time.Time `json:",omitzero"`
-	// Restored is the last day on which it came back from a backup or a damaged disk, with RestoredAt entries.
+	// Restored is when it last came back from a backup or a damaged disk, with RestoredAt entries.
 	// Whatever either side had added after those is lost.
 	Restored   time.Time `json:",omitzero"`
 	RestoredAt int       `json:",omitempty"`

@@ -132,9 +132,9 @@ func (s *Step) mend() error {
 func (h *Head) noteRestore(w World) {
 	at := w.Restored
 	if at.IsZero() {
-		at = w.Now()
+		at = DayOf(w.Now())
 	}
-	h.Restored = DayOf(at)
+	h.Restored = at.UTC().Truncate(time.Millisecond)
 	h.RestoredAt = h.Entries
 }
 

@@ -156,7 +156,9 @@ func (s *Step) tellsTeams() bool {
 	return understands && len(s.Teams) > 0
 }
 
-func (h *Head) restoredFrame() format.Restored { return format.Restored{Era: h.Era, Day: h.Restored} }
+func (h *Head) restoredFrame() format.Restored {
+	return format.Restored{Era: h.Era, Day: DayOf(h.Restored)}
+}
 
 // asked returns what the session's source has asked about.
 func (s *Step) asked() format.Ask {

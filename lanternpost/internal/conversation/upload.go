@@ -124,8 +124,13 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 		return errors.Join(s.chargeControl(), s.receipt(st.ID, d.state()))
 	}
 	f := e.File
-	if s.Spam || s.Stored+max(f.Size, minStored) > maxStored {
+	cut, freed := s.cutOff(e.Refers)
+	if s.Spam || s.Stored-freed+max(f.Size, minStored) > maxStored {
 		return s.receipt(st.ID, stateOf(e.ID, format.Fate{Verdict: format.Declined}))
+	}
+	if freed > 0 {
+		s.shred(&cut, 0)
+		s.saveDocument(&cut)
 	}
 	s.Stored += max(f.Size, minStored)
 	d := Document{
@@ -153,6 +158,18 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 		Stream: st.ID, Position: d.Position, Size: f.Size, Left: f.Size, Archived: d.Parts.Archived, Revocations: s.status.Revocations,
 	})
 	return nil
+}
+
+// cutOff returns an earlier sending that can never be whole, and so never be read, and the room that shredding it would free.
+func (s *Step) cutOff(id format.EntryID) (d Document, room int64) {
+	if id == 0 || id.Legacy() {
+		return d, 0
+	}
+	d, found := s.findDocument(id)
+	if !found || d.Parts == nil || d.Document.Verdict != lanternpost.Damaged {
+		return d, 0
+	}
+	return d, d.Document.Saved
 }
 
 // renewKey gives the rest of an upload a new key after a revocation, since whoever stole the spool has the old one.

@@ -114,7 +114,8 @@ func (d *Device) replaceBy(later Entry, unarrived []Entry) {
 		return
 	}
 	for _, old := range unarrived {
-		if later.Document.same(old.Document) {
+		// A name that is still sealed may be another. So a copy that can still go is not given up for it.
+		if later.Document.same(old.Document) && !(later.Unopened && d.HasCopy(old.Position)) {
 			replace(d.Entry(old.Position))
 		}
 	}

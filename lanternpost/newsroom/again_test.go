@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package newsroom_test
 
 import (
@@ -7,7 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -16,27 +13,9 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// An interruptingFolder stops a source as soon as it is given a whole part.
-type interruptingFolder struct {
-	newsroom.Folder
-	source atomic.Pointer[rig.Source]
-}
-
-func (f *interruptingFolder) Put(ctx context.Context, name string, n int, part []byte) error {
-	if len(part) >= format.PartSize {
-		if s := f.source.Swap(nil); s != nil {
-			s.Close()
-		}
-	}
-	return f.Folder.Put(ctx, name, n, part)
-}
-
 // What is saved counts towards a conversation's limit, so a large document that is saved twice may never fit.
 func TestADocumentWhoseSessionEndsIsNotSavedTwice(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "K2", "the first sending still takes") {
-		return
-	}
 	ctx := testservice.Context(t)
 	folder := &interruptingFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -62,4 +41,19 @@ func TestADocumentWhoseSessionEndsIsNotSavedTwice(t *testing.T) {
 	if saved := document(t, room, s.ID, 0).Document.Saved; saved > 0 {
 		t.Errorf("the document has been sent again from nothing, and the first sending still takes %d bytes", saved)
 	}
+}
+
+// An interruptingFolder stops a source as soon as it is given a whole part.
+type interruptingFolder struct {
+	newsroom.Folder
+	source atomic.Pointer[rig.Source]
+}
+
+func (f *interruptingFolder) Put(ctx context.Context, name string, n int, part []byte) error {
+	if len(part) >= format.PartSize {
+		if s := f.source.Swap(nil); s != nil {
+			s.Close()
+		}
+	}
+	return f.Folder.Put(ctx, name, n, part)
 }

@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package desk
 
 import (
@@ -8,7 +6,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -18,9 +15,6 @@ import (
 
 func TestARetiredCellsSourceIsToldThatItsConversationIsGone(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1088", "the source is refused, as if the line were full") {
-		return
-	}
 	c := startCells(t, 2, 1, newsroom.Config{})
 	ctx := testservice.Context(t)
 	s := c.BeginIn(1)
