@@ -14,6 +14,8 @@ type Seen struct {
 	Entries, Arrived int `json:",omitempty"`
 	// Restore differs after a restore, when the same counts may stand for other entries.
 	Restore int64 `json:",omitempty"`
+	// Active differs once a document has come whole, which adds no entry.
+	Active int64 `json:",omitempty"`
 }
 
 // Uncounted stands for a count that a request does not give. No conversation has it.
@@ -21,7 +23,7 @@ const Uncounted = -1
 
 // AllSeen is what an editor has seen who is shown the conversation as it is.
 func (s *Summary) AllSeen() Seen {
-	seen := Seen{Version: s.Version(), Entries: s.Entries, Arrived: s.Arrived}
+	seen := Seen{Version: s.Version(), Entries: s.Entries, Arrived: s.Arrived, Active: max(s.Active.UnixMicro(), 0)}
 	if !s.Restored.IsZero() {
 		seen.Restore = s.Restored.UnixNano() + int64(s.RestoredAt)
 	}
@@ -31,13 +33,13 @@ func (s *Summary) AllSeen() Seen {
 // IsZero reports that it names nothing.
 func (s Seen) IsZero() bool { return s.Mark == 0 }
 
-const heldFormat = "%x-%x-%x"
+const heldFormat = "%x-%x-%x-%x"
 
 func (s Seen) String() string {
 	if s.Entries == Uncounted {
 		return s.Version.String()
 	}
-	return s.Version.String() + "_" + fmt.Sprintf(heldFormat, s.Entries, s.Arrived, s.Restore)
+	return s.Version.String() + "_" + fmt.Sprintf(heldFormat, s.Entries, s.Arrived, s.Restore, s.Active)
 }
 
 // ParseSeen reads what String gave. A bare [Version] says nothing of the entries.
@@ -47,7 +49,7 @@ func ParseSeen(text string) (s Seen, err error) {
 	if err == nil && !counted {
 		return Seen{Version: s.Version, Entries: Uncounted, Arrived: Uncounted}, nil
 	}
-	fmt.Sscanf(held, heldFormat, &s.Entries, &s.Arrived, &s.Restore) // what it cannot read then differs
+	fmt.Sscanf(held, heldFormat, &s.Entries, &s.Arrived, &s.Restore, &s.Active) // what it cannot read then differs
 	if err != nil || s.String() != text || min(s.Entries, s.Arrived) < 0 {
 		return Seen{}, fmt.Errorf("%q is no version of a conversation", text)
 	}

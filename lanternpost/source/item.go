@@ -63,6 +63,7 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 	}
 	item.Pending = item.Mine && e.Standing == lanternpost.Waiting
 	item.Unsent = item.Mine && e.Standing.Missing() && e.Standing != lanternpost.Failed
+	item.Undelivered = item.Unsent && e.Standing == lanternpost.Undelivered
 	answered := status.Err == nil && !status.Returning || status.Unknown != nil
 	item.Resendable = e.Standing.Missing() && e.Kept && answered && !voided
 	switch e.Kind {

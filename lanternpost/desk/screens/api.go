@@ -49,7 +49,7 @@ type restoredJSON struct {
 func conversationOf(s Row, editor string) conversationJSON {
 	var restored *restoredJSON
 	if !s.Restored.IsZero() {
-		restored = &restoredJSON{s.Restored, s.RestoredAt}
+		restored = &restoredJSON{s.Restored.UTC().Truncate(24 * time.Hour), s.RestoredAt}
 	}
 	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
 		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.AllSeen().String(), restored, s.Team, s.Fingerprint}

@@ -192,6 +192,16 @@ func TestAScriptsEmptyLineIsNoAnswer(t *testing.T) {
 	}
 }
 
+func TestAScriptsVoidingDropsNoMessageThatItHasJustGiven(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	must.Succeed(t, s.r.Rooms[0].Delete(t.Context(), s.id))
+	output, err := s.give("one last tip", "/reconnect", "/void", "yes")
+	if err == nil || !s.client.Stored() {
+		t.Errorf("it ended with %v, after:\n%s", err, output)
+	}
+}
+
 func TestAScriptsVoidingDropsNoDocumentThatTheNewsroomLacks(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)

@@ -82,7 +82,8 @@ func (t *terminal) prepareVoiding(ctx context.Context, s *shown) (*source.View, 
 		return nil, err
 	}
 	view, err := t.catchUp(ctx, s)
-	if err == nil && slices.ContainsFunc(view.Items, func(item source.Item) bool { return item.Cancellable }) {
+	wouldBeLost := func(item source.Item) bool { return item.Cancellable || item.Undelivered && !s.earlier[item.Key] }
+	if err == nil && slices.ContainsFunc(view.Items, wouldBeLost) {
 		err = cmp.Or(stoppage(view), source.ErrMissing)
 	}
 	return view, err
