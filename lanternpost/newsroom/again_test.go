@@ -2,6 +2,7 @@ package newsroom_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -56,4 +57,25 @@ func (f *interruptingFolder) Put(ctx context.Context, name string, n int, part [
 		}
 	}
 	return f.Folder.Put(ctx, name, n, part)
+}
+
+func TestADeletionSparesADocumentThatHasComeWholeSince(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	folder := &interruptingFolder{Folder: newsroom.Folder(t.TempDir())}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	room := r.Rooms[0]
+	s := r.Begin()
+	folder.source.Store(s)
+	upload(t, s, 16*format.PartSize)
+	testnet.Eventually(t, "a part is saved", func() bool {
+		d := document(t, room, s.ID, 0).Document
+		return d != nil && d.Saved > 0
+	})
+	seen := must.Get(room.Look(ctx, s.ID))(t).AllSeen()
+	s.Resume()
+	must.Succeed(t, s.WaitSent(ctx))
+	if err := room.Delete(newsroom.Saw(ctx, seen), s.ID); !errors.Is(err, newsroom.ErrChanged) {
+		t.Error("the deletion gives", err)
+	}
 }

@@ -1,6 +1,7 @@
 package screens
 
 import (
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -80,6 +81,26 @@ func TestOnlySendingChoosesATeam(t *testing.T) {
 func (v *visitor) awaitInThread(text string) {
 	v.t.Helper()
 	testnet.Eventually(v.t, "the thread has "+text, func() bool { return strings.Contains(v.Thread(v.t.Context(), ""), text) })
+}
+
+func TestADocumentIsHeldToTheTeamThatWasTicked(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	office := r.SealMessages(false)
+	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
+	v := visit(t, r, t.TempDir(), "")
+	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
+	v.awaitInThread("until you have chosen")
+	office.Publish(map[uint16][]string{0: {"ana"}})
+	v.awaitInThread("Sealed to all the editors.")
+
+	f := Form{Values: url.Values{"team": {"5"}, "text": {"for cy"}}}
+	stager := v.client.NewStager()
+	document, err := stager.Stage("a.txt", strings.NewReader("the minutes"))
+	stager.Close()
+	f.Attach("a.txt", document, err)
+	review := v.settle(v.Do(t.Context(), "send", f))
+	v.want(v.press("document", "document", documentOn(review), "name", "a"), "no such team")
 }
 
 func TestATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
