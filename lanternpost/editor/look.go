@@ -102,6 +102,9 @@ func (c *conversation) check(t screens.Target) error {
 func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversation) {
 	shown.ID = c.row.ID
 	shown.Preview = c.listing().Preview
+	if shown.Changed.Before(c.row.Changed) { // part of an earlier list and part of a later one is no list that ever was
+		shown.Editors = c.row.Editors
+	}
 	shown.Editors = c.signedOf(k, shown.Editors)
 	shown.Status.Reason = ""
 	shown.Answering = slices.DeleteFunc(shown.Answering, func(account string) bool {
