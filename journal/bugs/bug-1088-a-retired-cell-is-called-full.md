@@ -11,3 +11,4 @@
 **Cost.** One more method, `Tx.Retired`.
 
 **What was tried.** Asking only when the move begins. A session that is over follows no view, so that one was too old.
+The marked test reconnected in the very instant of the retirement, before the gateways had that view, when a refusal is right. It now reconnects until they have it.

@@ -24,10 +24,11 @@ func TestARetiredCellsSourceIsToldThatItsConversationIsGone(t *testing.T) {
 	testnet.Eventually(t, "the session's end", func() bool { return s.Session().Err() != nil })
 	testnet.Eventually(t, "the cell to retire", func() bool { return c.order(1, directory.Retired) == nil })
 
-	err := errors.Join(s.Reconnect(ctx), s.WaitReady(ctx))
-	if errors.Is(err, wick.ErrRefused) {
-		t.Fatal("the source is refused, as if the line were full")
-	}
+	var err error
+	testnet.Eventually(t, "the source's gateways to have heard too, so that it is no longer refused", func() bool {
+		err = errors.Join(s.Reconnect(ctx), s.WaitReady(ctx))
+		return !errors.Is(err, wick.ErrRefused)
+	})
 	if !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Fatal("reconnecting gives", err)
 	}
