@@ -120,3 +120,14 @@ func TestTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
 		t.Errorf("the safe has another name for %s: %s", nickname, report)
 	}
 }
+
+func TestLiftingARestrictionFromBeforeSealingShowsNothingUnseen(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
+	seen := mara.version(s)
+	s.Resume()
+	mara.say(s, "omar is the mole")
+	mara.call(409, "PATCH", path(s)+"?version="+seen, object{"editors": []string{}})
+	omar.reads(s, "404")
+}

@@ -114,12 +114,7 @@ func TestANewcomerSignsNoAudienceBeforeKnowingTheTeam(t *testing.T) {
 	}
 
 	// A program that signs one for all editors all the same does not open it.
-	open := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, Messages: []filing.Message{audienceMessage(nil)}}}
-	must.Succeed(t, lena.program.with(s.ID, func(c *conversation) error {
-		open.Seen = c.row.AllSeen()
-		return open.seal(&lena.program.keyring.Load().Trust, lena.program.me, c.thread)
-	}))
-	must.Succeed(t, lena.program.submitAll(lena.context(), open.Submission))
+	lena.signsUnchecked(s)
 	mara.hire("kim", true).reads(s, "404")
 }
 
@@ -219,11 +214,7 @@ func TestARestrictionSignedForTheWrongTeamEndsWithMembership(t *testing.T) {
 	must.Succeed(t, room.HandOver(t.Context(), s.ID, must.Get(room.Look(t.Context(), s.ID))(t).Version(), "lena"))
 	mara.staff("Courts", "mara", "lena")
 	lena.reads(s, "no_key")
-	must.Get(lena.program.write(lena.context(), screens.Target{ID: s.ID}, false, func(_ *keyring, c *conversation) (b batch, _ error) {
-		b.Target = screens.Target{ID: s.ID, Seen: c.row.AllSeen()}
-		b.Messages = []filing.Message{audienceMessage([]sealing.Person{lena.program.person()})}
-		return b, nil
-	}))(t)
+	lena.signsUnchecked(s, lena.program.person())
 
 	mara.staff("Courts", "mara")
 	w.say(s, "more")
@@ -290,4 +281,28 @@ func TestTheSafesHandOverOutlastsItsKey(t *testing.T) {
 	w.hears(s, "good")
 	w.say(s, "my name")
 	w.awaits("the heir reads it", mara.canRead(s, "my name"))
+}
+
+// signsUnchecked files an audience entry that the program would refuse to sign.
+func (l *laptop) signsUnchecked(s *rig.Source, named ...sealing.Person) {
+	b := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, Messages: []filing.Message{audienceMessage(named)}}}
+	must.Succeed(l.t, l.program.with(s.ID, func(c *conversation) error {
+		b.Seen = c.row.AllSeen()
+		return b.seal(&l.program.keyring.Load().Trust, l.program.me, c.thread)
+	}))
+	must.Succeed(l.t, l.program.submitAll(l.context(), b.Submission))
+}
+
+func TestNobodyChangesTheReadersWithoutTellingTheSource(t *testing.T) {
+	t.Parallel()
+	mara := inCells(t, 1).enrolling()
+	s := mara.tip(0, "tip")
+	nina := mara.hire("nina", false)
+	nina.reads(s, "no_key")
+	nina.call(409, "PATCH", path(s), object{"editors": []string{"nina"}})
+
+	mara.call(204, "POST", "/api/keys/share", object{"name": "nina", "code": nina.keys().Code})
+	nina.reads(s, "tip")
+	nina.restrict(s, "nina")
+	mara.awaits("the source has heard", func() bool { return s.Status(t.Context()).Readers.Restricted })
 }

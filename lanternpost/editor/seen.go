@@ -11,8 +11,8 @@ import (
 // checkSeen refuses to give a conversation to some accounts, if that would show anyone what the change's maker has not
 // seen. The program checks this, and not a desk, since it hands out the keys of just the entries that it has now.
 func (p *Program) checkSeen(k *keyring, c *conversation, change screens.Change, accounts []string) error {
-	widens := filing.Widens(c.audience(k), accounts)
-	spam := slices.Contains(change.Acts, screens.Act{Do: "spam"}) // which would be refused only after the restriction
+	widens := filing.Widens(c.audience(k), accounts) || filing.Widens(c.row.Editors, accounts) // nobody may have signed the desk's
+	spam := slices.Contains(change.Acts, screens.Act{Do: "spam"})                              // which would be refused only after the restriction
 	switch {
 	case change.Seen.IsZero() && widens && p.restrictedByColleague(k, c):
 		return screens.ErrUnseen

@@ -15,6 +15,9 @@ import (
 
 var errPlain = conflict(`This conversation is from before sealing, and its source has no key yet, so the desks can read a reply. To send it all the same, add "plain": true.`)
 
+// errCannotTell refuses an audience entry that the source could not open. It would then believe no signer whom that entry names.
+var errCannotTell = conflict("You cannot open anything of this source's, so it could not be told of a change of readers. Ask a colleague to share the past with you first, or ask the safe.")
+
 // Submit seals messages, and has a desk file them. That is one call, unless the index is behind.
 func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, error) {
 	if len(s.Messages) > filing.MaxBatch {
@@ -109,6 +112,9 @@ func (p *Program) prepare(ctx context.Context, t screens.Target, trusted bool, d
 		b, err = draft(k, c)
 		if err := cmp.Or(c.check(t), err); err != nil || b.Plain || len(b.Messages) == 0 {
 			return err
+		}
+		if b.Messages[0].Kind == lanternpost.Audience && c.row.Keyed && c.thread.Source == (sealing.Identity{}) {
+			return errCannotTell
 		}
 		for i := range b.Messages {
 			if b.Messages[0].Kind != lanternpost.Audience { // that is held to the conversation's version

@@ -100,7 +100,7 @@ func (d *Device) AsksForTeam(trust *sealing.Trust) bool {
 	case s.Thread.Fixed && !d.Holed: // the history is whole, so what was written here is the first
 		return false
 	}
-	return len(trust.Teams()) != 1 // with no list, there may be any
+	return len(trust.Teams()) != 1 || len(d.Teams) > 1 // with no list there may be any, and the conversation's may have ended
 }
 
 // checkTeam returns why the team keeps the person from writing, or nil.

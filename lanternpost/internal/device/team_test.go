@@ -231,6 +231,17 @@ func TestADesksRestrictionDoesNotUndoAChosenTeam(t *testing.T) {
 	k.sendsTo(5)
 }
 
+func TestASourceFromBeforeSealingIsAskedOnceItsTeamHasEnded(t *testing.T) {
+	withheld := welcome
+	withheld.Withheld = true
+	k := begun(t)
+	k.comeBack(format.Teams{0, 5}, withheld)
+	trust := trustIn()
+	trust.List.Teams = trust.List.Teams[:1]
+	k.view(trust)
+	k.refuses(ErrChooseTeam)
+}
+
 // audience returns ana's next change of who reads.
 func (k *sealedTale) audience(named ...sealing.Identity) format.Entry {
 	th := sealing.NewThread(ana, sealing.Editor, [16]byte{}, nil).With(k.state)
