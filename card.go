@@ -87,11 +87,14 @@ func (tx *Tx) Charter() (list Charter) {
 	return list
 }
 
-// Retired reports that a cell takes no session ever again. It says so itself some time before the root lists that.
+// Retired reports that the view has a cell as gone for good: it has said so itself, or the root has and it does not work.
 func (tx *Tx) Retired(cell Cell) bool {
 	source, ok := tx.Session().driver().End().(*source)
-	said := ok && source.view != nil && source.view.Cell(source.address, uint8(cell)).Admission == directory.Retired
-	return said || slices.Contains(tx.Charter().Retired, cell)
+	if !ok || source.view == nil {
+		return false
+	}
+	seen := source.view.Cell(source.address, uint8(cell))
+	return seen.Admission == directory.Retired || len(seen.Working) == 0 && slices.Contains(tx.Charter().Retired, cell)
 }
 
 // charters are the latest that a source has seen, so that no view can take them back.

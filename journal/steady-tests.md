@@ -46,4 +46,14 @@ The host took 30 to 60% of the time of 32 processors. Each of three runs of the 
 | four tests of the intake, two of the gateway, and sign-ins at the desk, while a second run shared the machine | Waits ran out, and one shelf was dropped. On eight threads three desk tests spent 55 to 60 s in the kernel, and on four processors 13. | A package gets four threads and three tests at once, where it had eight and five. Those of the intake and the gateway then passed. |
 
 Neither the race detector's way of clearing its memory nor `madvdontneed` changed that time in the kernel.
-**The suite has not yet been run from end to end in this form,** and on such a host it will take well over half an hour.
+In that form the suite took an hour, and two tests failed.
+
+| What failed | Why | What was done |
+| --- | --- | --- |
+| `TestTheLeadersLogStaysBoundedWhileAFollowerStalls`, and then 2 times of 8 alone | The test was wrong. It measured once, before a node had applied the last writes. After a slow start, a node also keeps for 30 s what the wiped one had missed. | It waits for the same bound. |
+| `TestAStepOfTooManyRecordsSaysToSplitIt` | Its node lost the shard while it saved 45,000 records. The test takes 5 s without the race detector, 19 with it, and took 50 then. | It runs without the detector. That a starved node can so lose its shards is bug 1451. |
+| `TestAnHeirLoadsSessionsWithRepliesOnTheirWayBeforeTheirTurn`, once on crowded processors | The test was wrong. A reply is recent for 20 s at most, and the handover came later. A pause of 50 s fails it too. | The replies go on being written until the handover. It then passes with that pause, and fails with the loading taken out. |
+
+**Less runs under the race detector.** Twelve tests of the newsroom took 88 s of the processors with it, and 41 without, in about the same time. So fifteen packages whose tests each run a cell now run without it, six at once,
+and with it only for their tests of things that happen together. All other packages still run with it, and many of those start cells too. That is a real loss: `make test-races` runs the rest, and should be run after any change to what goroutines share.
+No test's limits, timing or workload changed. Keeping freed pages (`madvdontneed=0`) saved nothing; two threads in place of four nearly halved the time in the kernel.

@@ -79,3 +79,17 @@ func TestADeletionSparesADocumentThatHasComeWholeSince(t *testing.T) {
 		t.Error("the deletion gives", err)
 	}
 }
+
+func TestASourceReturnsToACellThatTheRootHasRetiredWhileItRuns(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	s := r.BeginIn(1)
+	must.Get(s.Send(ctx, "", []byte("a tip")))(t)
+	must.Succeed(t, s.WaitSent(ctx))
+	r.Forget(1)
+	testnet.Eventually(t, "the source to have the list", func() bool { return len(s.Session().Charter().Retired) > 0 })
+	must.Get(comeBack(t, r, s))(t).Close()
+	testnet.Eventually(t, "the session's end", func() bool { return s.Session().Err() != nil })
+	must.Succeed(t, errors.Join(s.Reconnect(ctx), s.WaitReady(ctx)))
+}
