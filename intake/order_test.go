@@ -168,9 +168,11 @@ func (g *game) check(end int, r moveResult) {
 // end checks that a good end has delivered all that the source wrote, but to streams that were reset.
 func (g *game) end() {
 	err := g.session.End(testservice.Context(g.t))
-	if status := g.session.Status(); status.State != wick.Ended {
+	if status := g.session.Status(); status.State != wick.Ended && !errors.Is(err, wick.ErrFailed) {
 		g.t.Fatalf("End gives %v, and leaves %+v", err, status)
 	}
+	// End reports dropped bytes without waiting for the service to agree.
+	testnet.Eventually(g.t, "the agreement", func() bool { return g.session.Status().State == wick.Ended })
 	for _, end := range []int{0, 1, 0} {
 		g.play(end, move{})
 	}
