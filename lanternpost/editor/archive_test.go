@@ -13,14 +13,15 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/filing"
+	heads "example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// A failingArchive can be down, have lost its large parts, or be too full for more of those.
+// A failingArchive can be down, or have lost its large parts.
 type failingArchive struct {
 	newsroom.Folder
-	down, lost, full atomic.Bool
+	down, lost atomic.Bool
 }
 
 var padding = strings.Repeat(".", 10_000)
@@ -34,13 +35,6 @@ func (f *failingArchive) Get(ctx context.Context, name string, n int) ([]byte, e
 		return nil, archive.ErrLost
 	}
 	return part, err
-}
-
-func (f *failingArchive) Put(ctx context.Context, name string, n int, part []byte) error {
-	if f.full.Load() && len(part) > len(padding) {
-		return errors.New("it is full")
-	}
-	return f.Folder.Put(ctx, name, n, part)
 }
 
 func folding(t *testing.T) (*world, *failingArchive) {
@@ -68,19 +62,18 @@ func TestADocumentThatIsDeletedInAnOutageLeavesTheIndex(t *testing.T) {
 	t.Parallel()
 	w, store := folding(t)
 	mara := w.enrolling()
-	store.full.Store(true) // so that the tip and the document are folded together
 	s := w.tip(0, padding)
 	must.Get(s.Upload(t.Context(), "", "payslip.txt", strings.NewReader("the figures")))(t)
-	w.say(s)
-	s.Close()
-	store.full.Store(false)
+	must.Succeed(t, s.End(t.Context())) // or so small an entry might never be folded
 	mara.lists("q=payslip", "payslip.txt")
 	w.awaits("the document's entry is folded", func() bool {
-		store.down.Store(true)
-		defer store.down.Store(false)
-		return must.Get(mara.desks.Logs(mara.context(), []filing.From{{ID: s.ID, Position: 1}}))(t)[0].Entries[0].Kind == lanternpost.Unavailable
+		head := must.Get(heads.DecodeHead(must.Get(w.Rooms[0].Node().Record(t.Context(), s.Box(), heads.HeadKey))(t)))(t)
+		return head.Folded() == head.Entries
 	})
 	store.down.Store(true)
+	if e := must.Get(mara.desks.Logs(mara.context(), []filing.From{{ID: s.ID, Position: 1}}))(t)[0].Entries[0]; e.Kind != lanternpost.Unavailable {
+		t.Fatalf("in the outage the entry is %+v", e)
+	}
 	must.Succeed(t, w.Rooms[0].DeleteDocument(t.Context(), s.ID, 1))
 	w.awaits("a search has followed the deletion", func() bool { return !mara.shows("q=payslip", s.ID.String()) })
 	w.awaits("the inbox has followed the deletion", func() bool { return mara.shows("", s.ID.String()) && !mara.shows("", "payslip") })
