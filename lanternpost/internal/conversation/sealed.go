@@ -90,6 +90,10 @@ func (s *Step) noteSealed(e format.Entry) {
 		s.setRestriction(nil)
 		s.outdate()
 	}
+	if s.Spam && team != readers.AllEditors && len(s.Teams) == 0 { // anyone could set that mark, and a purge would go by it
+		s.Spam = false
+		s.outdate()
+	}
 	s.addTeam(team)
 }
 

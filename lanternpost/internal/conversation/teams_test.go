@@ -3,6 +3,9 @@ package conversation
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"example.org/wick/lanternpost/internal/format"
 )
 
 func TestATeamOfWhichANodeHasNotHeardIsClosed(t *testing.T) {
@@ -26,5 +29,20 @@ func TestEachKnownTeamIsClosedByItsNumber(t *testing.T) {
 				t.Errorf("a member of %v sends %v, which is wrong for team %d", own, closed, team)
 			}
 		}
+	}
+}
+
+func TestAChoiceOfTeamLiftsOnlyASpamMarkFromBeforeIt(t *testing.T) {
+	body := append([]byte{0, 1, 1}, make([]byte, format.SaltSize)...) // no wrap, a team, and the salt
+	tip := format.Entry{Kind: format.Message, Format: format.Sealed, Body: body}
+	s := &Step{Head: Head{Summary: Summary{Spam: true}, Stage: Live}, world: World{Now: time.Now}}
+	s.noteSealed(tip)
+	if s.Spam {
+		t.Error("an outsider's mark stands")
+	}
+	s.Spam = true
+	s.noteSealed(tip)
+	if !s.Spam {
+		t.Error("the source has lifted a member's mark")
 	}
 }
