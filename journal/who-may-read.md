@@ -22,3 +22,8 @@ These were weighed by reading. None was built or measured.
 | a team whose only key is removed | it leaves the list, and the personnel keep its number and name | If it stayed in the list, sources would be offered a team that nobody reads. |
 | an account with no key | is kept out of its teams until it has one | Letting it in would leave the documents to a stolen laptop's sign-in, and the tips uncounted. |
 | a new team with an ended one's name | is another team | Giving it the old number would hand the old conversations to whoever is ticked, with no word. |
+
+## The model
+
+`TestWhoMayRead` draws enrolments, removals, teams, restrictions, hand-overs, new keys, expiries and returns. It runs the real key list, threads and safe, tries each message with every key, and shrinks a failure.
+It has no desk or device, and so no restore, salvage or cut-off cell. It draws 12 stories, and has passed once with 150.
