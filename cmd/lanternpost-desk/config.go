@@ -44,8 +44,9 @@ type config struct {
 	// nobody keeps the desk open. See journal/reminders.md.
 	Reminders *reminders `toml:"reminders"`
 
-	node intake.Config
-	key  desk.Key
+	node        intake.Config
+	key         desk.Key
+	revokedKeys [][32]byte
 }
 
 func loadConfig(path string) (c config, err error) {
@@ -75,7 +76,11 @@ func loadConfig(path string) (c config, err error) {
 	if c.Documents != "" && (len(c.node.Peers) > 0 || c.node.Cell != 0) {
 		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], or neither", path)
 	}
-	c.key, err = intake.DeriveKey(c.node.Key, "lanternpost desk")
+	const purpose = "lanternpost desk"
+	c.key, err = intake.DeriveKey(c.node.Key, purpose)
+	if err == nil {
+		c.revokedKeys, err = intake.RevokedKeys(c.node.Key, purpose)
+	}
 	return c, err
 }
 

@@ -86,7 +86,7 @@ func (c runCmd) Run(ctx context.Context) error {
 		return errors.Join(err, room.Close())
 	}
 	go garbage.Bound(ctx, room.Node().LogMemory)
-	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
+	d := desk.New(room, desk.Config{Key: cfg.key, RevokedKeys: cfg.revokedKeys, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 	if masthead, err := room.Masthead(); !masthead.Seals() {
 		log.Warn("documents are not sealed, so this server can read them: see `lanternpost-desk masthead`", "err", err)

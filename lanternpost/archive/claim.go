@@ -57,6 +57,11 @@ func (c *Client) Claim(ctx context.Context) error {
 	if err := u.sign(ctx, c.store, !s.found); err != nil {
 		return err
 	}
+	if s.mark.Address == "" && s.tenancy.Era == 0 && u.Noted { // it was emptied, and the operator has marked it by hand
+		if err := leaveGap(ctx, c.store); err != nil {
+			return err
+		}
+	}
 	if s.mark.Address == "" {
 		if err := writeMark(ctx, c.store, markName, mark{Address: u.Address}); err != nil {
 			return err

@@ -4,7 +4,10 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"strings"
 	"sync"
@@ -27,6 +30,44 @@ func (c *Client) WriteMemo(ctx context.Context, key Key, plain []byte) error {
 	return c.use(ctx, func(ctx context.Context, a Archive) error {
 		return a.Put(ctx, conversation.Key(key).MemoName(), 0, (*format.DocumentKey)(&key).Seal(0, plain))
 	})
+}
+
+// AddToMemo gives a memo one more part, which [Key.Seal] has made. Its number follows from its bytes, so no two writers undo each other.
+func (c *Client) AddToMemo(ctx context.Context, name string, sealed []byte) error {
+	sum := sha256.Sum256(sealed)
+	return c.use(ctx, func(ctx context.Context, a Archive) error {
+		err := putAndReadBack(ctx, a, name, int(binary.BigEndian.Uint64(sum[:])>>1), sealed)
+		if err == nil { // a folder's disk may have been unmounted, or a move may have begun its last copy
+			_, err = c.checkMark(ctx)
+		}
+		return err
+	})
+}
+
+// Seal returns a part for the memo that has this key.
+func (k Key) Seal(plain []byte) []byte { return (*format.DocumentKey)(&k).Seal(0, plain) }
+
+// ReadMemoParts returns what every part of a memo holds, in no order. One that is damaged holds nothing.
+func (c *Client) ReadMemoParts(ctx context.Context, key Key) (plain [][]byte, err error) {
+	parts, err := c.ReadAll(ctx, conversation.Key(key).MemoName(), func(int) bool { return true })
+	for _, sealed := range parts {
+		text, _ := (*format.DocumentKey)(&key).Open(0, sealed)
+		plain = append(plain, text)
+	}
+	return plain, err
+}
+
+// PutAsTenant puts an empty memo, once this cluster may remove from the archive.
+func (c *Client) PutAsTenant(ctx context.Context, name string) error {
+	s, err := c.checkMark(ctx)
+	if err == nil && s.guest {
+		c.health.heldBack.Store(true)
+		err = errNotTenant
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFailed, err)
+	}
+	return c.Put(ctx, name, 0, nil)
 }
 
 func (c *Client) FindMemo(ctx context.Context, name string) (sealed []byte, found bool, err error) {
@@ -62,9 +103,21 @@ func (c *Client) Memos(ctx context.Context) (map[string]bool, error) {
 	return names, err
 }
 
-// ReadAll returns, by number, those of a name's parts that are wanted. One that is damaged is left out.
+// numbers lists a name's parts. It fails if the archive has no mark, since a disk that is not mounted has none.
+func (c *Client) numbers(ctx context.Context, name string) (numbers []int, err error) {
+	err = c.use(ctx, func(ctx context.Context, a Archive) (err error) {
+		numbers, err = a.Numbers(ctx, name)
+		if err == nil {
+			_, err = c.checkMark(ctx)
+		}
+		return err
+	})
+	return numbers, err
+}
+
+// ReadAll returns, by number, those of a name's parts that are wanted. One that is damaged is empty.
 func (c *Client) ReadAll(ctx context.Context, name string, wanted func(number int) bool) (map[int][]byte, error) {
-	numbers, err := timed{c.store}.Numbers(ctx, name)
+	numbers, err := c.numbers(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +132,7 @@ func (c *Client) ReadAll(ctx context.Context, name string, wanted func(number in
 		g.Go(func() error {
 			part, err := c.Get(reading, name, number)
 			if errors.Is(err, ErrLost) {
-				return nil
+				err = nil
 			}
 			mu.Lock()
 			defer mu.Unlock()

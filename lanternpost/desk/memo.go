@@ -3,6 +3,9 @@ package desk
 // A restore would bring back the accounts and logins that have ended since its backup. So the archive has one
 // more copy of the staff, in a memo that all cells share, and a restored cell merges that before it lets anyone in.
 // The copy has no secrets and no login that works, so it can only shut out.
+//
+// Each change is a part of its own, so two at once both last. Part 0 sums the others up. It may lack some of them,
+// and only spares a running desk the reading of them all.
 
 import (
 	"bytes"
@@ -11,13 +14,14 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-var errMemoWaits = screens.Refusal(http.StatusServiceUnavailable, "This desk has been restored from a backup, and lets nobody in until it has read who was removed since. "+
+var errMemoWaits = screens.Refusal(http.StatusServiceUnavailable, "This desk has been restored from a backup, and lets nobody in until it has read who was removed since, and what was deleted or restricted. "+
 	"That is kept with the documents, in a place that is down. Try again; if this goes on, tell your operator.")
 
 var errNoMemo = screens.Refusal(screens.StatusUntold, "That is done, but a restore from a backup would undo it, until the place where documents are kept works again. "+
@@ -34,7 +38,8 @@ func (d *Desk) ending(key string, value []byte) []byte {
 	case strings.HasPrefix(key, accountPrefix):
 		return encoded(decoded[account](value).withoutSecrets())
 	case expires(key):
-		if l := decoded[login](value); l.Ended && d.now().Before(l.Expires) {
+		noted := strings.HasPrefix(key, invitationPrefix) // only its note ties an invitation to its maker
+		if l := decoded[login](value); (l.Ended || noted) && d.now().Before(l.Expires) {
 			return value
 		}
 	}
@@ -48,8 +53,36 @@ func (d *Desk) readMemo(ctx context.Context) (staff, error) {
 	return memo, err
 }
 
-// updateMemo adds to the memo what it lacks of this cell's copy. Of two nodes that do so at once, one may undo
-// the other's work, until the next time.
+// endings merges some copies, and keeps of them only what shuts out.
+func (d *Desk) endings(copies ...staff) staff {
+	all := staff{}
+	for _, one := range copies {
+		for key, value := range one {
+			if ending := d.ending(key, value); ending != nil {
+				all[key] = mergeValues(key, all[key], ending)
+			}
+		}
+	}
+	return all
+}
+
+// readWholeMemo merges every part, and those from before each revocation. It reports whether there are any, and all are sound.
+func (d *Desk) readWholeMemo(ctx context.Context) (memo staff, whole bool, err error) {
+	var copies []staff
+	for _, key := range append([][32]byte{d.cfg.Key}, d.cfg.RevokedKeys...) {
+		parts, err := d.room.Archive().ReadMemoParts(ctx, Key(key).forMemo())
+		if err != nil {
+			return nil, false, err
+		}
+		for _, part := range parts {
+			copies = append(copies, decoded[staff](part))
+		}
+	}
+	damaged := slices.ContainsFunc(copies, func(one staff) bool { return one == nil })
+	return d.endings(copies...), len(copies) > 0 && !damaged, nil
+}
+
+// updateMemo adds to the memo what it may lack of this cell's copy.
 func (d *Desk) updateMemo(ctx context.Context) error {
 	if !d.room.HasArchive() {
 		return nil
@@ -62,18 +95,18 @@ func (d *Desk) updateMemo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	memo := staff{}
-	for _, one := range []staff{old, here} {
-		for key, value := range one {
-			if ending := d.ending(key, value); ending != nil {
-				memo[key] = mergeValues(key, memo[key], ending)
-			}
-		}
-	}
-	if maps.EqualFunc(memo, old, bytes.Equal) {
+	all := d.endings(old, here)
+	news := maps.Clone(all)
+	maps.DeleteFunc(news, func(key string, value []byte) bool { return bytes.Equal(value, old[key]) })
+	if len(news) == 0 {
 		return nil
 	}
-	return d.room.Archive().WriteMemo(ctx, d.cfg.Key.forMemo(), encoded(memo))
+	key := d.cfg.Key.forMemo()
+	if err := d.room.Archive().AddToMemo(ctx, d.cfg.Key.MemoName(), key.Seal(encoded(news))); err != nil {
+		return err
+	}
+	d.room.Archive().WriteMemo(ctx, key, encoded(all)) // if that fails, the news are only added again
+	return nil
 }
 
 // tryUpdatingMemo waits only as long as an editor may. If it fails, that is done later.
@@ -92,7 +125,7 @@ func (d *Desk) keepUpdatingMemo(ctx context.Context) error {
 	})
 }
 
-// heedMemo merges the memo into this cell's copy, if that has been restored since it last did. If there is none, see suspend.go.
+// heedMemo merges the memo into this cell's copy, if that has been restored since it last did. If it may not be whole, see suspend.go.
 // An archive with no mark may be gone for good, and so counts as having none, though the memo is still heeded if it comes back.
 func (d *Desk) heedMemo(ctx context.Context) error {
 	if d.memoHeeded.Load() {
@@ -102,14 +135,18 @@ func (d *Desk) heedMemo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	restored, err := d.restoredSince(ctx, wait)
+	doubted, unread := d.room.InDoubt(ctx)
+	if unread != nil && !errors.Is(unread, newsroom.ErrOtherArchive) {
+		return unread
+	}
+	restored, err := d.restoredSince(ctx, wait || doubted)
 	if err != nil {
 		return err
 	}
 	var memo staff
-	var unread error
+	whole := false
 	if wait || restored && d.room.HasArchive() {
-		memo, unread = d.readMemo(ctx)
+		memo, whole, unread = d.readWholeMemo(ctx)
 	}
 	if unread != nil && !errors.Is(unread, newsroom.ErrOtherArchive) {
 		return unread
@@ -117,8 +154,7 @@ func (d *Desk) heedMemo(ctx context.Context) error {
 	if _, err := d.merge(ctx, memo); err != nil {
 		return err
 	}
-	// Cells that have no archive have only each other's copies.
-	forgotten := restored && len(memo) == 0 && (d.room.HasArchive() || !d.cells.Several())
+	forgotten := restored && (doubted || !whole)
 	if err := d.noteEra(ctx, forgotten); err != nil && restored { // or a full spool would keep editors out
 		return err
 	}
@@ -129,13 +165,13 @@ func (d *Desk) heedMemo(ctx context.Context) error {
 	return unread
 }
 
-// awaitMemo is heedMemo, before someone is let in.
+// awaitMemo is heedMemo, before someone is let in. It waits for the conversations' memos too.
 func (d *Desk) awaitMemo(ctx context.Context) error {
 	err := d.heedMemo(ctx)
-	switch {
-	case errors.Is(err, newsroom.ErrOtherArchive):
-		return nil
-	case errors.Is(err, newsroom.ErrArchive):
+	if err == nil || errors.Is(err, newsroom.ErrOtherArchive) {
+		err = d.room.AwaitMemos(ctx)
+	}
+	if errors.Is(err, newsroom.ErrArchive) {
 		return errMemoWaits
 	}
 	return err

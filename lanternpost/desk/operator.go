@@ -39,6 +39,9 @@ func (d *Desk) identifyOperator(v *visit) (*account, error) {
 	if !signed {
 		return d.identify(v)
 	}
+	if d.node.Revoked() {
+		return nil, errRevoked
+	}
 	stamp, _, _ := strings.Cut(rest, ".")
 	unixTime, _ := strconv.ParseInt(stamp, 10, 64) // if it is no number, the signature is wrong
 	authentic := hmac.Equal([]byte(v.caller.Token), []byte(d.cfg.Key.operatorToken(unixTime)))

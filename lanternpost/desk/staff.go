@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -121,11 +122,16 @@ func (d *Desk) fetchStaff(ctx context.Context, cells *fanout.Cells, limit time.D
 	return silent, err
 }
 
+var errRevoked = screens.Refusal(http.StatusUnauthorized, "This desk's keys are revoked, and so is every sign-in and invitation that it knows. Use another desk, and tell your operator.")
+
 // awaitRound returns once this node has made a round that began no longer ago than age, whichever cells answered it.
 // After a restore it waits for the archive's copy too.
 func (d *Desk) awaitRound(ctx context.Context, age time.Duration) error {
 	if d.retired() {
 		return errRetired
+	}
+	if d.node.Revoked() {
+		return errRevoked
 	}
 	asked := time.Now()
 	for d.cells.Several() && elapsed(d.round.Load().began) > age+elapsed(asked) {

@@ -1,6 +1,6 @@
 package desk
 
-// If a restore finds no memo, nothing says who has been removed since its backup. So every account is suspended, and
+// If a restore finds no memo, or one that may not be whole, nothing says who has been removed since its backup. So every account is suspended, and
 // every earlier invitation is void. Each editor stays the same person, and comes back with a new invitation.
 
 import (

@@ -75,6 +75,12 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 	if c == conversation.ChoreMove {
 		return n.moveSpooled(ctx, box, name)
 	}
+	if c == conversation.ChoreDeleted {
+		return n.archive.PutAsTenant(ctx, name)
+	}
+	if part := c.Part(); part != nil {
+		return n.archive.AddToMemo(ctx, name, part)
+	}
 	decision, isMemo := c.Memo()
 	if decision != nil && strings.HasSuffix(name, conversation.RepeatSuffix) {
 		return n.recordForEveryCell(ctx, *decision)

@@ -179,6 +179,11 @@ func (n *Newsroom) readDecisions(ctx context.Context) (map[lanternpost.ID][]conv
 		return nil, err
 	}
 	parts, err := n.archive.ReadAll(ctx, conversation.DecisionsName, rs.MayOpen)
+	for _, part := range parts {
+		if err == nil && !rs.Know(part) {
+			err = n.noteDoubt(ctx, "a source's choice is damaged, or is sealed under no key that the backup has")
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

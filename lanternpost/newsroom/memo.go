@@ -3,9 +3,8 @@ package newsroom
 // A restore takes the spool back to before whatever was chosen since its backup. The archive is not taken back.
 // So what must not be undone leaves a memo there, which a restored cluster heeds before it lets anyone in.
 //
-// A source's choice leaves an empty one. Its name follows from the conversation's key, and so says nothing of a codename,
-// and nothing at all once the conversation is deleted. It outlives that, since a restore brings the conversation back.
-// The choice also leaves a decision, for any earlier conversation of its codename: see decision.go.
+// conversation/memo.go has those of a conversation. A source's choice also leaves a decision, for any earlier
+// conversation of its codename: see decision.go. doubt.go is for memos that may be lost.
 
 import (
 	"cmp"
@@ -45,6 +44,12 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 	if !wait {
 		return err
 	}
+	if err := n.doubtGaps(ctx); err != nil {
+		return err
+	}
+	if err := n.keys.HeedArchive(ctx); err != nil {
+		return err
+	}
 	if heed := n.heedOwn.Load(); heed != nil {
 		if err := (*heed)(ctx); err != nil {
 			return err
@@ -61,29 +66,43 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	listed := func(name string) (bool, error) { return names[name], nil }
-	var chosen []wick.SessionID
-	err = n.readTable(ctx, conversation.HeadKey, func(r intake.Record) {
-		h, _ := conversation.DecodeHead(r.Value) // one that cannot be read has no key
-		if slices.ContainsFunc(conversation.Options, func(o format.Option) bool { return names[h.Key.MemoKey(o).MemoName()] }) {
-			chosen = append(chosen, r.Session)
+	listed := func(key conversation.Key) (bool, error) { return names[key.MemoName()], nil }
+	heads, err := n.liveHeads(ctx)
+	for box, h := range heads {
+		err = cmp.Or(n.heedForSource(ctx, box, h, listed), n.heedRestriction(ctx, box, h.key, names), err)
+	}
+	return cmp.Or(err, n.heedShreddings(ctx, heads, names))
+}
+
+// A memoHead is as much of a head as memos go by.
+type memoHead struct {
+	key    conversation.Key
+	chosen []format.Option
+}
+
+func memoHeadOf(h *head) memoHead {
+	return memoHead{h.Key, slices.DeleteFunc(slices.Clone(conversation.Options), func(o format.Option) bool { return !h.HasChosen(o) })}
+}
+
+func (n *Newsroom) liveHeads(ctx context.Context) (map[wick.SessionID]memoHead, error) {
+	heads := map[wick.SessionID]memoHead{}
+	err := n.readTable(ctx, conversation.HeadKey, func(r intake.Record) {
+		if h, _ := conversation.DecodeHead(r.Value); h.Stage == conversation.Live { // one that cannot be read is shown to nobody
+			heads[r.Session] = memoHeadOf(&h)
 		}
 	})
-	for _, box := range chosen {
-		err = cmp.Or(n.heedChoices(ctx, box, listed), err)
-	}
-	return err
+	return heads, err
 }
 
 // heedBeforeReturn heeds the memos of a conversation that a source is about to return to, if they may still wait.
-// An archive with no mark may be gone for good, and so keeps no source waiting.
-func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer) error {
+// An archive with no mark may be gone for good, and so keeps no source waiting: see [Newsroom.doubted].
+func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer, h *head) error {
 	wait, err := n.MemosWait(ctx)
 	if !wait {
 		return err
 	}
-	err = n.heedChoices(ctx, p.Box, func(name string) (bool, error) {
-		_, found, err := n.archive.FindMemo(ctx, name)
+	err = n.heedForSource(ctx, p.Box, memoHeadOf(h), func(key conversation.Key) (bool, error) {
+		_, found, err := n.archive.FindMemo(ctx, key.MemoName())
 		return found, err
 	})
 	if errors.Is(err, ErrOtherArchive) {
@@ -99,20 +118,112 @@ func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer)
 	return n.heedDecisions(ctx, late[p.Name])
 }
 
-// heedChoices makes again the choices of a conversation's source that have left a memo.
-func (n *Newsroom) heedChoices(ctx context.Context, box wick.SessionID, exists func(name string) (bool, error)) error {
-	h, err := n.savedHead(ctx, box)
-	if err != nil || h.Stage != conversation.Live || h.Key == (conversation.Key{}) {
-		return err
+// heedForSource does again those acts that take a conversation from its codename, if they have left a memo.
+func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memoHead, exists func(conversation.Key) (bool, error)) (err error) {
+	done := func(act conversation.Act) (found bool) {
+		for _, key := range h.key.MemoKeys(act) {
+			if err == nil && !found {
+				found, err = exists(key)
+			}
+		}
+		return found && err == nil
+	}
+	if done(conversation.ActDelete) {
+		return unlessAbsent(callDeleteAgain.tell(ctx, n, box, none{}))
 	}
 	for _, choice := range conversation.Options {
-		found, err := exists(h.Key.MemoKey(choice).MemoName())
-		if found && !h.HasChosen(choice) {
+		if !slices.Contains(h.chosen, choice) && done(conversation.ActChoose(choice)) {
 			err = unlessAbsent(callChoose.tell(ctx, n, box, choice))
+		}
+	}
+	return err
+}
+
+func (n *Newsroom) heedRestriction(ctx context.Context, box wick.SessionID, key conversation.Key, names map[string]bool) error {
+	var parts [][]byte
+	for _, key := range key.MemoKeys(conversation.ActRestrict) {
+		if names[key.MemoName()] {
+			some, err := n.archive.ReadMemoParts(ctx, Key(key))
+			if err != nil {
+				return err
+			}
+			parts = append(parts, some...)
+		}
+	}
+	if len(parts) == 0 {
+		return nil
+	}
+	return unlessAbsent(callRestrictAgain.tell(ctx, n, box, conversation.LatestRestriction(parts)))
+}
+
+func (n *Newsroom) heedShreddings(ctx context.Context, heads map[wick.SessionID]memoHead, names map[string]bool) error {
+	positions := map[wick.SessionID][]int{}
+	err := n.readTable(ctx, conversation.DocumentTable, func(r intake.Record) {
+		d, _ := conversation.DecodeDocument(r.Value) // one that cannot be read has no parts
+		listed := func(key conversation.Key) bool { return names[key.MemoName()] }
+		if d.Parts != nil && slices.ContainsFunc(heads[r.Session].key.MemoKeys(conversation.ActShred(&d)), listed) {
+			positions[r.Session] = append(positions[r.Session], d.Position)
+		}
+	})
+	for box := range positions {
+		for _, position := range positions[box] {
+			err = cmp.Or(unlessAbsent(callShredAgain.tell(ctx, n, box, position)), err)
+		}
+	}
+	return err
+}
+
+// repeatMemos leaves again the memos of all that the cell's conversations still show.
+func (n *Newsroom) repeatMemos(ctx context.Context) error {
+	heads, err := n.liveHeads(ctx)
+	if err != nil || len(heads) == 0 {
+		return err
+	}
+	memos := map[string][]byte{}
+	repeat := func(box wick.SessionID, act conversation.Act, part []byte) {
+		if key := heads[box].key; key != (conversation.Key{}) {
+			memos[key.MemoKey(act).MemoName()] = part
+		}
+	}
+	for box, h := range heads {
+		for _, choice := range h.chosen {
+			repeat(box, conversation.ActChoose(choice), nil)
+		}
+	}
+	restrictions := n.readTable(ctx, conversation.RestrictionKey, func(r intake.Record) {
+		if r.Key == conversation.RestrictionKey {
+			repeat(r.Session, conversation.ActRestrict, heads[r.Session].key.SealRestriction(r.Value))
+		}
+	})
+	for name, part := range memos {
+		if part == nil {
+			err = n.archive.Put(ctx, name, 0, nil)
+		} else {
+			err = n.archive.AddToMemo(ctx, name, part)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return restrictions
+}
+
+// AwaitMemos returns once editors may be shown the cell's conversations, which after a restore is when the memos are
+// heeded. It needs [Newsroom.Watch].
+func (n *Newsroom) AwaitMemos(ctx context.Context) error {
+	for n.replaying.Load() {
+		if sleep(ctx, askAgain) != nil {
+			return errors.Join(ErrArchive, ctx.Err())
+		}
+	}
 	return nil
+}
+
+// asEditor is the frame of an editor's request, within a step.
+func (n *Newsroom) asEditor(s *step, request func() error) error {
+	if n.cfg.Watched && n.replaying.Load() {
+		return errNotNow
+	}
+	defer s.RecordRestriction(s.Restriction())
+	return request()
 }

@@ -72,6 +72,9 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	last, e, err := n.lastRestore(ctx)
 	unchecked := string(checked.Value) != n.noteText()
 	if err == nil && unchecked && (checked.Value != nil || len(salvages) > 0) && last.Era != n.node.Era() {
+		if err := n.doubtWithoutArchive(ctx); err != nil {
+			return err
+		}
 		last = restoration{n.node.Era(), n.clock(), true}
 		value, _ := json.Marshal(last) // it always encodes
 		err = n.node.Swap(ctx, intake.Entry{Key: restoredKey, Value: value, Version: e.Version})
@@ -79,6 +82,7 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	n.restored = last.Time
 	n.uncompared.Store(last.Uncompared)
 	n.inDoubt.Store(unchecked && n.cfg.Watched)
+	n.replaying.Store(unchecked && last.Era == n.node.Era() && n.HasArchive())
 	n.salvaging.Store(len(salvages) > 0 && n.cfg.Watched)
 	return err
 }
@@ -114,13 +118,18 @@ func (n *Newsroom) checkEraOnce(ctx context.Context) {
 		if err == nil && string(checked.Value) == n.noteText() {
 			n.inDoubt.Store(false)
 			n.salvaging.Store(false)
+			n.replaying.Store(false)
 			return
 		}
 		if err == nil && !mended {
 			err = n.mendCell(ctx)
 			mended = err == nil
 		}
-		err = errors.Join(err, n.heedMemos(ctx))
+		unheeded := n.heedMemos(ctx)
+		if unheeded == nil || errors.Is(unheeded, ErrOtherArchive) { // that may be gone for good
+			n.replaying.Store(false)
+		}
+		err = errors.Join(err, unheeded)
 		if err == nil {
 			err = n.node.Swap(ctx, intake.Entry{Key: checkedKey, Version: checked.Version, Value: []byte(n.noteText())})
 		}

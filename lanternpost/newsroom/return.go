@@ -56,7 +56,7 @@ func (n *Newsroom) admit(ctx context.Context, session wick.SessionID) error {
 	} else if rest > 0 {
 		return callRefuse.tell(ctx, n, session, none{})
 	}
-	if err := errors.Join(n.heedBeforeReturn(ctx, p.Pointer), n.partBeforeReturn(ctx, h)); err != nil {
+	if err := errors.Join(n.heedBeforeReturn(ctx, p.Pointer, h), n.partBeforeReturn(ctx, h)); err != nil {
 		return err
 	}
 	if answered := v.Behind == h.Session && v.Probe == 0; !h.Over && !answered {
@@ -74,14 +74,19 @@ type yielding struct {
 }
 
 func (n *Newsroom) takeOver(ctx context.Context, session, box wick.SessionID, y yielding) error {
+	doubted, err := n.doubted(ctx)
+	if err != nil {
+		return err
+	}
 	if err := callYield.tell(ctx, n, box, y); err != nil {
 		return errors.Join(errNotNow, err)
 	}
-	err := n.node.Attach(session, box, func(tx *wick.Tx) error {
+	err = n.node.Attach(session, box, func(tx *wick.Tx) error {
 		s, err := conversation.Resume(tx, n.world(tx, box), y.Lookup)
 		if err != nil {
 			return err
 		}
+		s.WithholdRestored(doubted)
 		return n.finish(tx, box, s)
 	})
 	if errors.Is(err, intake.ErrNoSession) {
@@ -146,7 +151,7 @@ func (n *Newsroom) isVoidForGood(ctx context.Context, box wick.SessionID) (bool,
 	if err != nil || !h.Void {
 		return false, err
 	}
-	unwritten, err := n.node.Record(ctx, box, choreKey(h.Key.MemoKey(format.Void).MemoName()))
+	unwritten, err := n.node.Record(ctx, box, choreKey(h.Key.MemoKey(conversation.ActChoose(format.Void)).MemoName()))
 	if unwritten != nil {
 		return false, errUnsure
 	}

@@ -59,7 +59,10 @@ func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) 
 	if c.NeedsAllSeen(editors) && !seen.IsZero() {
 		method = callChangeSeen
 	}
-	_, err := n.reach(ctx, id, method.to(ctx, n, act[Change]{about(ctx, n, id, c), seen}))
+	box, err := n.reach(ctx, id, method.to(ctx, n, act[Change]{about(ctx, n, id, c), seen}))
+	if err == nil && c.Editors != nil {
+		n.awaitChores(ctx, box, deletePatience)
+	}
 	return err
 }
 

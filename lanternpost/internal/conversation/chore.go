@@ -7,7 +7,6 @@ package conversation
 import (
 	"crypto/sha256"
 	"encoding/base32"
-	"fmt"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost/internal/format"
@@ -23,11 +22,6 @@ var Options = []format.Option{format.NoHistory, format.Void}
 func (k Key) Name() string {
 	sum := sha256.Sum256(append([]byte("lanternpost 1 segments "), k[:]...))
 	return base32.StdEncoding.EncodeToString(sum[:15])
-}
-
-// MemoKey returns the key of the memo that a choice leaves.
-func (k Key) MemoKey(option format.Option) Key {
-	return sha256.Sum256(fmt.Appendf(nil, "lanternpost 1 choice %d %x", option, k[:]))
 }
 
 // MemoName returns the name in the archive of the memo that has this key.
@@ -54,7 +48,7 @@ func (s *Step) Discharge(done Errand) {
 	s.tx.Delete(ChoreTable + done.Name)
 	_, isMemo := done.Chore.Memo()
 	for _, option := range Options {
-		if isMemo && s.Stage == Live && done.Name == s.Key.MemoKey(option).MemoName() {
+		if isMemo && s.Stage == Live && done.Name == s.Key.MemoKey(ActChoose(option)).MemoName() {
 			s.notify(format.Choice{Option: option})
 		}
 	}

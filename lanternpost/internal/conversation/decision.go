@@ -87,6 +87,18 @@ func (rs Ratchets) MayOpen(number int) bool {
 	return false
 }
 
+// Know reports that a part is sealed under one of the ratchets, at whatever period.
+func (rs Ratchets) Know(part []byte) bool {
+	var sealings map[string]sealing
+	json.Unmarshal(part, &sealings) // what is damaged has none
+	for name := range sealings {
+		if _, known := rs[name]; known {
+			return true
+		}
+	}
+	return false
+}
+
 // Open returns the decision in a part, unless that is damaged or too old.
 func (rs Ratchets) Open(number int, part []byte) (d Decision, ok bool) {
 	var sealings map[string]sealing

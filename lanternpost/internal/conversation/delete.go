@@ -52,12 +52,19 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 	if s.hasOutgrown(a.Shown) || disregarded || !s.stillHas(d.Grounds) {
 		return filing.ErrChanged
 	}
+	if d.IdleSince.IsZero() { // what has expired expires again, and a flood must not leave a memo for each stranger
+		s.leaveMemo(ActDelete, ChoreDeleted)
+	}
 	if idle {
-		s.Stage = Deleting
-		s.dirty = true
-		s.abort(reasonDeleted)
+		s.beginDeleting()
 	}
 	return nil
+}
+
+func (s *Step) beginDeleting() {
+	s.Stage = Deleting
+	s.dirty = true
+	s.abort(reasonDeleted)
 }
 
 // Purge removes a batch of a deleted conversation's records after a key, or at last its head. It returns the batch's

@@ -138,19 +138,27 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 	if err := s.Check(a); err != nil {
 		return err
 	}
+	d, err := s.deleteDocument(position)
+	if err == nil {
+		s.leaveMemo(ActShred(&d), ChoreDeleted)
+	}
+	return err
+}
+
+func (s *Step) deleteDocument(position int) (d Document, err error) {
 	stored := s.tx.Get(DocumentKey(position))
 	if stored == nil {
-		return ErrNoDocument
+		return d, ErrNoDocument
 	}
-	d, err := DecodeDocument(stored)
+	d, err = DecodeDocument(stored)
 	if err != nil || d.Parts == nil {
-		return err
+		return d, err
 	}
 	err = s.destroy(&d, 0, lanternpost.Declined)
 	if !s.Withheld || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
 		s.notify(d.state())
 	}
-	return err
+	return d, err
 }
 
 // destroy shreds a document, and gives it a verdict if it is still arriving.

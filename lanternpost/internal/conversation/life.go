@@ -160,7 +160,7 @@ func (s *Step) apply(c format.Choice, chore Chore) {
 		return
 	}
 	s.needKey()
-	if name := s.Key.MemoKey(c.Option).MemoName(); s.tx.Get(ChoreTable+name) == nil {
+	if name := s.Key.MemoKey(ActChoose(c.Option)).MemoName(); s.tx.Get(ChoreTable+name) == nil {
 		s.Owe(Errand{name, chore})
 	}
 }

@@ -10,6 +10,8 @@ package conversation
 //	id/sent                likewise, the spans of the source's messages' IDs
 //	id/documents           each document's ID and position
 //	id/editors             a copy of the restriction
+//	id/restriction         the last Restriction that has a memo
+//	id/withheld            the Withholdings
 //	id/audiences           copies of the latest audience entries
 //	chore/<name>           a Chore
 //
@@ -286,6 +288,10 @@ const (
 	ChoreMove Chore = "move"
 	// ChoreMemo puts an empty memo under the name. It may be followed by a Decision, which is recorded first.
 	ChoreMemo Chore = "memo"
+	// ChoreDeleted is a ChoreMemo that has a restore delete. It waits for the tenancy, or a rehearsal could destroy tips.
+	ChoreDeleted = ChoreMemo + " deleted"
+	// chorePart is followed by a part to add to the memo: see [Chore.Part].
+	chorePart = ChoreMemo + " part "
 )
 
 // A Decision is a choice that holds for every conversation that a codename had begun by some time: see decision.go.

@@ -248,5 +248,5 @@ func (s *Step) chatHasCopies() bool {
 
 // owesMemo reports that a choice has yet to leave its memo, whose name follows from the key.
 func (s *Step) owesMemo() bool {
-	return slices.ContainsFunc(Options, func(o format.Option) bool { return s.tx.Get(ChoreTable+s.Key.MemoKey(o).MemoName()) != nil })
+	return slices.ContainsFunc(Options, func(o format.Option) bool { return s.tx.Get(ChoreTable+s.Key.MemoKey(ActChoose(o)).MemoName()) != nil })
 }

@@ -44,10 +44,10 @@ var (
 
 // A Store is one node's way to the key store.
 type Store struct {
-	node    *intake.Node
-	cells   *fanout.Cells
-	archive *archive.Client // nil if the newsroom has none
-	memoKey archive.Key
+	node     *intake.Node
+	cells    *fanout.Cells
+	archive  *archive.Client // nil if the newsroom has none
+	memoKeys []archive.Key
 
 	reading sync.Mutex // so that latest never goes back
 	latest  atomic.Pointer[snapshot]
@@ -65,9 +65,24 @@ type snapshot struct {
 	signed  []byte // the latest list
 }
 
-// New has the node answer the other cells. memoKey seals the copy in the archive, which may be nil.
-func New(node *intake.Node, cells *fanout.Cells, archive *archive.Client, memoKey archive.Key) *Store {
-	s := &Store{node: node, cells: cells, archive: archive, memoKey: memoKey}
+// MemoKeys returns the key that seals the archive's copy, and then those that did before each revocation.
+func MemoKeys(keyFile string) ([]archive.Key, error) {
+	const purpose = "lanternpost key store"
+	present, err := intake.DeriveKey(keyFile, purpose)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := intake.RevokedKeys(keyFile, purpose)
+	keys := []archive.Key{present}
+	for _, key := range revoked {
+		keys = append(keys, key)
+	}
+	return keys, err
+}
+
+// New has the node answer the other cells. The archive may be nil.
+func New(node *intake.Node, cells *fanout.Cells, archive *archive.Client, memoKeys []archive.Key) *Store {
+	s := &Store{node: node, cells: cells, archive: archive, memoKeys: memoKeys}
 	s.latest.Store(snapshotOf(contents{}, 0))
 	mergeMethod.Serve(node, func(ctx context.Context, news contents) (fanout.None, error) {
 		return fanout.None{}, s.merge(ctx, news)
@@ -232,12 +247,29 @@ func (s *Store) fetch(ctx context.Context) (err error) {
 	return err
 }
 
+// HeedArchive gives a restored cell the archive's copy, and those from before each revocation.
+func (s *Store) HeedArchive(ctx context.Context) error {
+	if s.archive == nil || !s.inUse() {
+		return nil
+	}
+	for _, key := range s.memoKeys {
+		text, err := s.archive.ReadMemo(ctx, key)
+		if err == nil {
+			err = s.merge(ctx, decoded[contents](text))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // syncArchive gives the cell and the archive what each lacks. So a restore loses nothing, even of a newsroom's only cell.
 func (s *Store) syncArchive(ctx context.Context) error {
 	if s.archive == nil {
 		return nil
 	}
-	text, err := s.archive.ReadMemo(ctx, s.memoKey)
+	text, err := s.archive.ReadMemo(ctx, s.memoKeys[0])
 	if err != nil {
 		return err
 	}
@@ -249,5 +281,5 @@ func (s *Store) syncArchive(ctx context.Context) error {
 	if len(archived.newsIn(here.contents)) == 0 {
 		return nil
 	}
-	return s.archive.WriteMemo(ctx, s.memoKey, encoded(here.contents))
+	return s.archive.WriteMemo(ctx, s.memoKeys[0], encoded(here.contents))
 }

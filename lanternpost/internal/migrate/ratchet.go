@@ -56,5 +56,5 @@ func (s *session) oweDecision() {
 	if h.Opened.Equal(conversation.DayOf(h.Opened)) { // it has lost its time of day, which a backup may have of the earlier one
 		d.Time = h.Opened.Add(24*time.Hour - 1)
 	}
-	s.owe(h.Key.MemoKey(format.NoHistory).MemoName(), d.Chore())
+	s.owe(h.Key.MemoKey(conversation.ActChoose(format.NoHistory)).MemoName(), d.Chore())
 }

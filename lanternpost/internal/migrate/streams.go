@@ -135,7 +135,7 @@ func (s *session) remember(option format.Option) {
 		s.head.Key = conversation.NamingKey(s.ID)
 	}
 	if s.hasArchive {
-		s.owe(s.head.Key.MemoKey(option).MemoName(), conversation.ChoreMemo)
+		s.owe(s.head.Key.MemoKey(conversation.ActChoose(option)).MemoName(), conversation.ChoreMemo)
 	}
 }
 

@@ -1,0 +1,152 @@
+package conversation
+
+// Whatever takes a conversation from someone leaves a memo in the archive, by a chore that is saved with the act. A
+// restored cell does the act again. Each memo's name follows from the conversation's key, and so says nothing of a
+// codename, and nothing at all once the conversation is deleted.
+//
+// The memo of a choice or a deletion is empty. That of the restriction has one sealed part for each change.
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// RestrictionKey is the record of the last [Restriction] that an editor made.
+const RestrictionKey = IDTable + "restriction"
+
+// An Act is what a memo stands for.
+type Act string
+
+// The acts that have no particulars.
+const (
+	ActDelete   Act = "deletion"
+	ActRestrict Act = "restriction"
+)
+
+// ActChoose is a source's choice.
+func ActChoose(option format.Option) Act { return Act(fmt.Sprintf("choice %d", option)) }
+
+// ActShred is the deletion of a document.
+func ActShred(d *Document) Act { return Act(fmt.Sprintf("document %d", d.id())) }
+
+// MemoKey returns the key of the memo that an act leaves.
+func (k Key) MemoKey(a Act) Key {
+	return sha256.Sum256(fmt.Appendf(nil, "lanternpost 1 %s %x", a, k[:]))
+}
+
+// MemoKeys returns those that an act may have had since a head was saved. Sealing what is stored changes the key.
+func (k Key) MemoKeys(a Act) []Key {
+	if k == (Key{}) {
+		return nil
+	}
+	return []Key{k.MemoKey(a), k.StoredKey().MemoKey(a), k.StoredKey().StoredKey().MemoKey(a)}
+}
+
+// leaveMemo owes an act's memo. With no key, the conversation is in no backup that could find it.
+func (s *Step) leaveMemo(a Act, c Chore) {
+	if s.world.Archive && s.Key != (Key{}) {
+		s.Owe(Errand{s.Key.MemoKey(a).MemoName(), c})
+	}
+}
+
+// A Restriction is who may see a conversation from some time on.
+type Restriction struct {
+	Editors []string `json:",omitempty"`
+	Teams   []uint16 `json:",omitempty"`
+	Time    time.Time
+}
+
+// Restriction returns the present one, with no time.
+func (h *Head) Restriction() Restriction {
+	return Restriction{Editors: slices.Clone(h.Editors), Teams: slices.Clone(h.Teams)}
+}
+
+func (s *Step) lastRestriction() (r Restriction) {
+	json.Unmarshal(s.tx.Get(RestrictionKey), &r) // there may be none
+	return r
+}
+
+// SealRestriction returns the part of the memo for a record under [RestrictionKey].
+func (k Key) SealRestriction(record []byte) []byte {
+	key := format.DocumentKey(k.MemoKey(ActRestrict))
+	return key.Seal(0, record)
+}
+
+// RecordRestriction leaves a memo if an editor's request has changed the restriction from what it was.
+func (s *Step) RecordRestriction(was Restriction) {
+	if s.Stage != Live || slices.Equal(was.Editors, s.Editors) && slices.Equal(was.Teams, s.Teams) {
+		return
+	}
+	r := s.Restriction()
+	r.Time = slices.MaxFunc([]time.Time{s.world.Now(), s.lastRestriction().Time.Add(time.Nanosecond)}, time.Time.Compare)
+	s.tx.Put(RestrictionKey, marshal(r))
+	s.leaveMemo(ActRestrict, chorePart+Chore(base64.StdEncoding.EncodeToString(s.Key.SealRestriction(marshal(r)))))
+}
+
+// Part returns what a chore is to add to its memo, or nil.
+func (c Chore) Part() []byte {
+	text, has := strings.CutPrefix(string(c), string(chorePart))
+	if !has {
+		return nil
+	}
+	part, _ := base64.StdEncoding.DecodeString(text) // one that is damaged is added so, and read as that
+	return part
+}
+
+// LatestRestriction returns the last of those in a memo's parts. If one cannot be read, nobody knows who was kept
+// out, and so only [Salvaged] is let in.
+func LatestRestriction(parts [][]byte) (latest Restriction) {
+	for _, part := range parts {
+		var r Restriction
+		if json.Unmarshal(part, &r) != nil {
+			return Restriction{Editors: []string{Salvaged}}
+		}
+		if r.Time.After(latest.Time) {
+			latest = r
+		}
+	}
+	return latest
+}
+
+func inDoubt(editors []string) bool { return slices.Equal(editors, []string{Salvaged}) }
+
+// RestrictAgain makes a restriction that a restore has undone. It opens nothing that a salvage has closed.
+func (s *Step) RestrictAgain(r Restriction) {
+	switch {
+	case s.Stage != Live || inDoubt(s.Editors):
+		return
+	case r.Time.After(s.lastRestriction().Time):
+		s.tx.Put(RestrictionKey, marshal(r))
+		if len(r.Teams) > 0 {
+			s.Teams = r.Teams
+		}
+	case !r.Time.IsZero() || !inDoubt(r.Editors):
+		return
+	}
+	s.setRestriction(r.Editors)
+	s.outdate()
+	s.dirty = true
+}
+
+// DeleteAgain makes a deletion that a restore has undone.
+func (s *Step) DeleteAgain() {
+	if s.Stage == Live {
+		s.beginDeleting()
+	}
+}
+
+// ShredAgain deletes a document that a restore has brought back.
+func (s *Step) ShredAgain(position int) error {
+	if s.Stage != Live {
+		return nil
+	}
+	_, err := s.deleteDocument(position)
+	return err
+}

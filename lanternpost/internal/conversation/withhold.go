@@ -1,0 +1,69 @@
+package conversation
+
+// A restore must give a codename nothing that its source had put out of reach. No memo says which replies a source
+// went on to read before withholding the history, and if memos may be lost, none says who withheld or voided at all.
+// So a return takes the safe side of both. A session that has outlasted the restore was let in before it, and goes on.
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick/lanternpost"
+)
+
+const (
+	withheldKey = IDTable + "withheld"
+
+	noteDoubted = "The newsroom was restored from a backup, and has lost the record of which sources had since voided their codenames or withheld their history. " +
+		"So this codename no longer brings back any history. Whoever has returned with it may not be your source."
+	noteWithheld = "Replies that were waiting when the backup was made: %d. The codename brings back no history, and they may be part of that, so they are not sent. " +
+		"Unless the source has answered them, write them again."
+)
+
+// A Withholding has the numbers of some replies that were never sent after a restore: From, up to but not To.
+type Withholding struct{ From, To int }
+
+// Withholdings are all those of a conversation.
+type Withholdings []Withholding
+
+// Have reports that a reply is among them.
+func (ws Withholdings) Have(seq int) bool {
+	return slices.ContainsFunc(ws, func(w Withholding) bool { return w.From <= seq && seq < w.To })
+}
+
+// Withholdings returns the conversation's.
+func (s *Step) Withholdings() (ws Withholdings) {
+	if s.NoHistory && !s.Restored.IsZero() {
+		json.Unmarshal(s.tx.Get(withheldKey), &ws) // mostly there are none
+	}
+	return ws
+}
+
+// WithholdRestored follows [Resume]. doubted is when a restore last found that memos may be lost, or zero.
+func (s *Step) WithholdRestored(doubted time.Time) {
+	if s.Restored.IsZero() {
+		return
+	}
+	if !s.NoHistory && !s.Opened.After(doubted) {
+		s.NoHistory = true
+		s.Withheld = true
+		s.note(noteDoubted)
+	}
+	if !s.NoHistory {
+		return
+	}
+	waiting := Withholding{s.Out.Saved, s.Out.Saved}
+	for position, r := range s.unfolded() { // no reply that waits is folded
+		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt {
+			waiting.To = max(waiting.To, r.Seq+1)
+		}
+	}
+	if waiting.To > waiting.From {
+		s.tx.Put(withheldKey, marshal(append(s.Withholdings(), waiting)))
+		s.Out.Saved = waiting.To
+		s.Fresh = waiting.To
+		s.note(fmt.Sprintf(noteWithheld, waiting.To-waiting.From))
+	}
+}
