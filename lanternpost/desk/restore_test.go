@@ -198,6 +198,9 @@ func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testin
 	beginIn(0, "the new tip")
 	c.Stop(0)
 	restore()
+	ada.want(401, "GET", "/api/conversations", nil) // there is no archive
+	c.pass(time.Minute)
+	ada = c.program("ada", true)
 	ada.await("/api/conversations", "the old tip", true)
 	ada.want(204, "PATCH", api, map[string]any{"read": true, "length": 1, "label": "old"})
 	c.restart(0)

@@ -261,6 +261,7 @@ func TestWhatARestoreLosesIsPutBack(t *testing.T) {
 	w.startDesk()
 	omar.reads(s, "kept")
 	w.until("[lena omar]", func() string { return fmt.Sprint(must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t).Editors) })
+	w.awaitAudiences(s, 1)
 	lena.start()
 	lena.awaitReady().reply(s, "after")
 	omar.reads(s, "kept", "after")

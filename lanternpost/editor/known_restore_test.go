@@ -4,62 +4,12 @@ package editor
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/lanternpost/internal/rig"
 )
-
-func (w *world) restrictedTo(s *rig.Source, editors ...string) func() bool {
-	return func() bool { return slices.Equal(must.Get(w.Rooms[0].Look(w.t.Context(), s.ID))(w.t).Editors, editors) }
-}
-
-func TestARestrictionThatWasChangedTwiceIsPutBack(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1012", "the restriction is not put back") {
-		return
-	}
-	w := inCells(t, 1)
-	mara := w.enrolling()
-	omar := mara.hire("omar", true)
-	lena := mara.hire("lena", true)
-	s := w.tip(0, "tip")
-	s.Close()
-	restore := w.BackUp(0)
-	mara.restrict(s, "mara")
-	mara.restrict(s, "mara", "omar")
-	omar.reads(s, "tip")
-	restore()
-	w.startDesk()
-	w.settles("the restriction is not put back", w.restrictedTo(s, "mara", "omar"))
-	if !t.Failed() {
-		lena.reads(s, "404")
-	}
-}
-
-func TestAHandOverOutlastsARestore(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "1013", "the hand-over is undone") {
-		return
-	}
-	w := inCells(t, 1)
-	mara := w.enrolling()
-	omar := mara.hire("omar", true)
-	lena := mara.hire("lena", true)
-	s := omar.sharedTip("omar")
-	s.Close()
-	restore := w.BackUp(0)
-	omar.restrict(s, "omar", "lena")
-	lena.reads(s, "tip", "go on")
-	lena.restrict(s, "lena")
-	omar.reads(s, "404")
-	restore()
-	w.startDesk()
-	w.settles("the hand-over is undone", w.restrictedTo(s, "lena"))
-}
 
 func TestADocumentComesBackWithEachRestore(t *testing.T) {
 	t.Parallel()

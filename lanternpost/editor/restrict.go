@@ -284,6 +284,9 @@ func (c *conversation) lostInRestore(k *keyring) screens.Submission {
 	for _, kept := range c.lacking() {
 		m := filing.Message{ID: idOf(kept.ID), Entry: kept.ID, Kind: kept.Kind, Text: kept.Body}
 		if kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial && !c.deskShowsFewer(k) {
+			if len(s.Messages) > 0 { // only a first message may restrict. The rest follows once these have been fetched.
+				break
+			}
 			m.Editors = new(sorted(c.audience(k)))
 		}
 		s.Messages = append(s.Messages, m)

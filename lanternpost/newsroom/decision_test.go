@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
@@ -15,10 +16,15 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// beginAgain deletes a source's conversation, and has its codename begin another.
+// expire deletes a conversation in the way that leaves no memo, so that a restore brings it back.
+func expire(ctx context.Context, t *testing.T, r *rig.Rig, s *rig.Source) {
+	must.Succeed(t, r.Rooms[wick.SessionID(s.ID).Cell()].Expire(ctx, s.ID, time.Now().AddDate(1, 0, 0)))
+}
+
+// beginAgain has a source's conversation expire, and has its codename begin another.
 func beginAgain(ctx context.Context, t *testing.T, r *rig.Rig, s *rig.Source, cell wick.Cell) *rig.Source {
 	s.Close()
-	must.Succeed(t, r.Rooms[0].Delete(ctx, s.ID))
+	expire(ctx, t, r, s)
 	again := openIn(r, cell, s.Config.Secret, false)
 	again.Say("anew")
 	must.Succeed(t, again.WaitSent(ctx))
@@ -50,7 +56,8 @@ func TestAChoiceHoldsForTheCodenamesEarlierConversation(t *testing.T) {
 			again := beginAgain(ctx, t, r, withheld, cell)
 			must.Succeed(t, again.WithholdHistory(ctx))
 			awaitMemos(t, folder.Folder, 2)
-			must.Succeed(t, errors.Join(r.Rooms[0].Delete(ctx, again.ID), r.Rooms[0].Delete(ctx, plain.ID)))
+			expire(ctx, t, r, again)
+			expire(ctx, t, r, plain)
 			restore()
 
 			if _, err := comeBack(t, r, void); !errors.Is(err, lanternpost.ErrUnknown) {
@@ -127,7 +134,7 @@ func TestAVoidingThatFollowsADeletionOutlastsARestore(t *testing.T) {
 	r := startSharing(t, 1, newsroom.Folder(t.TempDir()))
 	sources, restore := tipAndBackUp(t, r, 2)
 	for i, s := range sources {
-		must.Succeed(t, r.Rooms[0].Delete(ctx, s.ID))
+		expire(ctx, t, r, s)
 		testnet.Eventually(t, "its session has failed", func() bool { return s.Status(ctx).Err != nil })
 		must.Succeed(t, s.Reconnect(ctx))
 		if toldFirst := i == 0; toldFirst && !errors.Is(s.WaitReady(ctx), lanternpost.ErrUnknown) {

@@ -225,6 +225,9 @@ type slowArchive struct {
 }
 
 func (a slowArchive) Put(ctx context.Context, document string, n int, part []byte) error {
+	if strings.HasSuffix(document, "-memo") {
+		return a.Folder.Put(ctx, document, n, part)
+	}
 	a.put <- struct{}{}
 	<-a.put
 	defer close(a.put)

@@ -46,6 +46,7 @@ func tipAndBackUp(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, r
 		must.Succeed(t, s.WaitSent(t.Context()))
 		sources = append(sources, s)
 	}
+	testnet.Eventually(t, "the cluster is noted", r.Rooms[0].HasChecked)
 	restoreSpool := r.BackUp(0)
 	return sources, func() {
 		restoreSpool()

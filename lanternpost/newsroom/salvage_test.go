@@ -246,7 +246,7 @@ func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOne(t *testing.T) 
 			deleted := r.tip(lanternpost.Secret{}, 0)
 			must.Succeed(t, r.Change(r.ctx, deleted.ID(), Change{Editors: &[]string{"bob"}}))
 			harm := map[wick.SessionID]records{deleted.box: r.saved(deleted.box)}
-			must.Succeed(t, r.Delete(r.ctx, deleted.ID()))
+			must.Succeed(t, r.Expire(r.ctx, deleted.ID(), r.now().Add(day))) // which leaves no memo
 			anew := r.tip(deleted.secret, 0)
 			must.Succeed(t, r.Change(r.ctx, anew.ID(), Change{Editors: &[]string{"ada"}}))
 			if name == "that has lost its head" {

@@ -1,0 +1,278 @@
+package desk
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// wantRefusal fails with the words of what has gone wrong only if a request is granted.
+func (c *client) wantRefusal(status int, path, wrong string) {
+	c.t.Helper()
+	switch got, text := c.do("GET", path, nil); got {
+	case status:
+	case 200:
+		c.t.Error(wrong)
+	default:
+		c.t.Errorf("GET %s gives %d: %s", path, got, text)
+	}
+}
+
+// backUpArchive returns a way to lose the archive, and fill it again as the restore command does.
+func (c *campus) backUpArchive(folder newsroom.Folder) (lose func()) {
+	ctx := c.t.Context()
+	for node := range c.Rooms {
+		testnet.Eventually(c.t, "the archive is marked", func() bool { return archive.CheckMark(ctx, nil, c.Dir(node)) != nil })
+	}
+	kept := newsroom.Folder(c.t.TempDir())
+	must.Get(archive.BackUp(ctx, kept, folder))(c.t)
+	return func() {
+		for node := range c.Rooms {
+			c.Stop(node)
+		}
+		must.Succeed(c.t, os.Rename(string(folder), c.t.TempDir()+"/lost"))
+		must.Succeed(c.t, os.MkdirAll(string(folder), 0o700))
+		must.Get(archive.Copy(ctx, folder, kept, true))(c.t)
+		c.pass(time.Minute)
+	}
+}
+
+func TestAUsedInvitationStaysUsedAtTheSecondCellThatIsRestored(t *testing.T) {
+	t.Parallel()
+	folder := newsroom.Folder(t.TempDir())
+	c := startCells(t, 2, 1, newsroom.Config{Archive: folder})
+	ada := c.program("ada", true)
+	loseArchive := c.backUpArchive(folder)
+	first := c.backUp(0)
+	second := c.backUp(1)
+	invitation := must.Get(Key{1}.Invite("bo", true, c.now()))(t)
+	c.stranger().want(200, "POST", invitation, c.joining(), "Inbox")
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+
+	loseArchive()
+	first()
+	c.stranger().want(403, "GET", invitation, nil)
+	testnet.Eventually(t, "the first cell leaves a memo", func() bool { return c.all[0].updateMemo(t.Context()) == nil })
+	second()
+	c.stranger().wantRefusal(403, invitation, "the invitation works again")
+}
+
+func TestARemovalHoldsAfterAnOlderBackupIsRestoredAndThenANewer(t *testing.T) {
+	t.Parallel()
+	folder := newsroom.Folder(t.TempDir())
+	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
+	ada := c.program("ada", true)
+	loseArchive := c.backUpArchive(folder)
+	older := c.backUp(0)
+	removed := c.program("bo", false)
+	newer := c.backUp(0)
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+
+	loseArchive()
+	older()
+	ada.want(401, "GET", "/api/conversations", nil)
+	testnet.Eventually(t, "the cell leaves a memo", func() bool { return c.all[0].updateMemo(t.Context()) == nil })
+	newer()
+	removed.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
+}
+
+// An overtakenFolder holds one write of the editors' memo until the next has landed, or its writer gives up.
+// The disk is lost just as an overtaken write lands, so it then takes no more until it is told to.
+type overtakenFolder struct {
+	newsroom.Folder
+	slow, holding, lost atomic.Bool
+	overtaken           chan struct{}
+}
+
+func (f *overtakenFolder) Put(ctx context.Context, name string, n int, part []byte) error {
+	switch {
+	case name != Key{1}.MemoName():
+	case f.lost.Load():
+		return errors.New("the desk is gone")
+	case f.slow.Swap(false):
+		f.holding.Store(true)
+		select {
+		case <-f.overtaken:
+		case <-ctx.Done():
+			f.holding.Store(false)
+		}
+	case f.holding.Swap(false):
+		f.lost.Store(true)
+		defer close(f.overtaken)
+	}
+	return f.Folder.Put(context.WithoutCancel(ctx), name, n, part)
+}
+
+func TestARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved(t *testing.T) {
+	t.Parallel()
+	folder := &overtakenFolder{Folder: newsroom.Folder(t.TempDir()), overtaken: make(chan struct{})}
+	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
+	ada := c.program("ada", true)
+	removed := c.program("bo", true)
+	leaving := c.program("cy", false)
+	restore := c.backUp(0)
+
+	folder.slow.Store(true)
+	var signOut sync.WaitGroup
+	signOut.Go(func() { leaving.do("POST", "/api/logout", nil) })
+	testnet.Eventually(t, "the sign-out is being saved", folder.holding.Load)
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	signOut.Wait()
+	c.Stop(0)
+	folder.lost.Store(false)
+	restore()
+	removed.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
+}
+
+// A taking sets up what it takes away. Its act comes after the backup, and its check after the restore.
+type taking struct {
+	// ofEditors says that a restore which lacks the memo leaves it to the administrator, while all accounts are suspended.
+	ofEditors bool
+	prepare   func(c *campus, ada *client) (act, check func())
+}
+
+func (c *campus) wantNothingBack(s *rig.Source, wrong string) {
+	back := c.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+	err := back.WaitReady(testservice.Context(c.t))
+	if !errors.Is(err, lanternpost.ErrUnknown) && (err != nil || len(must.Get(back.History(c.t.Context()))(c.t)) > 0) {
+		c.t.Error(wrong, err)
+	}
+}
+
+func choice(choose func(*rig.Source, context.Context) error) taking {
+	return taking{prepare: func(c *campus, _ *client) (act, check func()) {
+		s := c.BeginIn(0)
+		c.tip(s, "the ferry")
+		return func() {
+			must.Succeed(c.t, choose(s, testservice.Context(c.t)))
+			testnet.Eventually(c.t, "the choice has no chore left", func() bool {
+				for range c.Rooms[0].Node().Records(c.t.Context(), s.Box(), "chore/") {
+					return false
+				}
+				return true
+			})
+			s.Close()
+		}, func() { c.wantNothingBack(s, "a codename brings back what its source had closed") }
+	}}
+}
+
+func invitationBy(admin *client, name string) string {
+	page := admin.want(200, "POST", "/people", url.Values{"name": {name}, "admin": {"on"}}, "/join/")
+	return regexp.MustCompile(`/join/[\w.-]+`).FindString(page)
+}
+
+var takings = map[string]taking{
+	"voiding":     choice((*rig.Source).Void),
+	"withholding": choice((*rig.Source).WithholdHistory),
+	"signing out": {prepare: func(c *campus, _ *client) (act, check func()) {
+		bo := c.program("bo", false)
+		return func() { bo.want(204, "POST", "/api/logout", nil) },
+			func() { bo.wantRefusal(401, "/api/conversations", "the ended sign-in works again") }
+	}},
+	"removing an administrator": {prepare: func(c *campus, ada *client) (act, check func()) {
+		cy := c.program("cy", true)
+		var invitation string
+		act = func() {
+			invitation = invitationBy(cy, "spare")
+			c.stranger().want(200, "GET", invitation, nil)
+			ada.want(200, "POST", "/people", url.Values{"remove": {"cy"}})
+		}
+		return act, func() {
+			cy.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
+			c.stranger().wantRefusal(403, invitation, "the removed administrator's invitation works again")
+		}
+	}},
+	"deleting": {true, func(c *campus, ada *client) (act, check func()) {
+		s := c.BeginIn(0)
+		_, api := c.tip(s, "the harbour")
+		return func() { ada.want(204, "DELETE", ada.asSeen(api), nil) }, func() {
+			ada.wantRefusal(404, api, "the deleted conversation can be read again")
+			c.wantNothingBack(s, "a codename brings back the deleted conversation")
+		}
+	}},
+	"deleting a document": {true, func(c *campus, ada *client) (act, check func()) {
+		s := c.BeginIn(0)
+		must.Get(s.Upload(c.t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(c.t)
+		must.Succeed(c.t, s.WaitSent(testservice.Context(c.t)))
+		document := "/api/conversations/" + s.ID.String() + "/documents/0"
+		return func() { ada.want(204, "DELETE", document, nil) },
+			func() { ada.wantRefusal(404, document, "the deleted document can be read again") }
+	}},
+	"restricting": {true, func(c *campus, ada *client) (act, check func()) {
+		di := c.program("di", false)
+		_, api := c.tip(c.BeginIn(0), "the minister")
+		ada.want(204, "PATCH", api, map[string]any{"editors": []string{"ada"}})
+		act = func() {
+			ada.want(204, "PATCH", ada.asSeen(api), map[string]any{"editors": []string{"ada", "di"}})
+			di.want(204, "PATCH", api, map[string]any{"editors": []string{"di"}})
+		}
+		return act, func() {
+			ada.wantRefusal(404, api, "the conversation that was handed over can be read again")
+			di.want(200, "GET", api, nil, "the minister")
+		}
+	}},
+}
+
+func TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore(t *testing.T) {
+	t.Parallel()
+	for name, way := range map[string]struct {
+		cells         int
+		archive, lost bool
+	}{
+		"with the archive":             {cells: 1, archive: true},
+		"with the archive lost":        {cells: 1, archive: true, lost: true},
+		"of all cells with no archive": {cells: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			folder := newsroom.Folder(filepath.Join(t.TempDir(), "archive"))
+			cfg := newsroom.Config{Watched: true}
+			if way.archive {
+				cfg.Archive = folder
+			}
+			whole := way.archive && !way.lost
+			c := startCells(t, way.cells, 1, cfg)
+			ada := c.program("ada", true)
+			_, untouched := c.tip(c.BeginIn(0), "the airport")
+			var acts, checks []func()
+			for _, taking := range takings {
+				if whole || !taking.ofEditors {
+					act, check := taking.prepare(c, ada)
+					acts = append(acts, act)
+					checks = append(checks, check)
+				}
+			}
+			if way.lost {
+				acts = append(acts, c.backUpArchive(folder))
+			}
+			for cell := range way.cells {
+				acts = append(acts, func() { c.Stop(cell) })
+			}
+			acts = append(acts, c.backUp(way.cells-1), func() { c.stranger().await("/readyz", "ok", true) }, c.backUp(0)) // a lone cell, twice over
+			for _, do := range append(acts, checks...) {
+				do()
+			}
+			if whole {
+				ada.want(200, "GET", untouched, nil, "the airport")
+			} else {
+				ada.wantRefusal(401, untouched, "an account is not suspended")
+			}
+		})
+	}
+}
