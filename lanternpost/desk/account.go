@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -74,18 +75,20 @@ func (k Key) parseInvitation(token string) (invitation, error) {
 }
 
 type account struct {
-	Name       string
-	Tag        string `json:",omitempty"` // tells a later holder of the name from the first: see roster.go
-	Admin      bool
-	Removed    bool
-	Removals   int       `json:",omitempty"` // of this name, ever
-	Changed    time.Time // logins and invitations from before are void
-	Settled    int       `json:",omitempty"` // how often: see settle.go
-	Salt, Hash []byte
-	Secret     string // the authenticator's
-	Step       int64  // of the last code taken, so that none is taken twice
-	LastLogin  time.Time
-	Origins    []string // the latest addresses that it signed in from
+	Name     string
+	Tag      string `json:",omitempty"` // tells a later holder of the name from the first: see roster.go
+	Admin    bool
+	Removed  bool
+	Removals int       `json:",omitempty"` // of this name, ever
+	Changed  time.Time // logins and invitations from before are void
+	Settled  int       `json:",omitempty"` // how often: see settle.go
+	// Enrolled is when its secrets last changed, and Appointed its role. Each is zero if that is Changed.
+	Enrolled, Appointed time.Time `json:",omitzero"`
+	Salt, Hash          []byte
+	Secret              string // the authenticator's
+	Step                int64  // of the last code taken, so that none is taken twice
+	LastLogin           time.Time
+	Origins             []string // the latest addresses that it signed in from
 	// Failures counts the tries since then that had one factor right. Enough of them have it Locked, until that time.
 	Failures int       `json:",omitempty"`
 	Locked   time.Time `json:",omitzero"`
@@ -93,6 +96,21 @@ type account struct {
 	// These come from the key list, and are set only in a roster. keyless says that it cannot answer what it is shown.
 	teams   []uint16
 	keyless bool
+}
+
+func (a account) enrolled() time.Time  { return cmp.Or(a.Enrolled, a.Changed) }
+func (a account) appointed() time.Time { return cmp.Or(a.Appointed, a.Changed) }
+
+func (a *account) changeSecretsAt(t time.Time) {
+	a.Appointed = a.appointed()
+	a.Enrolled = time.Time{}
+	a.Changed = t
+}
+
+// appoint sets the role, as of Changed.
+func (a *account) appoint(admin bool) {
+	a.Admin = admin
+	a.Appointed = time.Time{}
 }
 
 // Keys are not encrypted, so an account's does not hold its name.
@@ -158,13 +176,12 @@ func (d *Desk) enrol(v *visit, inv invitee, passphrase, secret, code string) (er
 	}
 	now := d.now()
 	a := new(inv.old.successor())
-	a.Admin = a.Admin || inv.Admin
-	a.Changed = now
+	a.changeSecretsAt(slices.MaxFunc([]time.Time{now, inv.Issued}, time.Time.Compare)) // its maker's clock may be ahead
+	if inv.Admin && !a.Admin {
+		a.appoint(true)
+	}
 	a.Salt = []byte(rand.Text())
 	a.Secret = secret
-	if inv.Issued.After(now) { // by a machine whose clock is ahead
-		a.Changed = inv.Issued
-	}
 	step, codeRight := a.matchCode(code, now)
 	if len(secret) != screens.SecretLength || !codeRight {
 		return screens.BadInput("That code does not match. Scan the picture, check that your phone's clock is right, and type the six digits that it shows now.")
@@ -210,7 +227,7 @@ func (d *Desk) setRole(v *visit, name string, admin bool) error {
 		if !a.held() {
 			return errNoEditor
 		}
-		a.Admin = admin
+		a.appoint(admin)
 		return nil
 	})
 }
@@ -230,6 +247,7 @@ func (d *Desk) changeAccount(v *visit, action, name string, edit func(*account) 
 		if err := v.checkVersionOf(*a); err != nil {
 			return err
 		}
+		a.Enrolled = a.enrolled()
 		a.Changed = a.Changed.Add(time.Nanosecond) // never earlier, or the invitation that it was made with would work again
 		a.Changed = slices.MaxFunc([]time.Time{a.Changed, d.now(), d.stamp()}, time.Time.Compare)
 		return edit(a)

@@ -40,7 +40,10 @@ func (a account) successor() account {
 }
 
 func (a account) withoutSecrets() account {
-	return account{Name: a.Name, Tag: a.Tag, Admin: a.Admin, Removed: a.Removed, Removals: a.Removals, Changed: a.Changed, Settled: a.Settled}
+	return account{
+		Name: a.Name, Tag: a.Tag, Admin: a.Admin, Removed: a.Removed, Removals: a.Removals,
+		Changed: a.Changed, Settled: a.Settled, Enrolled: a.Enrolled, Appointed: a.Appointed,
+	}
 }
 
 // A roster has the latest holder of each name.

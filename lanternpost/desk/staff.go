@@ -232,9 +232,38 @@ func mergeValues(key string, a, b []byte) []byte {
 		order = compareBools(decoded[login](a).Ended, decoded[login](b).Ended)
 	}
 	if cmp.Or(order, bytes.Compare(a, b)) < 0 {
-		return b
+		a, b = b, a
+	}
+	if strings.HasPrefix(key, accountPrefix) {
+		if both, differs := decoded[account](a).with(decoded[account](b)); differs {
+			return encoded(both)
+		}
 	}
 	return a
+}
+
+// with adds to an account what an earlier change did that it knew nothing of, in a cell that was cut off: new secrets,
+// or another role. The result outranks both, and voids the logins of both.
+func (a account) with(earlier account) (both account, differs bool) {
+	if !a.held() || !earlier.held() || a.ID() != earlier.ID() || !earlier.Changed.Before(a.Changed) {
+		return a, false
+	}
+	both = a
+	role := a
+	if earlier.enrolled().After(a.enrolled()) && !bytes.Equal(earlier.Salt, a.Salt) {
+		both = earlier
+		differs = true
+	}
+	if earlier.appointed().After(a.appointed()) && earlier.Admin != a.Admin {
+		role = earlier
+		differs = true
+	}
+	both.Enrolled = both.enrolled()
+	both.Admin = role.Admin
+	both.Appointed = role.appointed()
+	both.Settled = max(a.Settled, earlier.Settled)
+	both.Changed = a.Changed.Add(time.Nanosecond)
+	return both, differs
 }
 
 // rank puts a removal above every setting-up that did not know of it, however late that was: an administrator

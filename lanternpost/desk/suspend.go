@@ -61,7 +61,7 @@ func (d *Desk) suspendAccounts(ctx context.Context) error {
 	news := staff{}
 	for key, value := range here {
 		if a := decoded[account](value); strings.HasPrefix(key, accountPrefix) && a.held() && a.Changed.Before(since) {
-			a.Changed = since
+			a.changeSecretsAt(since)
 			news[key] = encoded(a.withoutSecrets())
 		}
 	}

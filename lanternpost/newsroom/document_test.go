@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -54,9 +55,10 @@ func download(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, seq int,
 	}
 }
 
+// files leaves out memos, which are never removed.
 func files(dir string) (paths []string) {
 	filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() {
+		if err == nil && !d.IsDir() && !strings.HasSuffix(filepath.Dir(path), "-memo") {
 			paths = append(paths, path)
 		}
 		return nil
