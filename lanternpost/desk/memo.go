@@ -27,6 +27,19 @@ var errMemoWaits = screens.Refusal(http.StatusServiceUnavailable, "This desk has
 var errNoMemo = screens.Refusal(screens.StatusUntold, "That is done, but a restore from a backup would undo it, until the place where documents are kept works again. "+
 	"The desk then saves it there by itself. Tell your operator.")
 
+var errUnrecorded = screens.Refusal(screens.StatusUntold, "That is done, but a restore from a backup would undo it. The place where documents are kept is down, "+
+	"or waits for `take-over` after a restore. The desk then saves it there by itself. Tell your operator.")
+
+// confirmed makes a deletion or a restriction, and returns nil only if no restore could undo that.
+func (v *visit) confirmed(act func() error) error {
+	var unrecorded func() bool
+	v.ctx, unrecorded = newsroom.Recording(v.ctx)
+	if err := act(); err != nil || !unrecorded() {
+		return err
+	}
+	return errUnrecorded
+}
+
 func (k Key) forMemo() newsroom.Key { return newsroom.Key(k.sign("memo", nil)) }
 
 // MemoName is that of the editors' memo in the archive. A restore must never put an earlier copy of it there.

@@ -218,12 +218,3 @@ func (n *Newsroom) AwaitMemos(ctx context.Context) error {
 	}
 	return nil
 }
-
-// asEditor is the frame of an editor's request, within a step.
-func (n *Newsroom) asEditor(s *step, request func() error) error {
-	if n.cfg.Watched && n.replaying.Load() {
-		return errNotNow
-	}
-	defer s.RecordRestriction(s.Restriction())
-	return request()
-}

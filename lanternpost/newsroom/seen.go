@@ -61,7 +61,7 @@ func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) 
 	}
 	box, err := n.reach(ctx, id, method.to(ctx, n, act[Change]{about(ctx, n, id, c), seen}))
 	if err == nil && c.Editors != nil {
-		n.awaitChores(ctx, box, deletePatience)
+		n.awaitMemo(ctx, box)
 	}
 	return err
 }

@@ -4,6 +4,8 @@ package upgrade
 
 import (
 	"errors"
+	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,12 +22,21 @@ func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 		ann, err = w.TrySignIn("ann")
 		return err
 	})
+	stored := w.Objects()
 	w.Eventually("the deletion", func() error {
 		read, err := ann.Read(source.ID)
 		if err != nil {
 			return err
 		}
 		return ann.Ask("DELETE", "/api/conversations/"+source.ID+"?version="+read.Version, nil, nil)
+	})
+	w.Eventually("the deletion's memo", func() error {
+		added := slices.DeleteFunc(memosIn(w), func(name string) bool { return stored[name] != "" })
+		w.Lose(added...) // so that only the choice keeps the conversation from its codename
+		if len(added) == 0 {
+			return errors.New("there is no new one")
+		}
+		return nil
 	})
 	d := w.Chat(w.Folder("answered"), source.Codename)
 	d.Await("Type /reconnect")
@@ -48,15 +59,17 @@ func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 	restoreBackup(t, w)
 	w.AwaitDesks()
 	d = w.Chat(t.TempDir(), source.Codename)
-	d.Await("a reply that waits for answered")
+	d.Await("Connected to the newsroom")
+	d.Type("back again")
+	d.Await("Saved by the newsroom: “back again")
 	if screen := d.Screen(); strings.Contains(screen, "the first tip of answered") {
 		t.Errorf("a history that was withheld has come back:\n%s", screen)
 	}
 }
 
 func memosIn(w *fixture.World) (names []string) {
-	for name := range w.Objects() {
-		if strings.HasSuffix(name, "-memo/0") {
+	for name, stored := range w.Objects() {
+		if strings.HasSuffix(name, "-memo/0") && len(stored) == crc32.Size { // it is empty, unlike the editors'
 			names = append(names, name)
 		}
 	}
