@@ -24,9 +24,7 @@ func (w *world) awaitAudiences(s *rig.Source, count int) {
 }
 
 func TestARestrictionThatWasChangedTwiceIsPutBack(t *testing.T) {
-	t.Parallel()
-	w := inCells(t, 1)
-	mara := w.enrolling()
+	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	lena := mara.hire("lena", true)
 	s := w.tip(0, "tip")
@@ -43,9 +41,7 @@ func TestARestrictionThatWasChangedTwiceIsPutBack(t *testing.T) {
 }
 
 func TestAHandOverOutlastsARestore(t *testing.T) {
-	t.Parallel()
-	w := inCells(t, 1)
-	mara := w.enrolling()
+	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	lena := mara.hire("lena", true)
 	s := omar.sharedTip("omar")
