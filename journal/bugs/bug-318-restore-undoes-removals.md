@@ -48,3 +48,7 @@ A second reader found that one cell's restore had come to excuse a choice in a c
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
 
 **Stated as a limit.** The marked test demanded what the argument above rules out, and is deleted. Shutting every codename out after such a restore would pass it, and cut off every honest source who had no folder left.
+
+**The sources' half now takes the safe side too.** The argument above missed a third way: let the codename in, and give it no history. A restore that cannot show that it has every memo does so,
+and with no archive it suspends accounts whichever release made the backup (K68). See [the design](../taken-away.md) and `TestARestoreWithNoArchiveOpensNoHistoryThatItsSourceClosed`.
+A void codename can then still write to its conversation and read new replies, and editors are told so there. An act that was never confirmed, since the archive was down until the disks were lost, is still undone if that archive comes back.

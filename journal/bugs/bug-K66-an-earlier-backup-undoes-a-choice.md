@@ -19,3 +19,5 @@
 **The cost.** The ratchet starts in 2025, so a restore hashes through the years since, once.
 
 **What is left.** A cell that 34c37f7a converted has a random ratchet, and level 1 has no salt. There the bug stands, so K66 stays open, with K67.
+
+**Since then,** a restored cell that finds a decision under no ratchet of its own is [in doubt](../taken-away.md), and withholds every history: `TestARestoreThatCannotOpenADecisionWithholdsEveryHistory`. That covers a cell that 34c37f7a converted.

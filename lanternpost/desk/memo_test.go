@@ -276,3 +276,30 @@ func TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore(t *testing.T) {
 		})
 	}
 }
+
+func TestADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
+	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	c := openCellsOn(t, 1, 1, folder)
+	ada := c.program("ada", true)
+	_, api := c.tip(c.Begin(), "the harbour")
+	folder.down.Store(true)
+	testnet.Eventually(t, "the desk knows that it is down", c.Rooms[0].Archive().Failing)
+	ada.want(202, "PATCH", api, map[string]any{"editors": []string{"ada"}}, "would undo it")
+	ada.want(202, "DELETE", ada.asSeen(api), nil, "would undo it")
+	ada.want(404, "GET", api, nil)
+}
+
+func TestARemovalHoldsAfterARevocationAndARestore(t *testing.T) {
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
+	ada := c.program("ada", true)
+	c.program("bo", false)
+	c.backUp(0) // which waits until the era is noted
+	restore := c.BackUp(0)
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	restore()
+	d := New(c.Rooms[0], Config{Key: Key{2}, RevokedKeys: [][32]byte{{1}}})
+	must.Succeed(t, d.heedMemo(t.Context()))
+	if !must.Get(d.roster(t.Context()))(t)["bo"].Removed {
+		t.Error("the name's next holder would be taken for the first")
+	}
+}

@@ -136,3 +136,15 @@ func TestARestoreAfterARevocationLosesNoKeys(t *testing.T) {
 		return reflect.DeepEqual(got.Personnel, want.Personnel) && reflect.DeepEqual(got.Wraps, want.Wraps)
 	})
 }
+
+func TestARestoreThatCannotOpenADecisionWithholdsEveryHistory(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := startSharing(t, 1, newsroom.Folder(t.TempDir()))
+	sources, restore := tipAndBackUp(t, r, 1)
+	again := beginAgain(ctx, t, r, sources[0], 0)
+	testnet.Eventually(t, "the cell has a ratchet that its backup lacks", func() bool { return r.Rooms[0].DrawRatchet() == nil })
+	must.Succeed(t, again.Void(ctx))
+	restore()
+	wantNothingBack(t, r, sources[0])
+}

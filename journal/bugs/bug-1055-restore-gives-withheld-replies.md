@@ -1,0 +1,13 @@
+# 1055: a restore gave replies of a withheld history to the codename
+
+**Found by** the outside check of the record.
+
+**How it showed.** A reply waited at the backup. Its source read it and withheld the history. After a restore the codename alone brought it back.
+
+**Cause.** The memo is empty, so the restored head still had the reply as unread.
+
+**Fix.** A return to a restored conversation with no history is not sent the replies that waited at the backup. Editors see them as failed, with a note. A count in the memo lost: it would miss replies that are read after the choice.
+
+**Test.** `TestARestoreGivesBackNoReplyOfAWithheldHistory`.
+
+**Cost.** Such a reply that was truly unread must be written again, unless its session outlasts the restore.
