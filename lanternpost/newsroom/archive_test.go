@@ -88,7 +88,8 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 
 	must.Succeed(t, bucket.Delete(ctx, "many"))
 	must.Succeed(t, room.Delete(ctx, c.ID))
-	testnet.Eventually(t, "only the mark, the tenancy, its spare and the signatures are left", func() bool {
-		return slices.Equal(list(), []archive.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
+	testnet.Eventually(t, "only the mark, the tenancy, its spare, the signatures and memos are left", func() bool {
+		left := slices.DeleteFunc(list(), func(p archive.Part) bool { return strings.HasSuffix(p.Name, "-memo") })
+		return slices.Equal(left, []archive.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
 	})
 }

@@ -191,7 +191,7 @@ func TestAReturnToAnEmptyConversationWaitsForNoOtherCell(t *testing.T) {
 
 // backUpAConversation starts two cells, and makes a backup of cell 1, which has one.
 func backUpAConversation(t *testing.T) (r *rig.Rig, old *rig.Source, restore func()) {
-	r = rig.StartCells(t, 2, 1, newsroom.Config{Watched: true})
+	r = rig.StartCells(t, 2, 1, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
 	watch(t, r.Rooms[0])
 	watch(t, r.Rooms[1])
 	old = r.BeginIn(1)
@@ -222,7 +222,7 @@ func TestARestoredCellThatHasHeardFromTheOthersServesWithoutThem(t *testing.T) {
 func beginAgainAfterABackup(t *testing.T) (r *rig.Rig, old, inUse *rig.Source, restore func()) {
 	r, old, restore = backUpAConversation(t)
 	old.Close()
-	must.Succeed(t, r.Rooms[1].Delete(testservice.Context(t), old.ID))
+	expire(testservice.Context(t), t, r, old)
 	inUse = openIn(r, 0, old.Config.Secret, false)
 	inUse.Say("new")
 	must.Succeed(t, inUse.WaitSent(testservice.Context(t)))
@@ -235,6 +235,7 @@ func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *te
 	ctx := testservice.Context(t)
 	restore()
 	watch(t, r.Rooms[1])
+	must.Succeed(t, r.Rooms[1].AwaitMemos(ctx))
 	testnet.Eventually(t, "the deleted one is set apart", func() bool { return must.Get(r.Rooms[1].Look(ctx, old.ID))(t).Apart })
 	agree(t, r.Rooms[1], inUse, []string{"new"}, nil)
 	must.Succeed(t, inUse.Void(ctx))

@@ -14,6 +14,7 @@
 //	daybook.go  one shard's notes, and reading through them
 //	group.go    writing and posting them
 //	pages.go    how they are stored, inherited and swept away
+//	trim.go     what a backup has of them
 package daybook
 
 import (

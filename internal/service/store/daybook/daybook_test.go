@@ -207,6 +207,48 @@ func TestOwnersReadWhatWasSavedThroughDeathsHandOversAndLateSweeps(t *testing.T)
 	}
 }
 
+// restore puts a backup of the spool in its place.
+func (w *world) restore() {
+	t := NewTrimmer()
+	var wanted []replica.Entry
+	for key, value := range w.spool {
+		if t.Wants(key) {
+			wanted = append(wanted, replica.Entry{Key: key, Value: value})
+			t.See(wanted[len(wanted)-1])
+		}
+	}
+	noted := map[string]bool{}
+	for _, e := range wanted {
+		e.Value = t.Trim(e)
+		w.spool.apply(replica.Change{Key: e.Key, Value: e.Value, Delete: e.Value == nil})
+		notes, _ := parsePage(e, everyNote) // a mark has none
+		for _, n := range notes {
+			if noted[n.key] || n.value != nil && !bytes.Equal(n.value, w.plain[n.key]) {
+				w.Fatalf("the backup has an outdated note of %s", n.key)
+			}
+			noted[n.key] = true
+		}
+	}
+	w.sweeps = nil
+	w.tenures = [...]*tenure{w.newTenure(), w.newTenure()}
+	for shard := range testShards {
+		w.give(shard)
+		w.compare(shard)
+	}
+}
+
+func TestABackupHasEveryNoteThatCountsAndNoOther(t *testing.T) {
+	for seed := range uint64(50) {
+		w := &world{T: t, dice: rand.New(rand.NewPCG(seed, 0)), spool: spool{}, plain: spool{}}
+		for step := range 301 {
+			if step%60 == 0 {
+				w.restore()
+			}
+			w.step()
+		}
+	}
+}
+
 func TestAValueThatComesAndGoesCostsNoKey(t *testing.T) {
 	b := newBook(0)
 	for _, c := range []replica.Change{{Key: "k", Value: []byte("1"), Lazy: true, New: true}, {Key: "k", Delete: true}} {
