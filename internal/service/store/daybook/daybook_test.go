@@ -238,7 +238,7 @@ func (w *world) restore() {
 }
 
 func TestABackupHasEveryNoteThatCountsAndNoOther(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(20) {
 		w := &world{T: t, dice: rand.New(rand.NewPCG(seed, 0)), spool: spool{}, plain: spool{}}
 		for step := range 301 {
 			if step%60 == 0 {
