@@ -84,7 +84,7 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 		"folder": {newsroom.Folder(folder), func() int { return len(files(folder)) }},
 		"bucket": {bucket, func() int {
 			list, _ := store.ListBucket("tips", nil, gofakes3.ListBucketPage{})
-			return len(list.Contents)
+			return len(slices.DeleteFunc(list.Contents, func(c *gofakes3.Content) bool { return strings.Contains(c.Key, "-memo/") }))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
