@@ -162,5 +162,5 @@ func delivery(d wick.Delivery) state {
 	case wick.DeliveryAway:
 		return state{"away", "Source away; it will wait", "wait"}
 	}
-	return state{"failed", "Failed; it goes again if the source returns", "bad"}
+	return state{"failed", "Failed; it goes again if the source returns, unless a later note says not", "bad"}
 }
