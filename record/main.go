@@ -462,10 +462,10 @@ func (w *world) inspect() {
 
 var alarming = regexp.MustCompile(`(?m)^(panic:|fatal error:).*|^.*: panic: .*|^.*"level":"(?i:error|fatal|panic)".*is damaged.*`)
 
-// belongsToNoConversation reports whether a file of the archive is a source's sealed choice, or else a part 0:
-// a mark, a memo, a probe or a bundle of the audit log.
+// belongsToNoConversation reports whether a file of the archive is part of a memo, or else a part 0:
+// a mark, a probe or a bundle of the audit log.
 func belongsToNoConversation(file string) bool {
-	return filepath.Base(file) == "0" || filepath.Base(filepath.Dir(file)) == "decisions-memo"
+	return filepath.Base(file) == "0" || strings.HasSuffix(filepath.Dir(file), "-memo")
 }
 
 // clearUp looks for what is left in the archive, for plain text on any disk, and for crashes in the logs.

@@ -42,7 +42,10 @@ func (n *Newsroom) lastTeam(members map[string][]uint16) uint16 {
 func (n *Newsroom) HandOver(ctx context.Context, id lanternpost.ID, found Version, heir string) error {
 	request := about(As(ctx, heir), n, id, none{})
 	request.Shown = found
-	_, err := n.reach(ctx, id, callHandOver.to(ctx, n, request))
+	box, err := n.reach(ctx, id, callHandOver.to(ctx, n, request))
+	if err == nil {
+		n.awaitMemo(ctx, box)
+	}
 	return err
 }
 
