@@ -23,4 +23,5 @@ Conversations stay open to the administrator who is invited first, since someone
 
 **It costs** one small object for each deletion, restriction and sign-out, which shows the bucket's provider when those happen. They are a 202 while the archive is down. After a restore, editors wait for one listing of the archive.
 
-**Not seen:** a bucket that is put back to an earlier state by other tools, mark and all, or that loses single memos which no backup has.
+**Not seen:** a bucket that is put back to an earlier state by other tools, mark and all, or that loses single memos which no backup has; and a newsroom with no archive that is given its first at the restore.
+Doubting every backup that had marked no archive covered that, but also withheld every history in an upgrade from level 1. Doubting every decision that a cell cannot open did so at level 2, since a conversion first seals under its own ratchet alone.

@@ -6,7 +6,7 @@
 
 **Cause.** The memo is empty, so the restored head still had the reply as unread.
 
-**Fix.** A return to a restored conversation with no history is not sent the replies that waited at the backup. Editors see them as failed, with a note. A count in the memo lost: it would miss replies that are read after the choice.
+**Fix.** A return to a conversation whose history was withheld after the backup is not sent the replies that waited at the backup. Editors see them as failed, with a note. Doing so for every withheld history failed `TestWhatEarlierCommitsStoredOpens`, which wants such a reply delivered. So if the choice came before the backup, a reply that was read since is still sent once more.
 
 **Test.** `TestARestoreGivesBackNoReplyOfAWithheldHistory`.
 

@@ -180,7 +180,7 @@ func (n *Newsroom) readDecisions(ctx context.Context) (map[lanternpost.ID][]conv
 	}
 	parts, err := n.archive.ReadAll(ctx, conversation.DecisionsName, rs.MayOpen)
 	for _, part := range parts {
-		if err == nil && !rs.Know(part) {
+		if err == nil && rs.Miss(part, len(n.cells.All())) {
 			err = n.noteDoubt(ctx, "a source's choice is damaged, or is sealed under no key that the backup has")
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost/archive"
 )
 
 const (
@@ -52,15 +51,6 @@ func (n *Newsroom) noteDoubt(ctx context.Context, why string) error {
 		return n.noteDoubt(ctx, why)
 	}
 	return err
-}
-
-// doubtWithoutArchive must come before a restored cell claims an archive, after which nothing shows that it had none.
-func (n *Newsroom) doubtWithoutArchive(ctx context.Context) error {
-	marked, err := n.node.Get(ctx, archive.MarkedKey)
-	if err != nil || marked.Value != nil && n.HasArchive() {
-		return err
-	}
-	return n.noteDoubt(ctx, "it had no folder or bucket to keep memos in")
 }
 
 // doubtGaps notes a doubt if the cell has just been restored, and the archive has a gap that its backup had not seen.

@@ -46,7 +46,6 @@ func startSalvagedRoom(t *testing.T) *salvagedRoom {
 	t.Cleanup(cancel)
 	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir()), nil, false}
 	r.start()
-	must.Succeed(t, r.Archive().Claim(ctx)) // as a desk does
 	return r
 }
 

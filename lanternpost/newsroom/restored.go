@@ -72,8 +72,10 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	last, e, err := n.lastRestore(ctx)
 	unchecked := string(checked.Value) != n.noteText()
 	if err == nil && unchecked && (checked.Value != nil || len(salvages) > 0) && last.Era != n.node.Era() {
-		if err := n.doubtWithoutArchive(ctx); err != nil {
-			return err
+		if !n.HasArchive() {
+			if err := n.noteDoubt(ctx, "it has no folder or bucket to keep memos in"); err != nil {
+				return err
+			}
 		}
 		last = restoration{n.node.Era(), n.clock(), true}
 		value, _ := json.Marshal(last) // it always encodes

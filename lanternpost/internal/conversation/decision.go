@@ -87,16 +87,17 @@ func (rs Ratchets) MayOpen(number int) bool {
 	return false
 }
 
-// Know reports that a part is sealed under one of the ratchets, at whatever period.
-func (rs Ratchets) Know(part []byte) bool {
+// Miss reports that a part is damaged, or is sealed for all of so many cells and yet under none of the ratchets.
+// One that is sealed for fewer is followed by another.
+func (rs Ratchets) Miss(part []byte, cells int) bool {
 	var sealings map[string]sealing
 	json.Unmarshal(part, &sealings) // what is damaged has none
 	for name := range sealings {
 		if _, known := rs[name]; known {
-			return true
+			return false
 		}
 	}
-	return false
+	return len(sealings) == 0 || len(sealings) >= cells
 }
 
 // Open returns the decision in a part, unless that is damaged or too old.

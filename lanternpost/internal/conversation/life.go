@@ -192,6 +192,9 @@ func (s *Step) ChooseAgain(option format.Option) error {
 		s.abort(reasonVoid)
 		s.Fresh = s.Out.Saved
 	}
+	if option == format.NoHistory {
+		s.beginWithholding()
+	}
 	s.apply(format.Choice{Option: option}, ChoreMemo)
 	return nil
 }

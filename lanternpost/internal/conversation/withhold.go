@@ -41,6 +41,9 @@ func (s *Step) Withholdings() (ws Withholdings) {
 	return ws
 }
 
+// beginWithholding notes that the history is withheld from a later time than the backup's.
+func (s *Step) beginWithholding() { s.tx.Put(withheldKey, marshal(Withholdings{})) }
+
 // WithholdRestored follows [Resume]. doubted is when a restore last found that memos may be lost, or zero.
 func (s *Step) WithholdRestored(doubted time.Time) {
 	if s.Restored.IsZero() {
@@ -50,8 +53,9 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 		s.NoHistory = true
 		s.Withheld = true
 		s.note(noteDoubted)
+		s.beginWithholding()
 	}
-	if !s.NoHistory {
+	if s.tx.Get(withheldKey) == nil {
 		return
 	}
 	waiting := Withholding{s.Out.Saved, s.Out.Saved}
