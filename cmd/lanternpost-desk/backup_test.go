@@ -202,13 +202,13 @@ func TestSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
 }
 
 // The desks would let in whoever was removed after the backup.
-func TestARestoreDoesNotBringBackTheEditorsMemo(t *testing.T) {
+func TestARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
 	layFolders(t, "old")
 	memo := must.Get(loadConfig("old.toml"))(t).key.MemoName()
 	must.Succeed(t, newsroom.Folder("old").Put(t.Context(), memo, 0, []byte("nobody is removed")))
 	must.Succeed(t, backUp(t, left.empty, ""))
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
-	if names := must.Get(archive.ListNames(t.Context(), newsroom.Folder("new")))(t); names[memo] || !names["minutes"] {
+	if names := must.Get(archive.ListNames(t.Context(), newsroom.Folder("new")))(t); !names["gaps-memo"] || !names["minutes"] {
 		t.Errorf("the new folder has %v", names)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -34,7 +35,9 @@ type copying struct {
 	// partial says that it is not to count as whole, and so gets no cell's signature.
 	partial bool
 	// renews says that no desk can have used to, so that from has the later of any two memos.
-	renews        bool
+	renews bool
+	// noteLoss, if set, is called before to is given a memo or a mark that it lacks: see gap.go.
+	noteLoss      func() error
 	count, unread atomic.Int64
 	lost          chan error
 }
@@ -47,8 +50,19 @@ type copying struct {
 // and names some in an error that is [ErrLost].
 func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
 	c := &copying{partial: !whole}
+	if whole {
+		c.noteLoss = sync.OnceValue(func() error { return leaveGap(ctx, to) })
+	}
 	m, err := c.run(ctx, to, from, needed)
-	if err == nil && whole && from != nil {
+	if err != nil || !whole || from == nil {
+		return c.outcome(err)
+	}
+	var had mark
+	marked, err := readMark(ctx, to, markName, &had)
+	if err == nil && (!marked || had.Backup) {
+		err = c.noteLoss()
+	}
+	if err == nil {
 		err = writeMark(ctx, to, markName, m)
 	}
 	return c.outcome(err)
@@ -213,6 +227,11 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 		return nil
 	}
 	c.checkKey(p, sealed)
+	if c.noteLoss != nil && strings.HasSuffix(p.Name, conversation.MemoSuffix) {
+		if err := c.noteLoss(); err != nil {
+			return err
+		}
+	}
 	if !isSignature(p) {
 		c.count.Add(1)
 	}

@@ -42,6 +42,7 @@ func (c *campus) backUp(node int) (restore func()) {
 	restoreSpool := c.BackUp(node)
 	return func() {
 		restoreSpool()
+		must.Succeed(c.t, archive.TakeOverAtStart(c.Dir(node)))
 		c.openDesk(node)
 		c.at(node)
 	}

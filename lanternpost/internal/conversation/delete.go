@@ -65,6 +65,14 @@ func (s *Step) beginDeleting() {
 	s.Stage = Deleting
 	s.dirty = true
 	s.abort(reasonDeleted)
+	s.dropUnsent()
+}
+
+// dropUnsent empties the chat of a session that is over. The spool would otherwise keep its copies of entries for minutes.
+func (s *Step) dropUnsent() {
+	if chat, ok := s.tx.Stream(s.Chat); ok && chat.Saved < chat.Written {
+		s.tx.Reset(s.Chat) // it fails only if there is no such stream
+	}
 }
 
 // Purge removes a batch of a deleted conversation's records after a key, or at last its head. It returns the batch's

@@ -81,6 +81,7 @@ func (s *Step) Yield(lookup lanternpost.ID, behind wick.SessionID) error {
 	if len(s.Uploads) > 0 {
 		return ErrNotNow
 	}
+	s.dropUnsent()
 	s.Detach = s.attached()
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
@@ -13,9 +12,6 @@ import (
 
 func TestABackupAfterADeletionHasNoReplyThatWasWaiting(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1062", "the backup has the deleted reply") {
-		return
-	}
 	r := startLoneRoom(t)
 	spool := must.Get(spoolconfig.Of(r.service.Configs[0]))(t)
 	admin := must.Get(replica.NewAdmin(spool))(t)

@@ -9,16 +9,12 @@ import (
 	"testing"
 
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 )
 
 func TestANamesNextHolderInheritsNothingAfterARevocationAndARestore(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1224", "the second bo reads the first one's conversation") {
-		return
-	}
 	w := openSite(t, 1)
 	d := w.desks[0]
 	ada := w.hire(d, "ada")
@@ -41,9 +37,6 @@ func TestANamesNextHolderInheritsNothingAfterARevocationAndARestore(t *testing.T
 
 func TestASignOutHoldsAfterARestoreToABucketThatAMoveHadBegunToFill(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1059", "the ended sign-in works again") {
-		return
-	}
 	w := openSite(t, 1)
 	d := w.desks[0]
 	ada := w.hire(d, "ada")
@@ -63,9 +56,6 @@ func TestASignOutHoldsAfterARestoreToABucketThatAMoveHadBegunToFill(t *testing.T
 
 func TestADeskThatKnowsItsKeysAreRevokedAdmitsNobodyByThem(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1227", "the revoked desk takes") {
-		return
-	}
 	w := openSite(t, 2)
 	late := w.desks[1]
 	ada := w.hire(late, "ada")
