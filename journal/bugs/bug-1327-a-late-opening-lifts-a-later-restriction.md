@@ -1,13 +1,15 @@
-# 1327: a late opening lifts a later restriction
+# 1327: a late opening lifted a later restriction
 
 **Found by** the test of the fixes to editors' acts.
 
 **How it showed.** At the editors' program, `{"editors": []}` with no version was held up, and lifted its editor's later restriction.
 
-**The cause.** `restrictedByColleague` supposes that an editor's own requests cannot overtake each other.
+**Cause.** The program supposed that an editor's own requests cannot overtake each other.
 
-**The fix.** Open. The fix is to delete that exemption, so that every widening names a version. It was written and taken back: several other bugs' reproductions widen with no version, and there was no time to port and run them. Noting when a request's first byte came would not do, since a proxy can hold all of it.
+**Fix.** That exemption is gone, so every widening names a version, as at a desk.
 
-**The test.** The marked `TestALateOpeningWithNoVersionLiftsNoRestriction`.
+**Test.** `TestALateOpeningWithNoVersionLiftsNoRestriction`.
 
-**The cost.** None yet.
+**Cost.** A script that widens with no version gets a 428. The reproductions of 1012 and 1013 did so. In their ported copies the rig's `restrict` first reads the version, and sends it; nothing else changed.
+
+**What lost.** Noting when a request's first byte came: a proxy can hold all of it.

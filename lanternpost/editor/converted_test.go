@@ -131,3 +131,16 @@ func TestLiftingARestrictionFromBeforeSealingShowsNothingUnseen(t *testing.T) {
 	mara.call(409, "PATCH", path(s)+"?version="+seen, object{"editors": []string{}})
 	omar.reads(s, "404")
 }
+
+func TestAnEditorLetsInATeamThatAnEarlierRestrictionShutsOut(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	s.Resume()
+	mara.chooses(s, 1)
+	mara.say(s, "for the lawyers")
+	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
+	mara.call(409, "PATCH", path(s), object{"editors": []string{"mara"}})
+	mara.refused(s, "none of its members has")
+	mara.restrict(s, "mara", "omar")
+	omar.reads(s, "plain an old tip", "for the lawyers")
+}

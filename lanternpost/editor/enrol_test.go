@@ -91,7 +91,7 @@ func TestTeamsAndRestrictions(t *testing.T) {
 	if got := slices.Concat(mara.opens(his), omar.opens(s)); !slices.Equal(got, []string{"for all"}) {
 		t.Errorf("those who are shut out open %q", got)
 	}
-	mara.call(204, "PATCH", path(s), object{"editors": []string{"mara", "omar"}, "assignee": "omar"})
+	mara.call(204, "PATCH", path(s)+"?version="+mara.version(s), object{"editors": []string{"mara", "omar"}, "assignee": "omar"})
 	omar.reads(s, "for all", "between us", "the names")
 	omar.restrict(s)
 	lena := mara.hire("lena", true)

@@ -17,7 +17,7 @@ func TestALookThatARestrictionOvertakesNamesReadersThatThereWere(t *testing.T) {
 	mara.reads(s, "tip")
 	mara.call(204, "PATCH", path(s), object{"editors": []string{"mara", "kim"}})
 	earlier := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t).Summary
-	mara.call(204, "PATCH", path(s), object{"editors": []string{"mara", "lena"}})
+	mara.restrict(s, "mara", "lena")
 	later := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t).Summary
 	shown := screens.Conversation{}
 	shown.Summary = earlier

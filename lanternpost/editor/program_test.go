@@ -268,7 +268,7 @@ func TestWhatTheDeskSealedIsSharedOnlyOnRequest(t *testing.T) {
 	must.Get(w.Rooms[0].SealStored(t.Context()))(t)
 	mara.restrict(s)
 	omar.reads(s, "no_key")
-	mara.call(204, "PATCH", path(s), object{"editors": []string{}, "share_stored": true})
+	mara.call(204, "PATCH", path(s)+"?version="+mara.version(s), object{"editors": []string{}, "share_stored": true})
 	omar.reads(s, "stored an old tip")
 }
 

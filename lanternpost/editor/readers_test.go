@@ -147,7 +147,7 @@ func TestARefusedChangeOpensNothing(t *testing.T) {
 		mara.call(400, "PATCH", path(s), change)
 		omar.call(404, "GET", path(s), nil)
 	}
-	mara.call(204, "PATCH", path(s), object{"editors": []string{}, "assignee": "omar", "label": "Label 1"})
+	mara.call(204, "PATCH", path(s)+"?version="+mara.version(s), object{"editors": []string{}, "assignee": "omar", "label": "Label 1"})
 }
 
 // sharedTip returns a conversation that is restricted to some editors, of whom this one has answered.

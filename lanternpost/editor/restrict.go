@@ -171,10 +171,14 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 	}
 	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
 		p.recallClaim(c)
-		if err := c.checkReadersKnown(k); err != nil {
-			return b, err
+		unknown := c.checkReadersKnown(k)
+		if unknown != nil && unknown != errTeamShutOut {
+			return b, unknown
 		}
 		named, err := choose(k, c)
+		if err == nil && unknown != nil && !c.admitsTeam(k, accountsOf(named)) {
+			return b, unknown
+		}
 		b.Target = screens.Target{ID: t.ID, Seen: c.row.AllSeen()}
 		b.Messages = []filing.Message{audienceMessage(named)}
 		if c.thread.Restricted() || c.row.Restricted() || stored {

@@ -3,7 +3,6 @@ package editor
 import (
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 )
@@ -11,10 +10,10 @@ import (
 // checkSeen refuses to give a conversation to some accounts, if that would show anyone what the change's maker has not
 // seen. The program checks this, and not a desk, since it hands out the keys of just the entries that it has now.
 func (p *Program) checkSeen(k *keyring, c *conversation, change screens.Change, accounts []string) error {
-	widens := filing.Widens(c.audience(k), accounts) || filing.Widens(c.row.Editors, accounts) // nobody may have signed the desk's
-	spam := slices.Contains(change.Acts, screens.Act{Do: "spam"})                              // which would be refused only after the restriction
+	widens := filing.Widens(c.namedAccounts(k), accounts) || filing.Widens(c.row.Editors, accounts) // nobody may have signed the desk's
+	spam := slices.Contains(change.Acts, screens.Act{Do: "spam"})                                   // which would be refused only after the restriction
 	switch {
-	case change.Seen.IsZero() && widens && p.restrictedByColleague(k, c):
+	case change.Seen.IsZero() && widens:
 		return screens.ErrUnseen
 	case !change.Seen.IsZero() && (widens || spam) && change.Seen != c.row.AllSeen():
 		return screens.ErrChanged
@@ -22,14 +21,13 @@ func (p *Program) checkSeen(k *keyring, c *conversation, change screens.Change, 
 	return nil
 }
 
-// restrictedByColleague reports that another account signed the latest audience. The editor's own changes
-// all pass through this program, in turn, so none of them can overtake another.
-func (p *Program) restrictedByColleague(k *keyring, c *conversation) bool {
-	for _, it := range slices.Backward(c.items) {
-		if it.Kind == lanternpost.Audience && it.Verdict.Good() {
-			signer, known := k.people[it.Signer]
-			return known && signer.Account != p.folder.secrets().Account
-		}
+// namedAccounts returns those of the signed restriction, even if their keys have been replaced, or nil if there is none.
+func (c *conversation) namedAccounts(k *keyring) (accounts []string) {
+	if !c.thread.Restricted() {
+		return nil
 	}
-	return false
+	for _, editor := range c.thread.Audience.Named {
+		accounts = append(accounts, k.people[editor.Fingerprint()].Account)
+	}
+	return accounts
 }

@@ -60,3 +60,13 @@ func TestAChangeWithAFreshVersionAndLengthIsMadeWhole(t *testing.T) {
 	seen = must.Get(filing.ParseSeen(mara.version(s)))(t)
 	mara.call(204, "PATCH", path(s)+"?version="+seen.Version.String(), object{"editors": []string{"mara"}, "label": "port"})
 }
+
+// To the program, a request that was held up is one that was written earlier, and comes last.
+func TestALateOpeningWithNoVersionLiftsNoRestriction(t *testing.T) {
+	w, mara := sealed(t)
+	s := w.tip(0, "the ledger")
+	mara.restrict(s, "mara")
+	if status, _, _ := mara.try("PATCH", path(s), object{"editors": []string{}}); status < 400 {
+		t.Error("the late request has lifted the restriction")
+	}
+}

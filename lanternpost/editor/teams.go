@@ -66,6 +66,8 @@ func (c *conversation) checkReadersKnown(k *keyring) error {
 	switch {
 	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
 		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case c.likelyTeam() != c.thread.Team && k.InDate() && c.shutsOutTeam(k):
+		return errTeamShutOut
 	case c.likelyTeam() != c.thread.Team:
 		return conflict("The source chose a team, and you cannot open what it has sent. Ask a colleague to share the team's earlier keys before you write, or ask the safe.")
 	case c.audienceClosed(k):
