@@ -9,6 +9,7 @@ package desk
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -43,6 +44,17 @@ func resultOf(p screens.Problem) result {
 		r.Outcome = screens.OutcomeUnknown
 	}
 	return r
+}
+
+func partlyTaken(messages int) result {
+	return result{Outcome: screens.OutcomePartly, Reason: fmt.Sprintf("%d of them were taken", messages)}
+}
+
+// partlyTakenLine gives a batch's line that result, in the batch's own commit.
+func partlyTakenLine(line []byte, messages int) []byte {
+	e := decoded[event](line)
+	e.result = partlyTaken(messages)
+	return encoded(e)
 }
 
 // record notes what the visit's editor is about to do. The line gets its outcome when the visit ends.

@@ -53,6 +53,20 @@ func TestABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
 	}
 }
 
+// The desk that was asked may die before it can add an outcome, so here none does.
+func TestABatchsOwnCommitSaysThatItWasTakenInPart(t *testing.T) {
+	o := open(t)
+	d := o.desks[0]
+	line := d.auditLine(event{Action: actionReply, result: result{Outcome: "done"}})
+	messages := []newsroom.Message{{ID: "a", Text: []byte("one")}, {ID: "a", Text: []byte("not one")}}
+	if _, err := d.room.Submit(t.Context(), o.Begin().ID, messages, line); err != newsroom.ErrIDTaken {
+		t.Fatal(err)
+	}
+	if saved := decoded[event](must.Get(d.node.Get(t.Context(), line.Key))(t).Value); saved.Outcome != "partly" {
+		t.Errorf("the line says %+v", saved)
+	}
+}
+
 func TestEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation(t *testing.T) {
 	o := open(t)
 	c := o.program("ada", false)

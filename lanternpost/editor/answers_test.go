@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,5 +128,18 @@ func TestASourceHasOneFingerprintOrNone(t *testing.T) {
 	must.Succeed(t, mara.handOver("/1", "mara"))
 	if shown := mara.sees(s).Fingerprint; shown != fingerprint && shown != (lanternpost.ID{}) {
 		t.Error("the source is shown under another fingerprint")
+	}
+}
+
+func TestOneChangeCanRespellALabel(t *testing.T) {
+	t.Parallel()
+	w := inCells(t, 1)
+	mara := w.laptop("mara").join()
+	mara.api = w.url
+	s := w.tip(0, "tip")
+	mara.call(204, "PATCH", path(s), object{"label": "fifa"})
+	mara.call(204, "PATCH", path(s), object{"unlabel": "fifa", "label": "FIFA"})
+	if labels := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t).Labels; !slices.Equal(labels, []string{"FIFA"}) {
+		t.Errorf("the labels are %q", labels)
 	}
 }

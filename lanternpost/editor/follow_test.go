@@ -127,3 +127,26 @@ func TestAReplacedKeysProgramDropsWhatIsDeleted(t *testing.T) {
 	})
 	w.awaits("it has left the index", first.hasDropped(s))
 }
+
+func TestADocumentComesBackWithEachRestore(t *testing.T) {
+	t.Parallel()
+	w := inCells(t, 1)
+	mara := w.enrolling()
+	s := w.tip(0, "tip")
+	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
+	w.say(s)
+	s.Close()
+	first := w.BackUp(0)
+	second := w.BackUp(0)
+	first()
+	w.startDesk()
+	mara.reads(s, "tip", "ledger.txt")
+	mara.call(204, "DELETE", path(s)+"/documents/1", nil)
+	mara.lists("q=ledger")
+	second()
+	w.startDesk()
+	w.awaits("the program and the desk agree on the document", func() bool {
+		status, answer, _ := mara.try("GET", path(s), nil)
+		return status == 200 && bytes.Contains(answer, []byte(`"deleted":true`)) == w.history(s)[1].Document.Deleted
+	})
+}

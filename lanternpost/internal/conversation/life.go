@@ -166,13 +166,14 @@ func (s *Step) apply(c format.Choice, chore Chore) {
 	}
 }
 
-// unseenAfter returns the replies after the last that a source was shown. If that is not known, they are
-// all that no earlier session had saved.
+// unseenAfter returns the replies that a source was surely not shown, given the last that the voiding device did show.
+// Another device may have shown any that an earlier session saved.
 func (s *Step) unseenAfter(shown format.EntryID) *Unseen {
-	if position, found := s.findReply(shown); found {
-		return &Unseen{Position: position + 1}
+	unseen := &Unseen{Seq: s.Fresh}
+	if shown != 0 {
+		unseen.Position = s.endOfReply(shown)
 	}
-	return &Unseen{Seq: s.Fresh}
+	return unseen
 }
 
 // HasChosen reports that a choice would change nothing.
@@ -191,12 +192,14 @@ func (s *Step) ChooseAgain(option format.Option) error {
 			return err
 		}
 		s.abort(reasonVoid)
-		s.Fresh = s.Out.Saved
 	}
 	if option == format.NoHistory {
 		s.beginWithholding()
 	}
 	s.apply(format.Choice{Option: option}, ChoreMemo)
+	if option == format.Void {
+		s.Unseen = &Unseen{Position: s.RestoredAt, Seq: s.Out.Saved} // the restore has lost which of its replies were shown
+	}
 	return nil
 }
 

@@ -118,13 +118,19 @@ func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
 	return -1, nil
 }
 
-func (s *Step) findReply(id format.EntryID) (position int, found bool) {
+// endOfReply returns the position after a reply. If no mark has its ID, that is the position after all that
+// it could be: those whose marks have no ID, and those that a restore has lost.
+func (s *Step) endOfReply(id format.EntryID) int {
+	end := s.RestoredAt
 	for m := range s.marks() {
 		if m.entry == id {
-			return m.position, true
+			return m.position + 1
+		}
+		if m.entry&checksumFlag != 0 {
+			end = max(end, m.position+1)
 		}
 	}
-	return 0, false
+	return end
 }
 
 func (s *Step) keepMark(m mark) {

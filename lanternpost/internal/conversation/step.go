@@ -251,5 +251,7 @@ func (h *Head) NoteDelivery(e *lanternpost.Entry, status wick.Status) {
 	e.Unseen = h.Unseen != nil && e.Position >= h.Unseen.Position && e.Seq >= h.Unseen.Seq
 	if e.Unseen {
 		e.Delivery = wick.DeliveryFailed
+	} else if h.Unseen != nil && e.Delivery == wick.DeliveryFailed {
+		e.Delivery = wick.DeliverySent // it may have been shown, and no receipt can come now
 	}
 }

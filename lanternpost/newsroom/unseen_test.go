@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -39,9 +38,6 @@ func wantNoneUnseen(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID) {
 
 func TestAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1080", "is called not seen") {
-		return
-	}
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
 	s, restore := replyAndBackUp(t, r)
@@ -54,9 +50,6 @@ func TestAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
 
 func TestAReplyThatWasReadStaysSeenIfAnotherDeviceVoids(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1080", "is called not seen") {
-		return
-	}
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	room := r.Rooms[0]
 	ctx := testservice.Context(t)
@@ -76,9 +69,6 @@ func TestAReplyThatWasReadStaysSeenIfAnotherDeviceVoids(t *testing.T) {
 
 func TestAReplyThatWasReadStaysSeenOnceWhatIsStoredIsSealed(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1080", "is called not seen") {
-		return
-	}
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	s := r.Begin()
 	reply(t, r.Rooms[0], s.ID, "one")
