@@ -141,7 +141,7 @@ func TestADocumentComesBackWithEachRestore(t *testing.T) {
 	first()
 	w.startDesk()
 	mara.reads(s, "tip", "ledger.txt")
-	mara.call(204, "DELETE", path(s)+"/documents/1", nil)
+	mara.call(202, "DELETE", path(s)+"/documents/1", nil) // before take-over, a restore can undo it
 	mara.lists("q=ledger")
 	second()
 	w.startDesk()
