@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
@@ -122,7 +123,7 @@ func Erase(dir string) error {
 	if err := errors.Join(wick.Erase(sessionDir(dir)), EraseOutbox(dir)); err != nil {
 		return err
 	}
-	os.Remove(dir) // unless it holds something that is not ours
+	durable.Remove(dir) // unless it holds something that is not ours
 	return nil
 }
 
@@ -133,7 +134,7 @@ func HasOutbox(dir string) bool {
 }
 
 // EraseOutbox frees the room of the documents in dir, which must be closed. Any that is resumed does not arrive whole.
-func EraseOutbox(dir string) error { return os.RemoveAll(outboxDir(dir)) }
+func EraseOutbox(dir string) error { return durable.RemoveAll(outboxDir(dir)) }
 
 // Send puts a message on its way, and returns once it is on this disk. It never
 // waits for the network. If id is not empty and was given before, Send returns

@@ -8,13 +8,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"filippo.io/age"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -51,7 +51,7 @@ func (c *Conversation) stashSealed(ctx context.Context, keys Masthead, r io.Read
 		doc, err = c.stash(ctx, stashed, r)
 	}
 	if err != nil {
-		os.Remove(c.path(stashed))
+		durable.Remove(c.path(stashed))
 		return doc, stashed, err
 	}
 	stashed.Size = doc.Size

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
@@ -130,7 +131,7 @@ func (c config) url() string {
 
 func (c config) archive() (newsroom.Archive, error) {
 	if c.Documents != "" {
-		return newsroom.Folder(c.Documents), os.MkdirAll(c.Documents, 0o700)
+		return newsroom.Folder(c.Documents), durable.MkdirAll(c.Documents, 0o700)
 	}
 	if c.Bucket == nil {
 		return nil, nil

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/desk"
@@ -38,7 +38,7 @@ func (c restoreCmd) rehearse(ctx context.Context, cfg config, store newsroom.Arc
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
+	defer durable.RemoveAll(scratch)
 	if err := errors.Join(backupfile.Rehearse(ctx, cfg.node, spool, scratch), damage); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/base/version"
 )
 
@@ -105,5 +106,5 @@ func (c *Client) takeIfTold(ctx context.Context, u user, s *standing) error {
 		s.guest = false
 		s.vacant = false
 	}
-	return os.Remove(path)
+	return durable.Remove(path)
 }

@@ -109,6 +109,7 @@ test("typing during a slow send", { timeout: 480_000 }, async (t) => {
     await page.keyboard.type("1:30");
     await reply.press("Control+Enter");
     await until("the box to empty", async () => (await reply.inputValue()) === "");
+    await until("the reply to be shown", async () => (await replies()).at(-1).endsWith("1:30"));
     assert.equal((await replies()).at(-1), "Come at 11:30");
   });
 

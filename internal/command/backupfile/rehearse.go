@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
 )
@@ -18,6 +18,6 @@ import (
 func Rehearse(ctx context.Context, cfg intake.Config, path, scratch string) error {
 	cfg.Dir = filepath.Join(scratch, "spool")
 	return eachCell(cfg, path, func(_ wick.Cell, spool store.Config, backup io.Reader) error {
-		return errors.Join(replica.Restore(ctx, spool, backup), os.RemoveAll(cfg.Dir))
+		return errors.Join(replica.Restore(ctx, spool, backup), durable.RemoveAll(cfg.Dir))
 	})
 }
