@@ -18,6 +18,7 @@ import (
 	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/command/cli"
 	"example.org/wick/internal/command/garbage"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -55,8 +56,11 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := archive.ForgetLostCluster(cfg.node.Dir); err != nil {
+		return err
+	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.node.Log}))
-	archive, err := cfg.archive()
+	store, err := cfg.archive()
 	if err != nil {
 		return err
 	}
@@ -74,7 +78,7 @@ func (c runCmd) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 	opened := garbage.Opening(ctx)
-	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: archive, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Watched: true, Log: log})
+	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: store, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Watched: true, Log: log})
 	opened()
 	if err != nil && ctx.Err() != nil { // it was stopped while it waited, which is no failure
 		return nil

@@ -8,6 +8,6 @@
 
 **The test** is `TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder`, which fails without it.
 
-**What is left**, read and not run. The restore cannot reach the folders of the cell's other desks. One of those that keeps its file speaks for the earlier cluster until it has served. The manual says to move each whole folder away.
+**The cell's other desks,** whose folders the restore cannot reach, were mended later. The commands take that file to name no cluster while the folder has no data, and a desk that starts with none removes it. The test is `TestADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster`.
 
 **Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.
