@@ -43,8 +43,8 @@ func (n *Newsroom) noteDoubt(ctx context.Context, why string) error {
 	if err != nil || last.Era == n.node.Era() {
 		return err
 	}
-	n.cfg.Log.Warn("this cell was restored, and cannot learn all that was taken away since its backup. So every account is suspended, and no codename "+
-		"brings back what it had: run `lanternpost-desk invite` for an administrator, who should delete and restrict conversations again before inviting the others", "why", why)
+	n.cfg.Log.Warn("this cell was restored, and cannot learn all that was taken away since its backup. So no codename "+
+		"brings back what it had: docs/restore.md says what to do", "why", why)
 	value, _ := json.Marshal(doubt{n.node.Era(), n.clock()}) // it always encodes
 	err = n.node.Swap(ctx, intake.Entry{Key: doubtKey, Value: value, Version: e.Version})
 	if raced(err) {
