@@ -69,7 +69,7 @@ func TestATheft(t *testing.T) {
 	w.run("wick", "cluster", "remove", ours[0].intakeFile, ours[2].cluster)
 	ours[0].stop()
 	ours[1].stop()
-	w.start(thief)
+	w.startHeedless(thief)
 	w.awaitWorking(2)
 	source = w.source("laptop")
 	source.say(codename)
@@ -143,6 +143,15 @@ func TestATheft(t *testing.T) {
 	elsewhere.say("the third tip")
 	mara.await("/api/conversations/"+conversation, `(the third tip)`)
 	joining.expect("wick: ")
+}
+
+// startHeedless runs a desk as a thief would build it, to go on serving once its keys are revoked.
+func (w *newsroom) startHeedless(d *desk) {
+	file := must.Get(filepath.Abs("../lanternpost/desk/staff.go"))(w.t)
+	heedless := strings.ReplaceAll(string(must.Get(os.ReadFile(file))(w.t)), "d.node.Revoked()", "false")
+	must.Succeed(w.t, child.Build(".", filepath.Join(w.bin, "thief"), map[string]string{file: heedless}, "./lanternpost-desk"))
+	d.process = w.launch("thief/lanternpost-desk", "run", d.file)
+	d.expect("the desk is open")
 }
 
 // A newsroom is the programs, a folder for all their files, and a network with room for five intake nodes.
