@@ -392,6 +392,9 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1009](bug-1009-teams-that-differ-by-case.md): a tip went to the wrong team if two names differed only by case.
 - [1010](bug-1010-a-cut-off-cell-opened-a-new-team.md): a cell that was cut off showed a new team's tips to all.
 - [1011](bug-1011-one-laptop-has-the-only-key.md): after `remove NAME FILE`, one laptop had the only key to new tips.
+- [1012](bug-1012-restriction-changed-twice.md): a restore left off a restriction that was changed twice.
+- [1013](bug-1013-restore-undoes-a-hand-over.md): a restore undid a hand-over.
+- [1014](bug-1014-restriction-dropped-after-145-keys.md): after 145 keys a former editor's restriction was dropped.
 - [1015](bug-1015-restriction-lost-after-128-changes.md): after 128 changes of readers, a return sealed to the whole team.
 - [1016](bug-1016-a-refused-change-opened-a-conversation.md): a PATCH that was refused had opened a restricted conversation.
 - [1017](bug-1017-told-sealed-but-sent-in-the-clear.md): the terminal said that documents are sealed, and sent one in the clear.
@@ -399,9 +402,14 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1019](bug-1019-ended-team-takes-a-second-send.md): after the chosen team ended, a second Send went to the safe alone.
 - [1020](bug-1020-a-teams-tip-was-assigned-to-an-outsider.md): a team's tip could be assigned to someone who could not see it.
 - [1021](bug-1021-mending-a-laptop-shut-a-colleague-out.md): with two lost laptops, mending one shut the other editor out.
+- [1022](bug-1022-new-recovery-key-forgot-a-hand-over.md): a new recovery key made a source forget the safe's hand-over.
 - [1023](bug-1023-the-safe-shut-a-colleague-out.md): `--hand-over` shut colleagues out of conversations that the editor already had.
 - [1024](bug-1024-the-safe-withheld-an-editors-own.md): the safe withheld an editor's own conversation as sealed to others.
+- [1025](bug-1025-message-needed-the-safe-again.md): after a recovery, the source's next message needed the safe again.
 - [1026](bug-1026-an-empty-team-on-offer.md): a new enrolment key left a team with no members on offer.
+- [1027](bug-1027-passing-key-not-announced.md): a key that came and went while a program was off was never announced.
+- [1028](bug-1028-enrolling-gave-no-past.md): past 40,000 wraps, enrolling with the past succeeded and gave none.
+- [1029](bug-1029-expired-list-slandered-a-reply.md): under an expired list a source was told not to trust a sound reply.
 - [1030](bug-1030-own-team-is-called-unknown.md): `/to` called the conversation's own team unknown.
 - [1031](bug-1031-backup-destroys-a-lost-cell.md): a backup destroyed the only copy of a lost cell.
 - [1032](bug-1032-seal-stored-makes-a-loss-final.md): `seal-stored` made a mendable loss permanent.
@@ -409,38 +417,122 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1034](bug-1034-a-line-after-an-invisible-mark.md): a line that begins with an invisible mark and a space is dropped.
 - [1035](bug-1035-a-script-that-voids-loses-its-document.md): a script that sends a document and then voids exits 0, and the document never arrives.
 - [1036](bug-1036-cancel-stops-another-document.md): `/cancel` stops the wrong document.
+- [1037](bug-1037-a-waiting-document-vanishes.md): a waiting document vanishes if another device sent its bytes under another name.
 - [1038](bug-1038-output-that-cannot-be-written.md): a pipe whose output cannot be written exits 0.
 - [1039](bug-1039-a-write-before-the-welcome.md): a write just after `Dial` with `Replace` was confirmed and lost.
 - [1040](bug-1040-a-detached-session-wrote-its-box.md): after `Detach`, a handler had no box, and deleted from it.
+- [1041](bug-1041-open-and-a-power-cut.md): a power cut empties what `open` called whole.
 - [1042](bug-1042-an-aborted-session-ended-well.md): `End` succeeded on a session that the service had aborted.
 - [1043](bug-1043-a-record-of-anothers-box.md): a session with no box was given a box's record.
+- [1044](bug-1044-a-large-memo-was-called-damaged.md): a key store of over 4 MiB was called damaged.
 - [1045](bug-1045-a-cut-after-the-last-byte.md): `wick-connect` exited 0 though a restart had cut its connection.
 - [1046](bug-1046-lines-after-a-voiding.md): after an unfinished voiding a script's messages are skipped, and it exits 0.
 - [1047](bug-1047-run-this-again-sends-twice.md): following "Run this again" sends everything twice.
+- [1048](bug-1048-yoyo.md): a right codename is called unknown if `yo-yo` is typed `yoyo`.
 - [1049](bug-1049-a-detached-box-called-lost.md): a detached box was said to have lost saved bytes.
 - [1050](bug-1050-keys-missed-own-records.md): `Tx.Keys("")` left out an attached session's own records.
 - [1051](bug-1051-an-end-before-the-welcome.md): `End` just after `Dial` with `Replace` never returned.
 - [1052](bug-1052-quit-does-not-wait-for-replies.md): `/quit` in a pipe does not wait for replies during an upload.
 - [1053](bug-1053-a-note-jumps-into-the-reply.md): during a slow send the cursor jumps from the note to the reply.
 - [1054](bug-1054-voided-after-a-deletion.md): a codename that was voided after a deletion works again after a restore.
+- [1055](bug-1055-restore-gives-withheld-replies.md): a restore gave replies of a withheld history to the codename.
 - [1056](bug-1056-a-piped-return-leaves-too-soon.md): a piped return leaves before it acknowledges, so withheld replies come back.
+- [1057](bug-1057-restore-revives-an-invitation.md): a restore revived a removed administrator's invitation.
+- [1058](bug-1058-two-acts-at-once.md): a sign-out let a restore undo a removal.
+- [1059](bug-1059-restore-trusts-a-moved-memo.md): a restore trusted a bucket that a move had begun to fill.
+- [1060](bug-1060-all-cells-restored-with-no-archive.md): restoring every cell with no archive undid sign-outs.
 - [1061](bug-1061-a-history-stays-plain.md): `seal-stored` called a conversation sealed while its history was in the clear.
+- [1062](bug-1062-backup-has-deleted-replies.md): a backup made after a deletion had the waiting replies.
 - [1063](bug-1063-a-home-path-beside-punctuation.md): a path in the home folder is sent if anything touches its front.
+- [1064](bug-1064-start-while-a-cell-is-down.md): a program that starts while a cell is down keeps what was taken from it.
+- [1065](bug-1065-deleted-while-a-cell-is-down.md): while a cell is down, programs keep what is deleted in the others.
+- [1066](bug-1066-document-deleted-in-an-outage.md): a document that is deleted in an outage of the bucket stays in the index.
+- [1067](bug-1067-replaced-key-keeps-its-index.md): a replaced key's program keeps what is deleted.
+- [1068](bug-1068-suspended-versioning-kept-documents.md): with versioning suspended, deleted documents stayed.
+- [1069](bug-1069-erased-settings-come-back.md): a power cut brings back an erased conversation's settings.
+- [1070](bug-1070-erasing-during-a-send.md): erasing just after a `/send` leaves the document's copy.
+- [1071](bug-1071-deleted-parts-come-back.md): a power cut brings a deleted document's parts back to a folder archive.
+- [1072](bug-1072-erasing-removes-a-link.md): erasing removes the user's link to the folder.
+- [1073](bug-1073-search-misses-a-lost-part.md): a search misses a lost part in silence.
+- [1074](bug-1074-closed-document-makes-searches-miss.md): a closed document makes searches miss.
+- [1075](bug-1075-search-without-keys-is-complete.md): the API calls a search complete when it lacks the keys.
+- [1076](bug-1076-paused-program-says-complete.md): a program that was paused gives old lists as complete.
 - [1077](bug-1077-all-that-match-misses-in-silence.md): *All that match* acts on an incomplete list, and reports no miss.
+- [1078](bug-1078-export-without-keys-is-whole.md): an export without the keys is called whole.
 - [1079](bug-1079-a-fingerprint-does-not-guard-deleting.md): `?fingerprint=` does not guard `PATCH` or `DELETE`.
+- [1080](bug-1080-read-reply-is-called-not-seen.md): a reply that was read turns into "Not seen".
 - [1081](bug-1081-a-colleagues-note-counts-as-unread.md): a colleague's note or reply counts as unread.
+- [1082](bug-1082-second-restore-hides-a-document.md): after a second restore a program calls a document deleted.
 - [1083](bug-1083-keys-dropped-during-a-send.md): what an editor types during a send is dropped.
+- [1084](bug-1084-audit-log-named-no-keys.md): the audit log did not say whose key was changed.
+- [1085](bug-1085-wrong-fingerprint.md): a source is shown under a wrong fingerprint.
+- [1086](bug-1086-refused-set-up-made-the-account.md): a set-up that is shown as refused has made the account.
+- [1087](bug-1087-green-with-a-document-missing.md): one device's line is green though a document never arrived.
+- [1088](bug-1088-a-retired-cell-is-called-full.md): a retired cell's sources are told that the newsroom is full.
+- [1089](bug-1089-a-full-disk-hid-a-finished-upgrade.md): on a full disk a finished upgrade was said to be able to go back.
+- [1090](bug-1090-safe-misnamed-conversations.md): the safe misnamed conversations from before sealing.
+- [1091](bug-1091-closed-parent-is-called-missing.md): an entry is called missing when its parent is only closed.
+- [1092](bug-1092-unread-again-with-101-editors.md): a 101st reader makes a conversation unread again.
+- [1093](bug-1093-a-sources-own-tar.md): an export calls a source's own `NAME.bundle.tar` damaged.
+- [1094](bug-1094-large-clusters.md): `open` takes 84% of a disk with large clusters.
+- [1096](bug-1096-package-versions-went-back.md): a later package often had an earlier version.
+- [1097](bug-1097-escapes-in-names.md): the program's page sends `%22` for a quotation mark.
+- [1098](bug-1098-a-code-in-other-digits.md): a right enrolment code in Persian or Arabic digits raises an alarm.
+- [1099](bug-1099-a-locked-key-file.md): `open` gives advice that would destroy a locked key file.
+- [1100](bug-1100-seaweedfs-was-not-the-store.md): SeaweedFS was refused as not the store.
+- [1101](bug-1101-files-on-fat.md): unchanged files on FAT or exFAT are said to have changed.
+- [1102](bug-1102-a-gap-cuts-a-download.md): a gap of twelve seconds cuts a download through the editors' program.
+- [1103](bug-1103-a-remembered-ca.md): `--ca` cannot be left out once it has been given.
+- [1104](bug-1104-lost-and-found.md): the top folder of an ext4 stick cannot be sent.
+- [1105](bug-1105-a-local-mail-servers-certificate.md): reminders failed through a local mail server with a self-signed certificate.
+- [1106](bug-1106-a-deferred-recipient.md): a recipient whom the mail server put off was never tried again.
+- [1107](bug-1107-a-neutral-name.md): the program's own neutral name is taken for the codename.
+- [1108](bug-1108-a-disk-with-no-size.md): `open --all-room` refuses a disk that reports no size.
+- [1109](bug-1109-the-published-address.md): the editors' program refuses the address as it is published.
 - [1110](bug-1110-enter-on-a-team-locks.md): Enter on a team's button locked the conversation.
 - [1113](bug-1113-one-silent-site-stops-everything.md): with sites named, one site's silent relays stop everything.
 - [1114](bug-1114-probation-never-ends.md): relays that have recovered never leave probation while the listed ones are silent.
+- [1120](bug-1120-purge-while-a-cell-is-down.md): while a cell is down, many deletions stop new tips.
+- [1124](bug-1124-ctrl-c-at-the-passphrase.md): Ctrl-C at the editor's passphrase does nothing.
 - [1201](bug-1201-a-script-voids-in-an-outage.md): a script's `/void` in a long outage erases waiting replies unread, and exits 0.
+- [1202](bug-1202-earlier-restricted-source-reached-nobody.md): a restricted source from before sealing chose a team, and reached nobody.
+- [1203](bug-1203-earlier-sources-document-open-to-all.md): every editor could fetch a document that an earlier source sent to one team.
 - [1204](bug-1204-a-restriction-in-an-outage.md): a restriction that is set while the archive is down never binds the source.
+- [1205](bug-1205-document-sealed-to-a-removed-key.md): a document chosen offline was sealed to a removed key.
+- [1206](bug-1206-keys-page-changed-a-team-unasked.md): the page of keys changed a team's members unasked.
 - [1207](bug-1207-no-history-and-an-ended-team.md): with no history, a source whose team has ended writes to all editors.
+- [1208](bug-1208-cancelled-document-blocked-replies.md): a team could not answer a source whose only entry was a cancelled document.
 - [1209](bug-1209-an-empty-line-answers-for-a-script.md): a script's empty line counts as "no".
+- [1210](bug-1210-phrase-misses-part-of-a-compound.md): a phrase or a prefix misses part of a compound.
+- [1211](bug-1211-respelling-removes-a-label.md): changing a label's case removes it.
 - [1212](bug-1212-a-team-named-by-a-number.md): `/to` calls a team whose name is a number unknown.
+- [1213](bug-1213-same-reply-is-dropped.md): after a lost answer, a later reply with the same words is dropped.
+- [1221](bug-1221-a-revocation-took-the-masthead-back.md): a revocation from spare copies took the masthead back.
+- [1222](bug-1222-a-rehearsal-joined-the-live-newsroom.md): a rehearsal's desk joined the live newsroom.
+- [1223](bug-1223-restore-after-revocation-loses-keys.md): a restore after a revocation lost the editors' keys.
+- [1224](bug-1224-restore-after-revocation-undoes-a-removal.md): a restore after a revocation undid a removal.
+- [1225](bug-1225-a-backup-by-an-old-view.md): a backup by an old view was called whole.
 - [1226](bug-1226-sweep-and-a-stopped-cell.md): `sweep` removes the documents of a retired cell that is only stopped.
+- [1227](bug-1227-revoked-desk-admits.md): a desk that knew of its revocation still let editors in.
+- [1228](bug-1228-mended-bucket-lacks-voidings.md): a mended bucket never got a voiding's memo again.
+- [1229](bug-1229-second-restore-trusts-the-first.md): after the bucket was lost, a second restore trusted the first one's memo.
+- [1230](bug-1230-an-incomplete-backup-stayed-for-good.md): an incomplete backup kept deleted conversations for good.
+- [1231](bug-1231-a-replaced-desk-confirmed-replies.md): a desk that a restore had replaced went on confirming replies.
+- [1232](bug-1232-a-sweep-for-a-cell-that-had-not-taken-over.md): a sweep deleted for a restored cell that had not taken over.
+- [1233](bug-1233-a-rehearsal-asked-the-live-cells.md): a rehearsal called parts of a sound backup lost.
+- [1234](bug-1234-a-backup-into-the-live-folder.md): a backup took the live folder for its own.
 - [1241](bug-1241-a-repeated-deletion-takes-another-document.md): a repeated deletion takes another document.
 - [1242](bug-1242-spam-takes-an-unseen-tip.md): *Mark as spam* takes a first tip that nobody was shown.
+- [1243](bug-1243-an-undelivered-reply-turned-saved.md): a reply that never arrived turned from *failed* to *saved*.
+- [1244](bug-1244-an-error-rested-on-an-unsaved-step.md): an error from `Call` rested on a step that a crash then lost.
+- [1245](bug-1245-attach-took-a-running-session.md): `Attach` gave away a running session's records.
+- [1248](bug-1248-export-of-lost-entries-is-whole.md): an export of lost entries is called whole.
+- [1249](bug-1249-a-readers-records-were-dropped.md): a reader's `Update` succeeded, and its records were dropped.
+- [1250](bug-1250-many-entries-stopped-the-session.md): a step with very many shared entries reset its session's streams.
+- [1251](bug-1251-a-box-for-an-ended-session.md): `Attach` gave a box to a session that had ended.
+- [1252](bug-1252-a-saved-message-turned-failed.md): a saved message turned *failed* when its session was aborted.
+- [1253](bug-1253-accounts-merge-whole.md): cells that met again brought back a passphrase or a role.
+- [1254](bug-1254-a-good-end-called-lost-data.md): a session that the service ended well was reported as lost data.
 - [1261](bug-1261-a-history-withheld-before-the-upgrade.md): a history that was withheld before the upgrade leaves no decision.
 - [1262](bug-1262-a-choice-misses-a-cells-ratchet.md): a choice is sealed before another cell's ratchet is known.
 - [1263](bug-1263-a-404-after-a-restore.md): after a restore, another cell's desks give a 404 for good.
@@ -464,6 +556,12 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1281](bug-1281-the-record-forgets-a-left-device.md): the record does not expect a left device to take its conversation back.
 - [1282](bug-1282-the-record-counts-a-restriction-as-a-message.md): the record wants a sealed conversation with only a restriction in the inbox.
 - [1283](bug-1283-the-judges-blame-a-denied-session.md): the judges blame faults for the end of a denied session.
+- [1301](bug-1301-a-retired-cell-was-left-out.md): `seal-stored` and a first backup passed over a stopped cell that the root had retired.
+- [1302](bug-1302-mending-passed-over-a-retired-cell.md): `restore --archive-only` passed over a stopped cell that the root had retired.
+- [1303](bug-1303-sealing-trusted-an-earlier-mark.md): `seal-stored` trusted an earlier release's word that all was sealed.
+- [1304](bug-1304-backup-has-an-ended-sessions-text.md): after `seal-stored`, a backup had the plain text of an ended session.
+- [1307](bug-1307-team-numbers-and-wraps.md): a team's number could be used again, and a list published before its wraps.
+- [1308](bug-1308-commands-that-only-printed.md): `seal-stored` and `move` succeeded with work undone.
 - [1311](bug-1311-waiting-document-jams-the-device.md): a waiting document jammed a device that had to ask for the team.
 - [1312](bug-1312-voiding-erases-a-held-message.md): a voiding erased a message that awaited its team.
 - [1313](bug-1313-upgrade-reopens-the-team.md): the upgrade reopened a settled team.
@@ -477,28 +575,57 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1324](bug-1324-a-change-with-a-length-is-half-done.md): a change with a length is half done.
 - [1325](bug-1325-an-earlier-page-deletes-an-unseen-note.md): an earlier page deletes an unseen note.
 - [1326](bug-1326-a-second-restore-repeats-a-version.md): a second restore repeats a version.
-- [1327](bug-1327-a-late-opening-lifts-a-later-restriction.md): a late opening lifts a later restriction.
+- [1327](bug-1327-a-late-opening-lifts-a-later-restriction.md): a late opening lifted a later restriction.
 - [1328](bug-1328-a-length-overrides-a-stale-version.md): a length overrides a stale version.
 - [1329](bug-1329-all-that-match-misses-a-moved-row.md): all that match misses a moved row.
 - [1331](bug-1331-rolling-upgrade-opens-teams.md): during a rolling upgrade, other teams' tips were open.
 - [1332](bug-1332-lifting-shuts-out-earlier-editors.md): in a converted newsroom, restricting and lifting shut out the earlier editors.
 - [1333](bug-1333-exposed-conversation-stays-open.md): the repair of 1008 was lost if programs were upgraded before the desks.
 - [1334](bug-1334-upgraded-program-hides-assignees.md): with earlier desks, an upgraded program hid the assignee of every team's tip.
-- [1335](bug-1335-old-restriction-outlives-the-team.md): a restriction that 34c37f7a stored for the wrong team outlives membership.
+- [1335](bug-1335-old-restriction-outlives-the-team.md): a restriction that 34c37f7a stored for the wrong team outlived membership.
 - [1336](bug-1336-dormant-team-blocks-enrolment.md): a dormant team could block a new laptop's enrolment.
 - [1341](bug-1341-a-program-keeps-to-an-old-desk.md): during an upgrade, an editor's program keeps to a desk that cannot serve it.
+- [1351](bug-1351-a-crash-during-end.md): a crash during `End` failed a session that had lost nothing.
+- [1352](bug-1352-a-last-word-called-undelivered.md): a last write and `Detach` in one step left the box reporting a loss.
+- [1353](bug-1353-a-second-box-after-a-restart.md): a second `NewBox` succeeded after a restart.
+- [1361](bug-1361-voiding-over-a-message.md): a script's `/void` erases a message that waits to be sent again.
+- [1362](bug-1362-a-length-skips-the-restore.md): a `PATCH` with `read`, `length` and `spam` marks an unseen tip as read after a restore.
+- [1363](bug-1363-old-device-kept-writing-to-all.md): a device that 34c37f7a had left writing to all editors went on until it reconnected.
+- [1401](bug-1401-newcomer-changed-readers-unheard.md): after a newcomer changed the readers, the source's tips reached nobody.
+- [1402](bug-1402-the-ticked-team-is-dropped.md): with a file attached, the page drops the ticked team and writes to all editors.
+- [1403](bug-1403-corrected-reply-is-split.md): a failed reply that is corrected goes in two pieces.
+- [1404](bug-1404-lifting-an-unsigned-restriction.md): lifting a restriction from before sealing showed a tip that its editor had not seen.
+- [1405](bug-1405-earlier-source-wrote-to-all.md): a source from before sealing, whose team had ended, wrote to all editors unasked.
+- [1406](bug-1406-choice-of-team-lifts-a-restriction.md): a source's choice of team lifts a restriction.
+- [1421](bug-1421-a-purge-during-the-upgrade.md): during the upgrade, a purge deleted a team's unread tip.
+- [1422](bug-1422-an-outsiders-spam-mark.md): an outsider's spam mark let a purge delete a team's tip.
+- [1423](bug-1423-no-return-to-a-retired-cell-that-runs.md): a codename cannot return to a cell that the root has retired and that still runs.
+- [1424](bug-1424-salvage-loses-the-ratchet.md): after a salvage had lost the ratchets, a restore undid a voiding.
+- [1441](bug-1441-a-document-comes-whole-unseen.md): a deletion takes a document that came whole after its maker looked.
+- [1442](bug-1442-readers-that-never-were.md): a reading names readers that a conversation never had.
 - [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
 - [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
 - [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
+- [K18](bug-K18-search-misses-while-catching-up.md): a new editor's search missed a note.
 - [K19](bug-K19-connected-before-the-last-reply.md): a return says that it is connected before its last reply has come.
+- [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K20](bug-K20-new-conversation-keeps-old-readers.md): a conversation that was begun again kept the old one's readers.
 - [K21](bug-K21-a-program-lists-what-is-closed.md): an editor's program lists what is deleted or closed to them.
 - [K22](bug-K22-a-new-note-shows-as-no-key.md): a colleague's new note shows as `no_key`.
+- [K23](bug-K23-silence-taken-for-fetched.md): a pipe took silence for "no more replies".
+- [K25](bug-K25-half-a-batch-is-logged-as-done.md): half a batch is logged as done.
 - [K26](bug-K26-an-export-is-logged-as-downloads.md): an export through the editors' program is logged as downloads.
+- [K27](bug-K27-numbers-in-fours.md): a search misses an IBAN, and a short word with a footnote.
+- [K28](bug-K28-repeated-reply-is-a-clash.md): a repeated reply is called a clash.
+- [K30](bug-K30-check-missed-the-clusters-port.md): `check` passed a file that used the cluster's port twice.
+- [K31](bug-K31-status-succeeded-while-paused.md): `status` succeeded while the service was paused.
 - [K34](bug-K34-searches-are-incomplete-with-no-fault.md): two searches call themselves incomplete with no fault.
 - [K36](bug-K36-a-voided-conversation-is-taken-for-a-copy.md): a voided conversation from before level 5 is taken for a copy.
 - [K37](bug-K37-a-converted-reply-shows-twice.md): with no history, a reply shows twice after the conversion.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
+- [K47](bug-K47-unsigned-restriction.md): a restriction from before sealing did not bind its source.
+- [K49](bug-K49-removed-account-kept-its-key.md): an account that was removed at a desk kept its key in the list.
 - [K53](bug-K53-a-temporary-file-stays-in-the-archive.md): a temporary file stays in the archive's folder.
+- [K54](bug-K54-restore-undoes-deletions.md): a restore undid deletions and restrictions.
 - [K66](bug-K66-an-earlier-backup-undoes-a-choice.md): a backup from before level 5 undoes a later choice.
 - [K8](bug-K8-a-lost-session-ended-well.md): a session that the service had lost ended in good order.

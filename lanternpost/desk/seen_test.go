@@ -101,6 +101,7 @@ func TestAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
 	restore()
 	ada.want(200, "POST", api+"/messages", map[string]any{"id": "2", "text": "it is true", "note": true})
 	ada.want(409, "DELETE", seen, nil)
+	ada.want(409, "PATCH", seen, map[string]any{"spam": false, "read": true, "length": 2})
 	version := ada.find(api, `"version":"([^"]+)"`)
 	ada.await("/api/conversations", version, true)
 	ada.want(204, "DELETE", api+"?version="+version, nil)

@@ -4,6 +4,7 @@
 //
 // It has two rules. The header of an if, a switch or a for may begin with a declaration, and with
 // no other statement. And an assignment has one value on its right, unless it is a swap.
+// It also holds the product to package durable, for whatever makes, moves or removes a name on a disk.
 //
 // It reads syntax alone, so it sees the files of every platform, and cannot tell whether a call in a
 // condition changes anything. It skips generated files and testdata.
@@ -18,12 +19,14 @@ import (
 	"io/fs"
 	"log"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 const (
 	stepInHeader = "a step hides in this header: put it on a line before"
+	bareName     = "a power cut can undo this: use package durable"
 	packed       = "several assignments share this line: give each its own, and mind their order"
 )
 
@@ -77,11 +80,21 @@ func checkFile(path string, source []byte) (findings []string, err error) {
 		if hidesStep(node) {
 			findings = append(findings, fmt.Sprintf("%s: %s", positions.Position(node.Pos()), stepInHeader))
 		}
+		if changesAName(node) && !notProduct.MatchString(path) {
+			findings = append(findings, fmt.Sprintf("%s: %s", positions.Position(node.Pos()), bareName))
+		}
 		if isPacked(node) {
 			findings = append(findings, fmt.Sprintf("%s: %s", positions.Position(node.Pos()), packed))
 		}
 	}
 	return findings, nil
+}
+
+var notProduct = regexp.MustCompile(`_test\.go$|/rig/|^(internal/(lab|rigs|base/durable)|check|record|wicktest|cmd/wick-lab)/`)
+
+func changesAName(node ast.Node) bool {
+	name, selects := node.(*ast.SelectorExpr)
+	return selects && slices.Contains([]string{"os.Mkdir", "os.MkdirAll", "os.Remove", "os.RemoveAll", "os.Rename"}, types.ExprString(name))
 }
 
 // hidesStep reports whether a node's header begins with a statement that is not a declaration.

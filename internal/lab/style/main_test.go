@@ -77,3 +77,12 @@ func TestAFileThatCannotBeParsedIsAnError(t *testing.T) {
 		t.Error("it passed")
 	}
 }
+
+func TestOnlyTheProductIsHeldToDurableNames(t *testing.T) {
+	source := []byte("package p\nvar erase = os.Remove\n")
+	for path, want := range map[string]int{"intake/box.go": 1, "intake/box_test.go": 0, "internal/base/durable/names.go": 0} {
+		if found, err := checkFile(path, source); err != nil || len(found) != want {
+			t.Errorf("%s gives %q, %v", path, found, err)
+		}
+	}
+}
