@@ -147,9 +147,15 @@ func TestATheft(t *testing.T) {
 
 // startHeedless runs a desk as a thief would build it, to go on serving once its keys are revoked.
 func (w *newsroom) startHeedless(d *desk) {
-	file := must.Get(filepath.Abs("../lanternpost/desk/staff.go"))(w.t)
-	heedless := strings.ReplaceAll(string(must.Get(os.ReadFile(file))(w.t)), "d.node.Revoked()", "false")
-	must.Succeed(w.t, child.Build(".", filepath.Join(w.bin, "thief"), map[string]string{file: heedless}, "./lanternpost-desk"))
+	heedless := map[string]string{}
+	for name, cut := range map[string][2]string{
+		"../lanternpost/desk/staff.go": {"d.node.Revoked()", "false"},
+		"../intake/superseded.go":      {"Superseded() string {", `Superseded() string { return "";`},
+	} {
+		file := must.Get(filepath.Abs(name))(w.t)
+		heedless[file] = strings.ReplaceAll(string(must.Get(os.ReadFile(file))(w.t)), cut[0], cut[1])
+	}
+	must.Succeed(w.t, child.Build(".", filepath.Join(w.bin, "thief"), heedless, "./lanternpost-desk"))
 	d.process = w.launch("thief/lanternpost-desk", "run", d.file)
 	d.expect("the desk is open")
 }
