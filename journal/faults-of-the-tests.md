@@ -58,3 +58,4 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 | K211 | No test upgrades the authorities, or a second form of packets or views, and the record never goes back. | |
 | K212 | The model of pledges was never run to its end for five nodes, and has no terms or changes of members. | |
 | K213 | `siege` once passed while it filed nothing, and only its short form has run since. The figures for `flood` and `budgets` are from before the present defence, and the last five attacks on naming gateways ran once, on a machine busy enough to hide a signal. | |
+| 1460 | Most tests that run a cell run under the race detector only in `make test-races`, and several tests of mended bugs only in `make known-bugs`. | |
