@@ -29,3 +29,10 @@ func openDisplay(keyboard *os.File) (*os.File, error) {
 	}
 	return os.OpenFile("/dev/tty", os.O_WRONLY, 0)
 }
+
+// flushInput drops the keys that nothing has read.
+func flushInput(keyboard *os.File) {
+	if mode, err := unix.IoctlGetTermios(int(keyboard.Fd()), getMode); err == nil {
+		unix.IoctlSetTermios(int(keyboard.Fd()), flushAndSetMode, mode)
+	}
+}

@@ -17,3 +17,6 @@ func shareTerminal(keyboard *os.File) error {
 
 // openDisplay returns the way to write to a keyboard's terminal.
 func openDisplay(*os.File) (*os.File, error) { return os.OpenFile("CONOUT$", os.O_RDWR, 0) }
+
+// flushInput drops the keys that nothing has read.
+func flushInput(keyboard *os.File) { windows.FlushConsoleInputBuffer(windows.Handle(keyboard.Fd())) }
