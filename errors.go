@@ -76,9 +76,9 @@ var (
 	// ErrCertificate means that a gateway's web certificate is refused for any other reason.
 	ErrCertificate = errors.New("a gateway's web certificate is not trusted: " +
 		"something on this network may be reading secure connections, so try another")
-	// ErrClock means that this computer's clock is too far from the network's.
+	// ErrClock means that this computer's clock is too far from the network's, as a gateway gives that. Either may be wrong.
 	ErrClock = errors.New("this computer's clock is too far from the network's: " +
-		"set its date, time and time zone")
+		"check its date, time and time zone; if they are right, a gateway is wrong, so try later")
 	// ErrSlowLink means that nothing is sent until the person agrees: see [Config.SlowLink].
 	ErrSlowLink = errors.New("this connection is so slow that a service which has a guess at its address can confirm it, " +
 		"so nothing is being sent: use a faster one, or agree to go on")

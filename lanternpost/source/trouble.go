@@ -51,8 +51,8 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 		advice: words.New("Something here may be reading secure connections: try from somewhere else. If it is the same everywhere, the network's operators must mend it."),
 	},
 	wick.ErrClock: {
-		title:  words.New("This computer's clock is wrong"),
-		advice: words.New("It is too far from the network's. Set the date, the time and the time zone."),
+		title:  words.New("This computer's clock and the network's disagree"),
+		advice: words.New("Check the date, the time and the time zone here. If they are right, leave them, and try later: a computer of the network is giving the wrong time."),
 	},
 	wick.ErrSlowLink: {
 		title:   words.New("This connection is too slow to hide you"),

@@ -38,3 +38,12 @@ func TestEveryErrorThatASourceCanMeetHasWords(t *testing.T) {
 		}
 	}
 }
+
+// A gateway's clock may be the wrong one, and a disk that reports a failure may have kept what it was given.
+func TestWhatIsInDoubtIsNotToldAsCertain(t *testing.T) {
+	for err, doubt := range map[error]string{wick.ErrClock: "If they are right", wick.ErrNotSaved: "may still go"} {
+		if said := ExplainIn(words.English, err); !strings.Contains(said, doubt) {
+			t.Errorf("%q is told as %q", err, said)
+		}
+	}
+}

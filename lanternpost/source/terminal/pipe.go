@@ -14,6 +14,7 @@ import (
 var (
 	errEnded       error = words.New("The session has ended. Run this again, and give /reconnect.")
 	errEndedKept   error = words.New("The session has ended. Start Lanternpost again, and give /reconnect. What is shown above as on its way is kept here, and goes when the conversation is next connected, so do not give it again.")
+	errHidden      error = words.New("Your codename is not void, because that would erase a hidden reply. Give /show before /void.")
 	errVoidedFirst error = words.New("Your codename was voided before the end of the input. The rest was not sent.")
 )
 
@@ -81,12 +82,28 @@ func (t *terminal) prepareVoiding(ctx context.Context, s *shown) (*source.View, 
 	if err != nil {
 		return nil, err
 	}
-	view, err := t.catchUp(ctx, s)
-	wouldBeLost := func(item source.Item) bool { return item.Cancellable || item.Undelivered && !s.earlier[item.Key] }
-	if err == nil && slices.ContainsFunc(view.Items, wouldBeLost) {
-		err = cmp.Or(stoppage(view), source.ErrMissing)
+	if _, err := t.catchUp(ctx, s); err != nil {
+		return nil, err
 	}
-	return view, err
+	view, err := t.client.View(ctx) // a glance may leave out a hidden reply
+	if err != nil {
+		return nil, err
+	}
+	t.update(s, view)
+	return view, t.checkVoiding(s, view)
+}
+
+// checkVoiding fails if a script's voiding would lose something. If it has given /show, later hidden replies are printed too.
+func (t *terminal) checkVoiding(s *shown, view *source.View) error {
+	wouldBeLost := func(item source.Item) bool { return item.Cancellable || item.Undelivered && !s.earlier[item.Key] }
+	switch {
+	case view.Connection.Over, slices.ContainsFunc(view.Items, wouldBeLost): // a session that is over fetches no replies
+		return cmp.Or(stoppage(view), source.ErrMissing)
+	case s.revealed == nil && slices.ContainsFunc(view.Items, hidden):
+		return errHidden
+	}
+	t.reveal(s, view)
+	return nil
 }
 
 // obeyPipe is obey for a script. That cannot know whether its session has ended, so it may always give /reconnect.
@@ -96,7 +113,7 @@ func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, ty
 	switch command {
 	case "/void":
 		view, err = t.prepareVoiding(ctx, s)
-	case "/reconnect", "/resend":
+	case "/reconnect", "/resend", "/show":
 		view, err = t.catchUp(ctx, s)
 	}
 	if err == source.ErrNotFetched && command != "/void" {

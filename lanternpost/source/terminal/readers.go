@@ -3,6 +3,7 @@ package terminal
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.org/wick/lanternpost"
@@ -57,20 +58,27 @@ func (t *terminal) chooseTeam(ctx context.Context, r source.Readers, typed strin
 }
 
 // showDoubted prints the replies that are not shown unasked.
-func (t *terminal) showDoubted(ctx context.Context) error {
+func (t *terminal) showDoubted(ctx context.Context, s *shown) error {
 	view, err := t.client.View(ctx)
 	if err != nil {
 		return err
 	}
-	none := true
-	for _, item := range view.Items {
-		if item.Doubted != "" {
-			none = false
-			t.write(t.wrap("", item.When(t.Language)+": "+item.Text) + t.wrap("  │ ", item.Doubted))
-		}
-	}
-	if none {
+	s.revealed = map[string]bool{}
+	t.reveal(s, view)
+	if !slices.ContainsFunc(view.Items, hidden) {
 		t.say(t.Say("No reply is hidden."))
 	}
 	return nil
+}
+
+func hidden(item source.Item) bool { return item.Doubted != "" }
+
+// reveal prints the hidden replies that the last /show has not.
+func (t *terminal) reveal(s *shown, view *source.View) {
+	for _, item := range view.Items {
+		if hidden(item) && !s.revealed[item.Key] {
+			s.revealed[item.Key] = true
+			t.write(t.wrap("", item.When(t.Language)+": "+item.Text) + t.wrap("  │ ", item.Doubted))
+		}
+	}
 }
