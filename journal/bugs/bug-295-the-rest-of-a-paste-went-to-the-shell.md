@@ -9,6 +9,8 @@
 **The fix.** A mistake at a terminal no longer ends the program: see [160](bug-160-a-paste-cut-by-the-kernel.md). The rest of the paste is taken line by line, as with no pipe.
 At first the program dropped all input until a second had passed with none, which brought [243](bug-243-keys-keep-the-program-from-ending.md).
 
-**The test.** `TestTheRestOfAPasteIsNotLeftForTheShell`, which fails without the fix.
+On every way out, the program now reads to the end of a paste that is under way, and flushes the terminal. A marked paste has ten seconds for that. An unmarked one ends at a pause of 0.1 s, or after a second, so keys cannot hold the program. In a marked paste, a line of `/quit`, `/erase` or `/void` is refused.
 
-**Its limit.** A paste that is under way when something else ends the program still reaches the shell, as with any program.
+**The tests.** `TestAPasteThatIsUnderWayEndsWithTheProgram`, `TestALineOfAPasteDoesNotEndTheProgram` and `TestTheRestOfAPasteIsNotLeftForTheShell`, which fail without the fix.
+
+**Its limit.** Leaving takes 0.1 s longer. A paste that outlasts those times, or a program that is killed outright, still leaves keys for the shell.

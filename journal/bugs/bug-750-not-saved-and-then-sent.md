@@ -8,7 +8,7 @@
 
 **Test.** `TestACommitThatWasNotSyncedIsNotFoundByTheNextOpener`, which fails without it. It was not run in a browser.
 
-**Cost.** None. A disk that reports a failure, saves the frame all the same, and loses the overwriting can still bring it back, so `ErrNotSaved` promises no more than it did.
+**Cost.** None. A disk that reports a failure, saves the frame all the same, and loses the overwriting can still bring it back, so `ErrNotSaved` promises no more than it did. The source is therefore told that what it was sending may still go, and to look before sending it again: `TestWhatIsInDoubtIsNotToldAsCertain`.
 
 **Attacked** on the real programs, with `strace` making a sync fail. After a restart the earlier build sent the tip, and this did not. By reading, a commit that rewrites the log still counts if only the sync of its folder fails. No browser was tried.
 
