@@ -161,14 +161,17 @@ func (l *legible) takeText(text string) {
 // A paste with no marks ends at the first pause. The wait is bounded, so that keys cannot keep the program from ending.
 func (l *legible) dropRest() {
 	const (
-		pause, longest             = 100 * time.Millisecond, time.Second
-		markedPause, markedLongest = 2 * time.Second, 10 * time.Second
+		pause         = 100 * time.Millisecond
+		longest       = time.Second
+		markedPause   = 2 * time.Second
+		markedLongest = 10 * time.Second
 	)
 	l.dropping.Store(true)
 	defer l.closed.Store(true)
 	go io.Copy(io.Discard, l)
 	began := time.Now()
-	for last, underWay := began, true; underWay; {
+	last := began
+	for underWay := true; underWay; {
 		time.Sleep(pause)
 		came := l.dropped.Swap(false)
 		if came {
