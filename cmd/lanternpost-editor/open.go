@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -71,9 +70,6 @@ func (c openCmd) advise(err error) error {
 
 // readDocumentKeys reads a file as age-keygen, or a hardware key's plug-in, writes it.
 func readDocumentKeys(path string) (keys []age.Identity, err error) {
-	if whole, _ := os.ReadFile(path); bytes.HasPrefix(whole, []byte(unpack.AgeStart)) { // ReadText meets any failure again
-		return nil, fmt.Errorf("%s has a passphrase, or is sealed: first open it with age -d, into another file", path)
-	}
 	text, err := settings.ReadText(path)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"golang.org/x/sys/unix"
 
 	"example.org/wick/internal/rigs/child"
@@ -93,4 +94,15 @@ func onDisk(t *testing.T, mails int, script string) string {
 		t.Fatalf("%v: %s", err, said)
 	}
 	return string(said)
+}
+
+func TestAKeyIsReadFromAPipe(t *testing.T) {
+	r, w, err := os.Pipe()
+	must.Succeed(t, err)
+	defer r.Close()
+	fmt.Fprintln(w, must.Get(age.GenerateX25519Identity())(t))
+	w.Close()
+	if keys, err := readDocumentKeys(fmt.Sprint("/dev/fd/", r.Fd())); len(keys) != 1 {
+		t.Errorf("it gives %d keys, and %v", len(keys), err)
+	}
 }

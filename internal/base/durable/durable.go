@@ -13,8 +13,9 @@ import (
 )
 
 // SyncFile makes a file's contents durable. Its name is its folder's affair.
-func SyncFile(path string) error {
-	f, err := os.Open(path)
+func SyncFile(path string) error { return syncOpened(os.Open(path)) }
+
+func syncOpened(f *os.File, err error) error {
 	if err != nil {
 		return err
 	}
@@ -22,11 +23,13 @@ func SyncFile(path string) error {
 }
 
 // SyncDir makes the names in a folder durable.
-func SyncDir(dir string) error {
+func SyncDir(dir string) error { return syncDir(os.Open, dir) }
+
+func syncDir(open func(string) (*os.File, error), dir string) error {
 	if runtime.GOOS == "windows" { // which cannot sync a folder, and journals its names
 		return nil
 	}
-	err := SyncFile(dir)
+	err := syncOpened(open(dir))
 	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
 		return nil // nor can all the sticks that keys are kept on
 	}

@@ -60,18 +60,19 @@ func Rename(from, to string) error {
 
 // SyncTree makes all that is in a folder durable, but not its own name.
 func SyncTree(dir string) error {
-	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	root, err := os.OpenRoot(dir) // through which a path may be longer than the system takes whole
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
 		if entry.IsDir() {
-			return SyncDir(path)
+			return syncDir(root.Open, path)
 		}
-		f, err := os.OpenFile(path, os.O_WRONLY, 0) // Windows syncs no file that is only being read
-		if err != nil {
-			return err
-		}
-		return errors.Join(f.Sync(), f.Close())
+		return syncOpened(root.OpenFile(path, os.O_WRONLY, 0)) // Windows syncs no file that is only being read
 	})
 }
 

@@ -18,6 +18,9 @@ const notUTF8 = "this is not UTF-8 text, and may be UTF-16: save the file as UTF
 // ReadText reads a file of keys, certificates or passwords, which a person may have saved with any editor.
 func ReadText(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
+	if bytes.HasPrefix(text, []byte("age-encryption.org/")) {
+		return nil, fmt.Errorf("%s has a passphrase, or is sealed: first open it with age -d, into another file", path)
+	}
 	if bytes.IndexByte(text, 0) >= 0 {
 		return nil, fmt.Errorf("%s: %s", path, notUTF8)
 	}

@@ -101,8 +101,7 @@ type opener struct {
 }
 
 const (
-	// AgeStart begins every sealed file.
-	AgeStart = "age-encryption.org/"
+	ageStart = "age-encryption.org/"
 	// An export begins with this entry, whose name is at this offset.
 	exportStart  = "conversation.txt"
 	exportOffset = 30
@@ -119,7 +118,7 @@ func hasAt(r io.ReaderAt, offset int64, text string) bool {
 }
 
 func (o *opener) open(r *io.SectionReader, name string) error {
-	sealed := hasAt(r, 0, AgeStart)
+	sealed := hasAt(r, 0, ageStart)
 	if sealed {
 		plain, size, err := age.DecryptReaderAt(r, r.Size(), o.keys...)
 		if err != nil {

@@ -226,3 +226,10 @@ func TestASourcesOwnTarIsNoBundleWhateverItsName(t *testing.T) {
 		t.Error("the file is not as it was sent")
 	}
 }
+
+func TestAPathThatIsLongerThanTheSystemTakesIsOpened(t *testing.T) {
+	long := strings.Repeat(strings.Repeat("d", 99)+"/", 42) + "a"
+	if _, report, err := try(t, pack(t, long)); err != nil || report.Files != 1 {
+		t.Errorf("it gives %d files, and %.200v", report.Files, err)
+	}
+}
