@@ -10,7 +10,7 @@ So the list stays true however stale it is, and whatever it does not vouch for i
 and if it has left that stale, the streams in between are doubted. So no level is needed.
 
 **Costs.** After its 16th cut a session writes the list again at each cut, up to some 10 kB for a kind. An earlier node counts the new lines toward its 16, and so doubts a little sooner.
-From a new tomb of a close that left bytes undelivered, it calls every message failed, as before, but gives no `Reason`.
+From a new tomb of a close that left bytes undelivered, it calls every message failed, as before, and [the session aborted](bugs/bug-1542-an-earlier-node-overlooked-a-loss.md).
 
 | not taken, and not built | why |
 | --- | --- |
