@@ -18,3 +18,5 @@ The test then still failed once in three under the race detector. By reading, `C
 **The first fix brought a bug,** which its tester found. It counted a connection as unanswered until its end was acknowledged, so a whole exchange was called cut if `serve` paused for 14 s.
 That wait now follows the count, and the end joins it last. `TestAWholeExchangeIsNotCalledCutWhileTheServiceIsSilent` shows it.
 Moving it brought another, which a second reader found: it then waited for streams that `splice` had reset itself. `splice` now says which it has left to finish. `TestAClientThatIdlesAfterItsWholeAnswerIsNotCalledCut` shows that.
+
+**What is still open** is shown by `TestAnEndFailsIfARestartCutAnEndThatWasSaved`, marked.

@@ -14,3 +14,5 @@ The reports' `received` still stops repeats. To hold that back instead would hav
 **Attacked.** The second test passed with the asking taken out, since its source read at once. `TestAServiceDoesNotCloseBeforeADisklessSourceHasRead` has one that reads late, and loses its word of that. The code held.
 
 **Found by** the outside review of 2100203, where it looked at the protocol.
+
+**What is still open** is shown by `TestAByteThatIsOnNoDiskIsNotCalledSaved`, marked.

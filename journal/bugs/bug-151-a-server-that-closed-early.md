@@ -26,3 +26,5 @@ The first write after such a close even succeeds.
 **Test.** `TestWhatIsSaidToAServerThatHasClosedIsRefused`. `TestASideThatStopsListeningIsStillHeard` had required those acknowledgements. It now talks until it is refused, and still wants the whole answer.
 
 **Cost.** What arrives before that close is still acknowledged, as with TCP. `End` fails for it, as before.
+
+**What is still open** is shown by `TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved`, marked.

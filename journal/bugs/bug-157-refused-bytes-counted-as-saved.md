@@ -27,3 +27,5 @@
 **Test.** `TestASavedMessageStaysSavedAfterManyLaterCuts`, `TestCutsThatAreForgottenAreDoubted`.
 
 **Cost.** See that entry.
+
+**What is still open** is shown by `TestAWholeStreamIsSparedHoweverManyAreCutAroundIt`, marked.

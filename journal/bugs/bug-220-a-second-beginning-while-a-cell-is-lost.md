@@ -34,3 +34,5 @@ Each way to keep more changes a format: A takes a field in a conversation's head
 **Found by** a tester of the fix for 234, on the real programs.
 
 **Mended** with [permanent names](../permanent-names.md). Only a codename that has just been drawn may choose a cell, and one that begins again waits for its old one. `TestASourceWhoseCellIsLostBeginsInNoOther`. A program on package `lanternpost` alone must keep that rule itself.
+
+**What is still open** is shown by `TestAUsedSecretBeginsNothingWhileItsCellIsDown`, marked.

@@ -1,0 +1,55 @@
+package forward
+
+import (
+	"io"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+// The byte comes while serve has yet to look at its connection to the server.
+func TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "151", "was acknowledged for a server that had closed") {
+		return
+	}
+	ours, server := connected(t)
+	must.Succeed(t, server.Close())
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	client := must.Get(must.Get(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
+	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+	must.Get(client.Write([]byte("!")))(t)
+	saved := client.WaitSaved(ctx) == nil
+	must.Succeed(t, client.CloseWrite())
+	Splice(t.Context(), served, ours)
+	if err := client.Session().End(testservice.Context(t)); saved && err != nil {
+		t.Errorf("a byte was acknowledged for a server that had closed, and then %v", err)
+	}
+}
+
+// The service never reads the stream's end, as if serve died before it could pass that on.
+func TestAnEndFailsIfARestartCutAnEndThatWasSaved(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "1045", "it succeeded, though nobody read the upload's end") {
+		return
+	}
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	must.Get(client.Write([]byte("!")))(t)
+	must.Get(served.Read(make([]byte, 1)))(t)
+	must.Succeed(t, served.CloseWrite())
+	must.Get(io.ReadAll(client))(t)
+	sendAndClose(t, f, client, nil)
+	f.carriers.Wait()
+	s.Stop(0)
+	s.Start()
+	if f.end(testservice.Patience) == nil {
+		t.Error("it succeeded, though nobody read the upload's end")
+	}
+}
