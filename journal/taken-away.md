@@ -17,9 +17,11 @@ Conversations stay open to the administrator who is invited first, since someone
 
 **Choices within it.**
 - A deletion's memo waits for the tenancy, as its parts do. Otherwise a rehearsal on the live bucket would have the next real restore destroy tips.
+- A deletion's memo has its extent: the IDs of the source's messages and whole documents, the counts, and the cell's last restore. At first it was empty, and destroyed tips that came later (1501, 1502).
+  The time of the deletion, held against `Active`, lost: that is blurred to a day, and clocks differ. Counts alone lost: two branches of one backup may have as many entries, and other ones.
 - Expiry and purges leave none. What has expired expires again, and a flood would leave a million objects for good.
 - Signed audience entries stay out of the archive. They hold the source's wrap, which a voiding must be able to erase. So programs still put those back, and the memo has only the desk's list.
-- The new chores begin as the old one does, so an owner of 34c37f7a writes an empty memo for them. For a deletion that is right. For a restriction it reads as damage, and a restore keeps the conversation to `salvaged`.
+- The new chores begin as the old one does, so an owner of 34c37f7a writes an empty memo for them. That reads as damage, and a restore keeps the conversation to `salvaged`.
 
 **It costs** one small object for each deletion, restriction and sign-out, which shows the bucket's provider when those happen. They are a 202 while the archive is down. After a restore, editors wait for one listing of the archive.
 

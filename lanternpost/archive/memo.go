@@ -57,8 +57,8 @@ func (c *Client) ReadMemoParts(ctx context.Context, key Key) (plain [][]byte, er
 	return plain, err
 }
 
-// PutAsTenant puts an empty memo, once this cluster may remove from the archive.
-func (c *Client) PutAsTenant(ctx context.Context, name string) error {
+// AddAsTenant is [Client.AddToMemo], once this cluster may remove from the archive.
+func (c *Client) AddAsTenant(ctx context.Context, name string, sealed []byte) error {
 	s, err := c.checkMark(ctx)
 	if err == nil && s.guest {
 		c.health.heldBack.Store(true)
@@ -67,7 +67,7 @@ func (c *Client) PutAsTenant(ctx context.Context, name string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFailed, err)
 	}
-	return c.Put(ctx, name, 0, nil)
+	return c.AddToMemo(ctx, name, sealed)
 }
 
 func (c *Client) FindMemo(ctx context.Context, name string) (sealed []byte, found bool, err error) {

@@ -83,6 +83,12 @@ func reworded(e lanternpost.Entry) []byte {
 		return []byte("Some entries are lost: the desk says that their record is missing or damaged.")
 	case e.Kind == lanternpost.Unavailable:
 		return []byte("Older entries are unavailable, because the archive does not answer. Try again later.")
+	case says("may not be your source"):
+		text = "The desk says that it was restored, and cannot tell whether this codename had been voided. It brings back no history, and whoever has returned with it may not be your source."
+	case says("Replies that were waiting"):
+		text = "The desk says that it was restored, and has not sent the replies that were waiting at its backup. Unless the source has answered them, write them again."
+	case says("An editor deleted"):
+		text = "The desk says that this conversation, or a document in it, was deleted before a restore, and is kept because it may hold what no editor had seen."
 	case says("voided"):
 		text = "The desk says that the source has voided their codename."
 	case says("answer there"):

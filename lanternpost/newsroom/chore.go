@@ -75,8 +75,8 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 	if c == conversation.ChoreMove {
 		return n.moveSpooled(ctx, box, name)
 	}
-	if c == conversation.ChoreDeleted {
-		return n.archive.PutAsTenant(ctx, name)
+	if c.Deletes() {
+		return n.archive.AddAsTenant(ctx, name, c.Part())
 	}
 	if part := c.Part(); part != nil {
 		return n.archive.AddToMemo(ctx, name, part)

@@ -41,7 +41,7 @@ func (n *Newsroom) awaitMemo(ctx context.Context, box wick.SessionID) {
 		if owed == "" && err == nil {
 			return
 		}
-		heldBack := owed == conversation.ChoreDeleted && box.Cell() == n.node.Cell() && n.archive.HeldBack()
+		heldBack := owed.Deletes() && box.Cell() == n.node.Cell() && n.archive.HeldBack()
 		if heldBack || n.archive.Failing() || sleep(ctx, askAgain) != nil {
 			if flag, wanted := ctx.Value(unrecordedKey{}).(*atomic.Bool); wanted {
 				flag.Store(true)

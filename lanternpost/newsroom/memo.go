@@ -67,11 +67,17 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 		return err
 	}
 	listed := func(key conversation.Key) (bool, error) { return names[key.MemoName()], nil }
+	read := func(key conversation.Key) ([][]byte, error) {
+		if !names[key.MemoName()] {
+			return nil, nil
+		}
+		return n.archive.ReadMemoParts(ctx, Key(key))
+	}
 	heads, err := n.liveHeads(ctx)
 	for box, h := range heads {
-		err = cmp.Or(n.heedForSource(ctx, box, h, listed), n.heedRestriction(ctx, box, h.key, names), err)
+		err = cmp.Or(n.heedForSource(ctx, box, h, listed, read), n.heedRestriction(ctx, box, h.key, read), err)
 	}
-	return cmp.Or(err, n.heedShreddings(ctx, heads, names))
+	return cmp.Or(err, n.heedShreddings(ctx, heads, names, read))
 }
 
 // A memoHead is as much of a head as memos go by.
@@ -104,7 +110,7 @@ func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer,
 	err = n.heedForSource(ctx, p.Box, memoHeadOf(h), func(key conversation.Key) (bool, error) {
 		_, found, err := n.archive.FindMemo(ctx, key.MemoName())
 		return found, err
-	})
+	}, func(key conversation.Key) ([][]byte, error) { return n.archive.ReadMemoParts(ctx, Key(key)) })
 	if errors.Is(err, ErrOtherArchive) {
 		return nil
 	}
@@ -118,8 +124,38 @@ func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer,
 	return n.heedDecisions(ctx, late[p.Name])
 }
 
+// A memoReader returns what the parts of a memo hold. One that was never left has none.
+type memoReader func(conversation.Key) ([][]byte, error)
+
+// of returns the parts of all that an act has left for a conversation's key.
+func (read memoReader) of(key conversation.Key, act conversation.Act) (parts [][]byte, err error) {
+	for _, key := range key.MemoKeys(act) {
+		some, err := read(key)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, some...)
+	}
+	return parts, nil
+}
+
+// deletions returns those of a conversation or a document that no earlier restore has settled, and whether there are any.
+func (n *Newsroom) deletions(ctx context.Context, read memoReader, key conversation.Key, act conversation.Act) (ds conversation.Deletions, found bool, err error) {
+	parts, err := read.of(key, act)
+	if len(parts) == 0 {
+		return ds, false, err
+	}
+	last, _, err := n.lastRestore(ctx)
+	ds, found = conversation.ReadDeletions(parts, last.Settled)
+	return ds, found && err == nil, err
+}
+
 // heedForSource does again those acts that take a conversation from its codename, if they have left a memo.
-func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memoHead, exists func(conversation.Key) (bool, error)) (err error) {
+func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memoHead, exists func(conversation.Key) (bool, error), read memoReader) error {
+	ds, deleted, err := n.deletions(ctx, read, h.key, conversation.ActDelete)
+	if deleted {
+		err = unlessAbsent(callDeleteAgain.tell(ctx, n, box, ds)) // it may stay, and then its choices count
+	}
 	done := func(act conversation.Act) (found bool) {
 		for _, key := range h.key.MemoKeys(act) {
 			if err == nil && !found {
@@ -127,9 +163,6 @@ func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memo
 			}
 		}
 		return found && err == nil
-	}
-	if done(conversation.ActDelete) {
-		return unlessAbsent(callDeleteAgain.tell(ctx, n, box, none{}))
 	}
 	for _, choice := range conversation.Options {
 		if !slices.Contains(h.chosen, choice) && done(conversation.ActChoose(choice)) {
@@ -139,38 +172,35 @@ func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memo
 	return err
 }
 
-func (n *Newsroom) heedRestriction(ctx context.Context, box wick.SessionID, key conversation.Key, names map[string]bool) error {
-	var parts [][]byte
-	for _, key := range key.MemoKeys(conversation.ActRestrict) {
-		if names[key.MemoName()] {
-			some, err := n.archive.ReadMemoParts(ctx, Key(key))
-			if err != nil {
-				return err
-			}
-			parts = append(parts, some...)
-		}
-	}
+func (n *Newsroom) heedRestriction(ctx context.Context, box wick.SessionID, key conversation.Key, read memoReader) error {
+	parts, err := read.of(key, conversation.ActRestrict)
 	if len(parts) == 0 {
-		return nil
+		return err
 	}
 	return unlessAbsent(callRestrictAgain.tell(ctx, n, box, conversation.LatestRestriction(parts)))
 }
 
-func (n *Newsroom) heedShreddings(ctx context.Context, heads map[wick.SessionID]memoHead, names map[string]bool) error {
-	positions := map[wick.SessionID][]int{}
-	err := n.readTable(ctx, conversation.DocumentTable, func(r intake.Record) {
+func (n *Newsroom) heedShreddings(ctx context.Context, heads map[wick.SessionID]memoHead, names map[string]bool, read memoReader) error {
+	type document struct {
+		box      wick.SessionID
+		position int
+	}
+	acts := map[document]conversation.Act{}
+	failure := n.readTable(ctx, conversation.DocumentTable, func(r intake.Record) {
 		d, _ := conversation.DecodeDocument(r.Value) // one that cannot be read has no parts
 		listed := func(key conversation.Key) bool { return names[key.MemoName()] }
 		if d.Parts != nil && slices.ContainsFunc(heads[r.Session].key.MemoKeys(conversation.ActShred(&d)), listed) {
-			positions[r.Session] = append(positions[r.Session], d.Position)
+			acts[document{r.Session, d.Position}] = conversation.ActShred(&d)
 		}
 	})
-	for box := range positions {
-		for _, position := range positions[box] {
-			err = cmp.Or(unlessAbsent(callShredAgain.tell(ctx, n, box, position)), err)
+	for d, act := range acts {
+		ds, deleted, err := n.deletions(ctx, read, heads[d.box].key, act)
+		if deleted {
+			err = unlessAbsent(callShredAgain.tell(ctx, n, d.box, conversation.Shredding{Position: d.position, Deletions: ds}))
 		}
+		failure = cmp.Or(err, failure)
 	}
-	return err
+	return failure
 }
 
 // repeatMemos leaves again the memos of all that the cell's conversations still show.
@@ -192,7 +222,7 @@ func (n *Newsroom) repeatMemos(ctx context.Context) error {
 	}
 	restrictions := n.readTable(ctx, conversation.RestrictionKey, func(r intake.Record) {
 		if r.Key == conversation.RestrictionKey {
-			repeat(r.Session, conversation.ActRestrict, heads[r.Session].key.SealRestriction(r.Value))
+			repeat(r.Session, conversation.ActRestrict, heads[r.Session].key.SealMemo(conversation.ActRestrict, r.Value))
 		}
 	})
 	for name, part := range memos {

@@ -45,6 +45,9 @@ type restoration struct {
 	Time time.Time
 	// Uncompared says that the other cells have yet to be shown what came back: see twins.go.
 	Uncompared bool `json:",omitempty"`
+	// Settled is the Time of the last earlier one whose memos were all heeded. Whatever outlived that has been in use
+	// since, and so no deletion from before it is made again.
+	Settled time.Time `json:",omitzero"`
 }
 
 // Restored returns when this node's cell last came back from a backup or a damaged disk, or zero.
@@ -57,7 +60,9 @@ func (n *Newsroom) era() uint32 {
 	return uint32(n.node.Era()) | 1
 }
 
-func (n *Newsroom) noteText() string { return fmt.Sprintf("%x", n.node.Era()) }
+func (n *Newsroom) noteText() string { return eraText(n.node.Era()) }
+
+func eraText(era uint64) string { return fmt.Sprintf("%x", era) }
 
 // readEra learns how the era stands, before any step is taken. The first node to see a restore saves its time.
 func (n *Newsroom) readEra(ctx context.Context) error {
@@ -77,7 +82,10 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 				return err
 			}
 		}
-		last = restoration{n.node.Era(), n.clock(), true}
+		if string(checked.Value) == eraText(last.Era) {
+			last.Settled = last.Time
+		}
+		last = restoration{n.node.Era(), latest(n.clock(), last.Time.Add(time.Millisecond)), true, last.Settled}
 		value, _ := json.Marshal(last) // it always encodes
 		err = n.node.Swap(ctx, intake.Entry{Key: restoredKey, Value: value, Version: e.Version})
 	}

@@ -53,7 +53,7 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 		return filing.ErrChanged
 	}
 	if d.IdleSince.IsZero() { // what has expired expires again, and a flood must not leave a memo for each stranger
-		s.leaveMemo(ActDelete, ChoreDeleted)
+		s.recordDeletion(ActDelete, s.extent(s.tx.KeysAfter(DocumentTable, "", maxExtentDocuments)))
 	}
 	if idle {
 		s.beginDeleting()

@@ -140,7 +140,9 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 	}
 	d, err := s.deleteDocument(position)
 	if err == nil {
-		s.leaveMemo(ActShred(&d), ChoreDeleted)
+		var taken Extent
+		taken.add(&d)
+		s.recordDeletion(ActShred(&d), taken)
 	}
 	return err
 }

@@ -4,7 +4,7 @@ package conversation
 // restored cell does the act again. Each memo's name follows from the conversation's key, and so says nothing of a
 // codename, and nothing at all once the conversation is deleted.
 //
-// The memo of a choice or a deletion is empty. That of the restriction has one sealed part for each change.
+// The memo of a choice is empty. Any other has one sealed part for each time that its act was done: see extent.go for deletions.
 
 import (
 	"crypto/sha256"
@@ -50,9 +50,9 @@ func (k Key) MemoKeys(a Act) []Key {
 }
 
 // leaveMemo owes an act's memo. With no key, the conversation is in no backup that could find it.
-func (s *Step) leaveMemo(a Act, c Chore) {
+func (s *Step) leaveMemo(a Act, c Chore, record []byte) {
 	if s.world.Archive && s.Key != (Key{}) {
-		s.Owe(Errand{s.Key.MemoKey(a).MemoName(), c})
+		s.Owe(Errand{s.Key.MemoKey(a).MemoName(), c + Chore(base64.StdEncoding.EncodeToString(s.Key.SealMemo(a, record)))})
 	}
 }
 
@@ -73,9 +73,9 @@ func (s *Step) lastRestriction() (r Restriction) {
 	return r
 }
 
-// SealRestriction returns the part of the memo for a record under [RestrictionKey].
-func (k Key) SealRestriction(record []byte) []byte {
-	key := format.DocumentKey(k.MemoKey(ActRestrict))
+// SealMemo returns the part of an act's memo that holds a record.
+func (k Key) SealMemo(a Act, record []byte) []byte {
+	key := format.DocumentKey(k.MemoKey(a))
 	return key.Seal(0, record)
 }
 
@@ -87,12 +87,18 @@ func (s *Step) RecordRestriction(was Restriction) {
 	r := s.Restriction()
 	r.Time = slices.MaxFunc([]time.Time{s.world.Now(), s.lastRestriction().Time.Add(time.Nanosecond)}, time.Time.Compare)
 	s.tx.Put(RestrictionKey, marshal(r))
-	s.leaveMemo(ActRestrict, chorePart+Chore(base64.StdEncoding.EncodeToString(s.Key.SealRestriction(marshal(r)))))
+	s.leaveMemo(ActRestrict, chorePart, marshal(r))
 }
+
+// Deletes reports that a chore leaves the memo of a deletion.
+func (c Chore) Deletes() bool { return strings.HasPrefix(string(c), string(choreDeleted)) }
 
 // Part returns what a chore is to add to its memo, or nil.
 func (c Chore) Part() []byte {
 	text, has := strings.CutPrefix(string(c), string(chorePart))
+	if !has {
+		text, has = strings.CutPrefix(string(c), string(choreDeleted))
+	}
 	if !has {
 		return nil
 	}
@@ -133,20 +139,4 @@ func (s *Step) RestrictAgain(r Restriction) {
 	s.setRestriction(r.Editors)
 	s.outdate()
 	s.dirty = true
-}
-
-// DeleteAgain makes a deletion that a restore has undone.
-func (s *Step) DeleteAgain() {
-	if s.Stage == Live {
-		s.beginDeleting()
-	}
-}
-
-// ShredAgain deletes a document that a restore has brought back.
-func (s *Step) ShredAgain(position int) error {
-	if s.Stage != Live {
-		return nil
-	}
-	_, err := s.deleteDocument(position)
-	return err
 }

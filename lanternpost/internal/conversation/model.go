@@ -12,6 +12,7 @@ package conversation
 //	id/editors             a copy of the restriction
 //	id/restriction         the last Restriction that has a memo
 //	id/withheld            the Withholdings
+//	id/spared              the last era in which a deletion was not made again
 //	id/audiences           copies of the latest audience entries
 //	chore/<name>           a Chore
 //
@@ -288,8 +289,8 @@ const (
 	ChoreMove Chore = "move"
 	// ChoreMemo puts an empty memo under the name. It may be followed by a Decision, which is recorded first.
 	ChoreMemo Chore = "memo"
-	// ChoreDeleted is a ChoreMemo that has a restore delete. It waits for the tenancy, or a rehearsal could destroy tips.
-	ChoreDeleted = ChoreMemo + " deleted"
+	// choreDeleted is a chorePart that has a restore delete. It waits for the tenancy, or a rehearsal could destroy tips.
+	choreDeleted = ChoreMemo + " deleted "
 	// chorePart is followed by a part to add to the memo: see [Chore.Part].
 	chorePart = ChoreMemo + " part "
 )

@@ -16,9 +16,10 @@ import (
 const (
 	withheldKey = IDTable + "withheld"
 
-	noteDoubted = "The newsroom was restored from a backup, and has lost the record of which sources had since voided their codenames or withheld their history. " +
+	// NoteDoubted and NoteWithheld are for editors, whose programs know them by their words.
+	NoteDoubted = "The newsroom was restored from a backup, and has lost the record of which sources had since voided their codenames or withheld their history. " +
 		"So this codename no longer brings back any history. Whoever has returned with it may not be your source."
-	noteWithheld = "Replies that were waiting when the backup was made: %d. The codename brings back no history, and they may be part of that, so they are not sent. " +
+	NoteWithheld = "Replies that were waiting when the backup was made: %d. The codename brings back no history, and they may be part of that, so they are not sent. " +
 		"Unless the source has answered them, write them again."
 )
 
@@ -52,7 +53,7 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 	if !s.NoHistory && !s.Opened.After(doubted) {
 		s.NoHistory = true
 		s.Withheld = true
-		s.note(noteDoubted)
+		s.note(NoteDoubted)
 		s.beginWithholding()
 	}
 	if s.tx.Get(withheldKey) == nil {
@@ -68,6 +69,6 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 		s.tx.Put(withheldKey, marshal(append(s.Withholdings(), waiting)))
 		s.Out.Saved = waiting.To
 		s.Fresh = waiting.To
-		s.note(fmt.Sprintf(noteWithheld, waiting.To-waiting.From))
+		s.note(fmt.Sprintf(NoteWithheld, waiting.To-waiting.From))
 	}
 }
