@@ -1,0 +1,21 @@
+package archive
+
+import (
+	"testing"
+
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+)
+
+func TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole(t *testing.T) {
+	if known.Bug(t, "1504", "has its mark, and no gap") {
+		return
+	}
+	ctx := t.Context()
+	old := Folder(t.TempDir())
+	must.Succeed(t, old.Put(ctx, markName, 0, nil))
+	must.Get(MoveFromReadOnly(ctx, Folder(t.TempDir()), old))(t)
+	if _, err := findMark(ctx, old); err == nil && len(must.Get(old.Numbers(ctx, gapsName))(t)) == 0 {
+		t.Error("the old archive has its mark, and no gap")
+	}
+}
