@@ -6,7 +6,7 @@
 
 **The cause.** The fix for 1322 repeated the unanswered text alone for as long as the box began with it.
 
-**The fix.** Any edit after the failure makes the whole box a new message. So text is parted only where it would have been with no fault: after what was on its way while the editor typed on.
+**The fix.** Any edit after the failure that leaves other words (see 1521) makes the whole box a new message. So text is parted only where it would have been with no fault: after what was on its way while the editor typed on.
 
 **The test.** "a reply that is corrected after a failure goes whole", in `drafts.test.js`.
 

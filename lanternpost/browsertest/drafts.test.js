@@ -100,6 +100,18 @@ test("typing during a slow send", { timeout: 480_000 }, async (t) => {
       await reply.press("Control+Enter");
       await until("the same words to be saved again", async () => (await replies()).filter((text) => text === yes).length === 2);
       await until("the box to empty", async () => (await reply.inputValue()) === "");
+
+      for (const keys of reload ? [["Backspace", "."]] : [["Enter"], ["x", "Backspace"]]) {
+        const touched = `${keys}, ${reload}.`;
+        await sendSlowly(touched, async () => {}, { end });
+        await page.locator("#compose").getByRole("alert").waitFor();
+        for (const key of keys) await page.keyboard.press(key);
+        if (reload) await page.reload();
+        await reply.press("Control+Enter");
+        await until("the box to empty", async () => (await reply.inputValue()) === "");
+        await page.reload();
+        assert.equal((await replies()).filter((text) => text.includes(touched)).length, 1, `after ${keys}`);
+      }
     });
   }
 

@@ -59,6 +59,36 @@ func TestAnEarlierSourcesDocumentIsKeptToItsTeam(t *testing.T) {
 	}
 }
 
+func TestATeamsDocumentFollowsOnlyAHandOver(t *testing.T) {
+	t.Parallel()
+	mara, omar, s := withEarlierSource(t)
+	s.Resume()
+	mara.chooses(s, 1)
+	mara.say(s, "for the lawyers")
+	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
+	mara.say(s)
+	part := screens.Part{Target: screens.Target{ID: s.ID}, Position: len(mara.history(s)) - 1}
+	fetches := func(when string, want error) {
+		_, content, err := mara.desks.Document(mara.context(), part)
+		if err == nil {
+			content.Close()
+		}
+		if err != want {
+			t.Errorf("%s the desk gives %v", when, err)
+		}
+	}
+	omar.reads(s, "plain an old tip", "for the lawyers", "ledger.txt")
+	omar.restrict(s, "omar")
+	omar.restrict(s)
+	must.Succeed(t, mara.program.ChangeAccount(mara.context(), screens.AccountChange{Do: "remove", Of: "omar"}))
+	mara.sees(s)
+	fetches("before the hand-over", screens.ErrNoPage)
+	mara.recover(true)
+	fetches("after the hand-over", nil)
+	mara.restrict(s)
+	fetches("once the heir has let all editors in", nil)
+}
+
 func TestARestrictionFromBeforeSealingBindsItsSource(t *testing.T) {
 	t.Parallel()
 	mara, omar, s := withEarlierSource(t)

@@ -70,21 +70,27 @@ func (n *Newsroom) checkAssignee(ctx context.Context, id lanternpost.ID, assigne
 
 // checkDocument refuses a team's document to an editor who has the conversation from before that team did.
 // Once the team has no member, the document goes with the conversation to whom the safe hands that over.
-func (n *Newsroom) checkDocument(ctx context.Context, h *head, d *conversation.Document) error {
+func (n *Newsroom) checkDocument(ctx context.Context, v *View, position int, d *conversation.Document) error {
 	editor := editorOf(ctx)
-	team, kept := h.KeptTo(d)
+	team, kept := v.head.KeptTo(d)
 	if !kept || editor == "" {
 		return nil
 	}
 	members, err := n.Members(ctx)
-	if err != nil {
+	if err != nil || slices.Contains(members[editor], team) {
 		return err
 	}
-	inherited := h.Restricted() && team <= n.keys.Teams().Last && !keyList{n.keys}.Staffed(team)
-	if !slices.Contains(members[editor], team) && !inherited {
+	if team > n.keys.Teams().Last || (keyList{n.keys}).Staffed(team) {
 		return ErrNotFound
 	}
-	return nil
+	if v.head.Restricted() {
+		return nil
+	}
+	left, err := conversation.LeftItsTeam(position, func(key string) ([]byte, error) { return n.node.Record(ctx, v.Box, key) })
+	if err == nil && !left {
+		return ErrNotFound
+	}
+	return err
 }
 
 // A keyList is the cell's latest, as [conversation.Keys].

@@ -109,6 +109,19 @@ func (h *Head) KeptTo(d *Document) (team uint16, kept bool) {
 	return team, team != readers.AllEditors
 }
 
+// LeftItsTeam reports whether a conversation's latest audience came after a position, and is among all editors.
+// That is how the safe hands a team's conversation to an outsider.
+func LeftItsTeam(after int, record func(key string) ([]byte, error)) (bool, error) {
+	stored, err := record(audiencesKey)
+	kept := decodeAudiences(stored)
+	if err != nil || len(kept) == 0 {
+		return false, err
+	}
+	last := kept[len(kept)-1]
+	texts := last.Runs[0].Texts
+	return last.From > after && len(texts) > 0 && format.Team(texts[0]) == readers.AllEditors, nil
+}
+
 func (s *Step) addTeam(team uint16) {
 	if len(s.Teams) < maxTeams && !slices.Contains(s.Teams, team) {
 		s.Teams = append(s.Teams, team)
@@ -143,9 +156,11 @@ func (s *Step) noteAudience(position int, editors *[]string) {
 }
 
 // audiences returns the copies of the latest audience entries, each as a page. It passes over what is damaged.
-func (s *Step) audiences() (kept []Page) {
+func (s *Step) audiences() []Page { return decodeAudiences(s.tx.Get(audiencesKey)) }
+
+func decodeAudiences(record []byte) (kept []Page) {
 	var pages [][]byte
-	decode(s.tx.Get(audiencesKey), func(c *codec) { list(c, &pages, c.blob) })
+	decode(record, func(c *codec) { list(c, &pages, c.blob) })
 	for _, stored := range pages {
 		if p, err := DecodePage(stored); err == nil && len(p.Runs) == 1 {
 			kept = append(kept, p)

@@ -148,7 +148,7 @@ type Sealing struct {
 	FirstBad, FirstMessage, FirstReply *int `json:",omitempty"`
 }
 
-// A Query is an introduction that asks for a [format.Restriction]. Each run makes one in each session.
+// A Query is an introduction that asks for a [format.Restriction]. Each run makes one in each session, and a new key list may call for another.
 type Query struct {
 	Run      string
 	End      int64 `json:",omitempty"` // on the chat

@@ -49,6 +49,13 @@ func (s *Sealing) outgoing() sealing.State {
 	return thread
 }
 
+// askAgain is for a new key list. An answer names the editors by their keys in the old one, as may one that is on its way.
+func (s *Sealing) askAgain() {
+	if !s.Query.Answered || new(s.outgoing()).RestrictedByDesk() {
+		s.Query = Query{Run: s.Query.Run}
+	}
+}
+
 func (d *Device) querying() bool {
 	return d.Sealing.Query.Run != "" && !d.Sealing.Query.Answered && d.mayPredateSealing()
 }

@@ -36,6 +36,7 @@ func (d *Device) Believe(keys Keys, trust *sealing.Trust, anchor sealing.Fingerp
 	d.Sealing.Always = trust.Converted.IsZero()
 	if d.Sealing.Keys != keys.Digest {
 		d.Sealing.Keys = keys.Digest
+		d.Sealing.askAgain()
 		record, _ := json.Marshal(keys)
 		d.records.Put(keysKey, record)
 	}

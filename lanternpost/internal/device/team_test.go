@@ -221,6 +221,30 @@ func TestADeviceFromBeforeSealingWaitsForTheRestrictionOrForQuiet(t *testing.T) 
 	}
 }
 
+func TestADeviceAsksForTheRestrictionAgainUnderANewList(t *testing.T) {
+	for _, restricted := range []bool{true, false} {
+		k := begun(t)
+		k.Sealing.Thread.BeganSealed = false
+		k.Hear(Hearing{Run: "a"})
+		k.sendsTo()
+		must.Succeed(t, k.Receive(k.moment(), Place{}, format.Restriction{Restricted: restricted}))
+		k.view(k.trust)
+		k.say("tip")
+		if restricted {
+			before := len(k.written)
+			k.sendsTo()
+			if asked := k.written[before:]; len(asked) != 1 || asked[0].(format.Entry).Number != format.Version {
+				t.Fatalf("it writes %d frames, and no question", len(asked))
+			}
+			must.Succeed(t, k.Receive(k.moment(), Place{}, format.Restriction{Restricted: true, Named: [][64]byte{ana.Identity()}}))
+		}
+		k.sendsTo(0)
+		if thread, _ := k.NextReaders(k.trust); restricted && thread.OnlyRecovery(k.trust) {
+			t.Error("it seals to the safe alone")
+		}
+	}
+}
+
 func TestADesksRestrictionDoesNotUndoAChosenTeam(t *testing.T) {
 	k := begun(t)
 	k.comeBack(writtenTo(t, 5), welcome)

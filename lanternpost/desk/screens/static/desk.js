@@ -109,12 +109,19 @@ function compose(form) {
   const id = form.elements.id;
   const key = "draft " + form.action;
   let unanswered = ""; // what was sent under the form's id, and may have been saved
-  const keep = () => sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered }));
+  let typedOn = ""; // that, with what was added while it was on its way
+  const keep = () => sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered, typedOn }));
+  function beginMessage() {
+    unanswered = "";
+    typedOn = "";
+    id.value = crypto.randomUUID();
+  }
   const draft = JSON.parse(sessionStorage.getItem(key));
   if (draft?.text) {
     text.value = draft.text;
     id.value = draft.id;
     unanswered = draft.unanswered ?? "";
+    typedOn = draft.typedOn ?? "";
   }
   text.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
@@ -122,13 +129,14 @@ function compose(form) {
   // The editor may type on during a send. Text leaves the box only once it is saved.
   let leaving = ""; // the start of the box that is on its way, unless it has been edited since
   let given = ""; // what is to be sent next
+  // A box that is typed over or emptied holds a new message, even in the same words.
+  text.addEventListener("beforeinput", () => {
+    if (text.selectionEnd - text.selectionStart === text.value.length) beginMessage();
+  });
   text.addEventListener("input", () => {
     if (!text.value.startsWith(leaving)) leaving = "";
-    // Any edit but typing on during a send makes the whole box a new message, even in the same words.
-    if (!sending.has(form) || !text.value.startsWith(unanswered)) {
-      unanswered = "";
-      id.value = crypto.randomUUID();
-    }
+    if (leaving) typedOn = text.value;
+    if (!unanswered || !text.value.trim()) beginMessage();
     keep();
   });
   async function sendGiven() {
@@ -139,20 +147,27 @@ function compose(form) {
     given = given.slice(sent.length);
     leaving = text.value.startsWith(sent) ? sent : "";
     unanswered = sent;
+    typedOn = leaving ? text.value : sent;
     keep();
     await ask(form.action, { method: "POST", body });
-    unanswered = "";
     text.setRangeText("", 0, leaving.length, "preserve");
-    id.value = crypto.randomUUID();
+    beginMessage();
     keep();
     tell(unsent, "");
     $(".scroll").scrollTop = 0;
     if (new URLSearchParams(location.search).has("from")) history.replaceState(null, "", location.pathname); // the latest page has it
     refresh().catch(() => {}); // stayLive reports it
   }
+  // After a failure, a box that still says the same is a repeat. Any other goes whole, as a new message.
+  function repeatOrBegin() {
+    const same = [unanswered, typedOn].find((earlier) => earlier.trim() === text.value.trim());
+    if (same) text.value = same;
+    else beginMessage();
+  }
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     text.focus(); // only now: by the time of the answer, the editor may be typing in the other box
+    if (unanswered && !sending.has(form)) repeatOrBegin();
     given = text.value.slice(leaving.length);
     if (sending.has(form)) return;
     sending.add(form);
