@@ -115,6 +115,9 @@ func (s *Step) cancel(id format.EntryID) (err error) {
 	if d.Parts != nil && d.Document.Verdict != lanternpost.Verified {
 		d.Document.Cancelled = true
 		err = s.destroy(&d, d.Document.Saved, lanternpost.Damaged) // or cancelling would be a way round every quota
+	} else if d.Document.Verdict == lanternpost.Damaged && !d.Document.Cancelled { // a later sending has freed it already
+		d.Document.Cancelled = true
+		s.saveDocument(&d)
 	}
 	s.notify(d.state())
 	return err
