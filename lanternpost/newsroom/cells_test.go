@@ -271,7 +271,7 @@ func TestASourceWhoseCellIsLostBeginsInNoOther(t *testing.T) {
 	t.Parallel()
 	r, s, restore := backUpAConversation(t)
 	ctx := testservice.Context(t)
-	must.Succeed(t, r.Rooms[1].Delete(ctx, s.ID))
+	expire(ctx, t, r, s)
 	failsOpenly(t, s.Session())
 	s.Config.Wick.Cell = nil
 	s.Resume()
