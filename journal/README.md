@@ -200,6 +200,10 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [who-may-read](who-may-read.md): one rule for the desk, the editors' program and the safe.
 - [choice-of-team](choice-of-team.md): a source's choice is made once, for all its devices.
 - [acts-name-what-was-seen](acts-name-what-was-seen.md): what deleting, widening and marking must name.
+- [taken-away](taken-away.md): one record of what a restore must not undo.
+- [gaps](gaps.md): how a list, a search or an export says what it lacks.
+- [what-a-finished-stream-delivered](what-a-finished-stream-delivered.md): why an outcome no longer changes.
+- [a-last-reply](a-last-reply.md): how a source that was away learns of a good end.
 - [cell-waits](cell-waits.md): a model of the waits that stop a cell, and the rules that it proposes.
 - [refused-work](refused-work.md): the fixes and failing seeds of work that did not land.
 - [outside-tests](outside-tests.md): each pass of the testers, its finds, and what is next.

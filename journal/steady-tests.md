@@ -57,3 +57,7 @@ In that form the suite took an hour, and two tests failed.
 **Less runs under the race detector.** Twelve tests of the newsroom took 88 s of the processors with it, and 41 without, in about the same time. So fifteen packages whose tests each run a cell now run without it, six at once,
 and with it only for their tests of things that happen together. All other packages still run with it, and many of those start cells too. That is a real loss: `make test-races` runs the rest, and should be run after any change to what goroutines share.
 No test's limits, timing or workload changed. Keeping freed pages (`madvdontneed=0`) saved nothing; two threads in place of four nearly halved the time in the kernel.
+
+A run in that form, while the host took two thirds of our time and other work shared the rest, failed eight tests. Five were sure failures of new changes, and one was [bug 1461](bugs/bug-1461-a-cut-end-is-confirmed.md).
+`TestEveryAuthorityIsReplaced` ran out of its two minutes. `TestBlocksOutliveARestartOfTheWholeCell` dropped its blocks, as it had once before that day, probably since a starved relay was silent for 3 s (K88).
+Neither cause is proved, and neither test changed. The networks' tests now have a stage of their own.

@@ -597,12 +597,28 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1404](bug-1404-lifting-an-unsigned-restriction.md): lifting a restriction from before sealing showed a tip that its editor had not seen.
 - [1405](bug-1405-earlier-source-wrote-to-all.md): a source from before sealing, whose team had ended, wrote to all editors unasked.
 - [1406](bug-1406-choice-of-team-lifts-a-restriction.md): a source's choice of team lifts a restriction.
+- [1407](bug-1407-a-script-voided-over-a-hidden-reply.md): a script voided over a hidden reply.
+- [1408](bug-1408-a-failed-voiding-stayed-asked-for.md): a script's failed voiding stayed asked for.
+- [1409](bug-1409-no-history-blocked-reconnecting.md): `--no-history` kept an ended session from reconnecting.
 - [1421](bug-1421-a-purge-during-the-upgrade.md): during the upgrade, a purge deleted a team's unread tip.
 - [1422](bug-1422-an-outsiders-spam-mark.md): an outsider's spam mark let a purge delete a team's tip.
 - [1423](bug-1423-no-return-to-a-retired-cell-that-runs.md): a codename cannot return to a cell that the root has retired and that still runs.
 - [1424](bug-1424-salvage-loses-the-ratchet.md): after a salvage had lost the ratchets, a restore undid a voiding.
 - [1441](bug-1441-a-document-comes-whole-unseen.md): a deletion takes a document that came whole after its maker looked.
 - [1442](bug-1442-readers-that-never-were.md): a reading names readers that a conversation never had.
+- [1461](bug-1461-a-cut-end-is-confirmed.md): `wick-connect` succeeds though a restart cut the end of an upload.
+- [1501](bug-1501-a-replayed-deletion-took-a-new-tip.md): a deletion that was made again took a new tip.
+- [1502](bug-1502-an-undone-deletion-struck-again.md): a deletion that was undone struck at the next restore.
+- [1503](bug-1503-a-doubt-was-told-as-a-voiding.md): sealed editors were told of a voiding that nobody made.
+- [1504](bug-1504-restore-to-a-bucket-moved-from.md): a restore trusts the bucket that `move --read-only` left.
+- [1505](bug-1505-withheld-before-the-backup.md): a restore gives back a reply of a history that was withheld before the backup.
+- [1521](bug-1521-touched-draft-sent-twice.md): a draft that is only touched after a lost answer is sent twice.
+- [1522](bug-1522-open-source-seals-to-the-safe.md): an open source seals to the safe alone after its editor is enrolled.
+- [1523](bug-1523-third-holder-keeps-the-seconds-key.md): a removed second holder's key stays if a third has taken the name.
+- [1524](bug-1524-heir-loses-a-teams-document.md): a team's document is lost to all once its heir lifts the restriction.
+- [1541](bug-1541-a-key-from-a-pipe.md): `open --key` from a pipe calls the right key wrong.
+- [1542](bug-1542-an-earlier-node-overlooked-a-loss.md): an earlier node called a session wholly delivered that had lost a reply.
+- [1543](bug-1543-a-long-path.md): one long path keeps a whole bundle from opening.
 - [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
 - [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
 - [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
@@ -623,6 +639,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K36](bug-K36-a-voided-conversation-is-taken-for-a-copy.md): a voided conversation from before level 5 is taken for a copy.
 - [K37](bug-K37-a-converted-reply-shows-twice.md): with no history, a reply shows twice after the conversion.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
+- [K43](bug-K43-a-gateways-clock-was-blamed-on-the-source.md): a gateway's wrong clock was blamed on the source.
 - [K47](bug-K47-unsigned-restriction.md): a restriction from before sealing did not bind its source.
 - [K49](bug-K49-removed-account-kept-its-key.md): an account that was removed at a desk kept its key in the list.
 - [K53](bug-K53-a-temporary-file-stays-in-the-archive.md): a temporary file stays in the archive's folder.
