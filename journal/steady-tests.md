@@ -61,3 +61,5 @@ No test's limits, timing or workload changed. Keeping freed pages (`madvdontneed
 A run in that form, while the host took two thirds of our time and other work shared the rest, failed eight tests. Five were sure failures of new changes, and one was [bug 1461](bugs/bug-1461-a-cut-end-is-confirmed.md).
 `TestEveryAuthorityIsReplaced` ran out of its two minutes. `TestBlocksOutliveARestartOfTheWholeCell` dropped its blocks, as it had once before that day, probably since a starved relay was silent for 3 s (K88).
 Neither cause is proved, and neither test changed. The networks' tests now have a stage of their own.
+
+`TestRuns/sites_and_leaders` then failed with about eight cores left to us. Its five runs began together, and its sessions opened so late that no reply met the slow disks. On 32 cores they now go two at a time. The runs themselves are the same.

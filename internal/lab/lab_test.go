@@ -114,14 +114,14 @@ func checkRecord(t *testing.T, out string, faults int) {
 	}
 }
 
-// TestRuns starts its runs together, whatever -parallel says, as far as there are two cores for each.
-// With less, a run's sources may not have opened their sessions by the time that it ends.
+// TestRuns starts its runs together, whatever -parallel says, as far as there are sixteen cores for each.
+// A virtual machine may get only a part of those, and with too few a run's sources may not have opened their sessions by the time that it ends.
 func TestRuns(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute")
 	}
 	var runs errgroup.Group
-	runs.SetLimit(max(runtime.NumCPU()/2, 1))
+	runs.SetLimit(max(runtime.NumCPU()/16, 1))
 	start := func(name string, run func(*testing.T)) {
 		runs.Go(func() error {
 			t.Run(name, run)
