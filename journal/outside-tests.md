@@ -29,10 +29,11 @@ The later one's were 79 held, many only in part, 7 broken and 61 not tested; it 
 | restores and the operator's tools | 5 | 3 | 1501 to 1505 |
 | the editors' program, who may read, and versions | 4 | 3 | 1521 to 1524 |
 | the library, the terminal and `open` | 3 | 3 | 1541 to 1543 |
+| the mends of those finds | 2 | 1 | 1561, 1562 |
 
 Many of the regressions showed only with two releases side by side, or on data that the earlier one had stored. No fix had been tried so before it landed. **That belongs in the fix, and not only in its test.**
 
-1321, 1354, 1453, 1454 and 1459 came with fixes, and stand. The bugs that they replaced were worse.
+1321, 1354, 1453, 1454, 1459 and 1561 came with fixes, and stand. The bugs that they replaced were worse.
 
 The fixes also took the page's download 19 kB past its bound. The bound was kept, and packages that do little of a browser's work are now compiled without inlining, which saves 112 kB. The page's speed was not measured again.
 
@@ -45,9 +46,9 @@ The fixes also took the page's download 19 kB past its bound. The bound was kept
 - The seeded model of who may read has no desk, device or restore, and has not been tried with the fixes taken out. There is no property test of the terminal's lines.
 - The table of acts against restores is unsealed only, and has three kinds of restore.
 - **The record and the check have not been run since the fixes for C2 and C5,** which changed their judges. The record may also object to the part that K2's fix shreds, and to a 202.
-- No cell of two releases has been run since then either. Those fixes added keys, records and calls with no new level. `finish-upgrade` so says nothing of desks that are still at 34c37f7a.
+- A cell of two releases has since been run only briefly, and showed 1561 and 1562. Those fixes added keys, records and calls with no new level. `finish-upgrade` so says nothing of desks that are still at 34c37f7a.
 - The scripts of 1014 and 1028 ran out of time, with no verdict. Those of 1012 and 1013 pass only when they name a version.
-- No tester ran 1221, 1231, 260, 1037, 1044, 1068 to 1072, 1087, 1100, most of 1093 to 1109, 1245, 1249 to 1251, 1352, 1361, 1421, 1422 or K2.
+- No tester ran 1221, 1231, 260, 1044, 1068 to 1072, 1087, 1100, most of 1093 to 1109, 1245, 1249 to 1251, 1352, 1361, 1421, 1422 or 1461.
 - Second readers found these tests less strict than before: the record's P28 (1459) and its `seal-stored`; the check of a waiting reply in `TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation`; 1254's; 1335's; and ten that waited 20 s while marked, and now wait 60.
 - The store is unchanged, so 1305's rule for pledges, which changes a protocol, has yet to land.
 - The causes of 005, 094 and K178 are still not proved.
@@ -55,6 +56,7 @@ The fixes also took the page's download 19 kB past its bound. The bound was kept
 
 ## Leads that nobody has followed
 
+- The part that K2's fix frees shows to editors as a deleted document, which nobody deleted.
 - A nearly full disk resets streams. A late promotion can undo a demotion. A pipe may exit with over 256 replies unopened.
 - An isolated cell may serve a team's former member. Versions count `unavailable` entries as seen. Deleting one document takes a version from before it was whole.
 - A voiding is confirmed while its retired cell is down. A restored desk that starts once on the wrong bucket may withhold histories for good.
