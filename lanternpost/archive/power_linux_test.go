@@ -11,6 +11,9 @@ import (
 // The spool forgets the name once the deletion returns, so parts that come back stay for good.
 func TestADeletionFromAFolderOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
+	if slowdisk.Apart(t) {
+		return
+	}
 	folder := archive.Folder(t.TempDir())
 	must.Succeed(t, folder.Put(t.Context(), "minutes", 1, []byte("a part")))
 	synced := must.Get(disk.Synced(func() { must.Succeed(t, folder.Delete(t.Context(), "minutes")) }))(t)

@@ -11,6 +11,9 @@ import (
 // A removal outlasts a power cut only once the folder that had the name is synced.
 func TestErasingOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
+	if slowdisk.Apart(t) {
+		return
+	}
 	dir := writeTree(t, map[string]string{"holiday.jpg": ""}) // so the folder itself stays
 	must.Succeed(t, settings{}.save(dir, new(settingsSalt).key(lanternpost.Secret{})))
 	synced := must.Get(disk.Synced(func() { must.Succeed(t, New(dir, nil).Erase()) }))(t)

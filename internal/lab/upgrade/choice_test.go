@@ -5,6 +5,7 @@ package upgrade
 import (
 	"errors"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -31,7 +32,9 @@ func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 		return ann.Ask("DELETE", "/api/conversations/"+source.ID+"?version="+read.Version, nil, nil)
 	})
 	w.Eventually("the deletion's memo", func() error {
-		added := slices.DeleteFunc(memosIn(w), func(name string) bool { return stored[name] != "" })
+		added := slices.DeleteFunc(slices.Collect(maps.Keys(w.Objects())), func(name string) bool {
+			return stored[name] != "" || !strings.HasSuffix(name, "-memo/0")
+		})
 		w.Lose(added...) // so that only the choice keeps the conversation from its codename
 		if len(added) == 0 {
 			return errors.New("there is no new one")

@@ -11,6 +11,9 @@ import (
 
 func TestAFolderThatIsCalledWholeOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
+	if slowdisk.Apart(t) {
+		return
+	}
 	file := filepath.Join(t.TempDir(), "2-files.bundle.tar")
 	must.Succeed(t, os.WriteFile(file, pack(t, "a", "in/b"), 0o600))
 	parent := t.TempDir()
