@@ -54,7 +54,7 @@ In that form the suite took an hour, and two tests failed.
 | `TestAStepOfTooManyRecordsSaysToSplitIt` | Its node lost the shard while it saved 45,000 records. The test takes 5 s without the race detector, 19 with it, and took 50 then. | It runs without the detector. That a starved node can so lose its shards is bug 1451. |
 | `TestAnHeirLoadsSessionsWithRepliesOnTheirWayBeforeTheirTurn`, once on crowded processors | The test was wrong. A reply is recent for 20 s at most, and the handover came later. A pause of 50 s fails it too. | The replies go on being written until the handover. It then passes with that pause, and fails with the loading taken out. |
 
-**Less runs under the race detector.** Twelve tests of the newsroom took 88 s of the processors with it, and 41 without, in about the same time. So fifteen packages whose tests each run a cell now run without it, six at once,
+**Less runs under the race detector.** Twelve tests of the newsroom took 88 s of the processors with it, and 41 without, in about the same time. So fifteen packages whose tests each run a cell now run without it, four at once,
 and with it only for their tests of things that happen together. All other packages still run with it, and many of those start cells too. That is a real loss: `make test-races` runs the rest, and should be run after any change to what goroutines share.
 No test's limits, timing or workload changed. Keeping freed pages (`madvdontneed=0`) saved nothing; two threads in place of four nearly halved the time in the kernel.
 
@@ -67,3 +67,6 @@ Neither cause is proved, and neither test changed. The networks' tests now have 
 Why syncs of 150 ms stop a cell for so long has not been looked into.
 
 The source's tests once hung in a sync. The test of 1069 had lost its mark, and with that its own process, and its disk then took over the syncs of every other test. Such tests have their own process again. Why that sync was never answered is not known.
+
+**No single run of the whole suite has passed in this form.** The latest, at bfb9d507, failed the last two tests above and one whose memo had changed its form. Each then passed by itself. The suite takes over 45 minutes on this host.
+Nobody else has yet read those three changes.

@@ -33,7 +33,7 @@ func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 	})
 	w.Eventually("the deletion's memo", func() error {
 		added := slices.DeleteFunc(slices.Collect(maps.Keys(w.Objects())), func(name string) bool {
-			return stored[name] != "" || !strings.HasSuffix(name, "-memo/0")
+			return stored[name] != "" || !strings.Contains(name, "-memo/")
 		})
 		w.Lose(added...) // so that only the choice keeps the conversation from its codename
 		if len(added) == 0 {
