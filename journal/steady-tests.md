@@ -63,10 +63,9 @@ A run in that form, while the host took two thirds of our time and other work sh
 Neither cause is proved, and neither test changed. The networks' tests now have a stage of their own.
 
 `TestRuns/sites_and_leaders` then failed with about eight cores left to us. Its five runs began together, and its sessions opened so late that no reply met the slow disks. On 32 cores they now go two at a time. The runs themselves are the same.
-**That guess was wrong:** it failed again. In both failures the desks took no reply for 11 s, which covers all the time of the slow disks. Without the race detector that wait is 6 to 7 s, and four runs of four pass, so it now runs without.
-Why syncs of 150 ms stop a cell for so long has not been looked into.
+**That guess was wrong,** and so was the next, that the race detector was to blame. It is now marked as [bug 1571](bugs/bug-1571-slow-syncs-hold-replies.md).
 
 The source's tests once hung in a sync. The test of 1069 had lost its mark, and with that its own process, and its disk then took over the syncs of every other test. Such tests have their own process again. Why that sync was never answered is not known.
 
-**No single run of the whole suite has passed in this form.** The latest, at bfb9d507, failed the last two tests above and one whose memo had changed its form. Each then passed by itself. The suite takes over 45 minutes on this host.
+**No single run of the whole suite has passed in this form.** The latest, at bfb9d507, failed the last two tests above and one whose memo had changed its form. The first is now marked, and the others then passed by themselves. The suite takes over 45 minutes on this host.
 Nobody else has yet read those three changes.

@@ -621,6 +621,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1543](bug-1543-a-long-path.md): one long path keeps a whole bundle from opening.
 - [1561](bug-1561-an-empty-memo-hides-for-good.md): an empty memo hides a conversation at every restore.
 - [1562](bug-1562-a-deletion-with-no-memo.md): in a cell of two releases, a restore brings back a deleted document.
+- [1571](bug-1571-slow-syncs-hold-replies.md): while syncs are slow, at times no reply is saved.
 - [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
 - [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
 - [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
