@@ -173,7 +173,8 @@ func (s *Stream) await(deadline *atomic.Pointer[time.Time], try func(*driver.Tx)
 }
 
 // WaitSaved waits until all that has been written so far is on the other end's disk, or has been read
-// by a source that has none. It fails for a stream that was reset, since that may drop saved bytes too.
+// by a source that has none. A service whose crash would reset the stream must have read it too.
+// It fails for a stream that was reset, since that may drop saved bytes too.
 func (s *Stream) WaitSaved(ctx context.Context) error {
 	var goal uint64
 	return s.session.Await(ctx, func(tx *driver.Tx) error {

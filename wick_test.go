@@ -288,7 +288,7 @@ func TestStreamsThatEarlierRunsLeftMakeRoom(t *testing.T) {
 	wanted := must.Get(session.Stream(last.ID()))(t)
 	must.Get(session.OpenStream(ctx, wick.Interactive))(t)
 	must.Get(wanted.Write([]byte("!")))(t)
-	must.Succeed(t, wanted.WaitSaved(ctx))
+	testservice.AwaitStored(t, wanted)
 }
 
 func TestMakingRoomDropsNoSavedBytesUnsaid(t *testing.T) {
@@ -305,7 +305,7 @@ func TestMakingRoomDropsNoSavedBytesUnsaid(t *testing.T) {
 			left = append(left, st)
 		}
 		for _, st := range left {
-			must.Succeed(t, st.WaitSaved(ctx))
+			testservice.AwaitStored(t, st)
 		}
 		must.Succeed(t, session.Update(ctx, func(*wick.Tx) error { return nil }))
 		session.Close()

@@ -338,12 +338,13 @@ func TestPastTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 		return sessions[1].Status().Delivery(upload.ID(), size) == wick.DeliverySent
 	})
 	must.Get(chat.Write([]byte("hello")))(t)
-	must.Succeed(t, chat.WaitSaved(ctx))
-	if used := node.Buffered(); used > 1000 || sessions[1].Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
+	testservice.AwaitStored(t, chat)
+	stored, _ := testservice.Stored(sessions[1], upload.ID())
+	if used := node.Buffered(); used > 1000 || stored > 0 {
 		t.Errorf("the upload did not wait: %d bytes are buffered", used)
 	}
 	node.Crowd(-budget * 3 / 2)
-	must.Succeed(t, upload.WaitSaved(ctx))
+	testservice.AwaitStored(t, upload)
 }
 
 func fillSpool(t *testing.T, node *intake.Node) {
@@ -369,15 +370,16 @@ func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 		return session.Status().Delivery(upload.ID(), size) == wick.DeliverySent
 	})
 	must.Get(chat.Write([]byte("hello")))(t)
-	must.Succeed(t, chat.WaitSaved(ctx))
-	if used := node.Buffered(); used > 1000 || session.Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
+	testservice.AwaitStored(t, chat)
+	stored, _ := testservice.Stored(session, upload.ID())
+	if used := node.Buffered(); used > 1000 || stored > 0 {
 		t.Errorf("the upload did not wait: %d bytes are buffered", used)
 	}
 
 	s.Stop(0)
 	s.Configs[0].SpoolMiB = 64
 	s.Start()
-	must.Succeed(t, upload.WaitSaved(ctx))
+	testservice.AwaitStored(t, upload)
 }
 
 func TestABulkStreamWaitsInTheStepThatOpensIt(t *testing.T) {
@@ -435,12 +437,12 @@ func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 		return sessions[1].Status().Delivery(long.ID(), size) >= wick.DeliverySent
 	})
 	must.Get(short.Write([]byte("hello")))(t)
-	must.Succeed(t, short.WaitSaved(ctx))
+	testservice.AwaitStored(t, short)
 	if used := node.Buffered(); used > size/2 {
 		t.Errorf("the long message did not wait: %d bytes are buffered", used)
 	}
 	node.Crowd(-2 * budget)
-	must.Succeed(t, long.WaitSaved(ctx))
+	testservice.AwaitStored(t, long)
 }
 
 // edit serves "key=value" by putting that record, and "key" by deleting it. It answers with all keys.

@@ -47,7 +47,7 @@ func TestUploadsThatOutgrowTheBudgetAllFinish(t *testing.T) {
 		contents[session.ID()] = content
 	}
 	for _, stream := range uploads {
-		must.Succeed(t, stream.WaitSaved(testservice.Context(t)))
+		testservice.AwaitStored(t, stream)
 		if used := node.Memory(); used > budget {
 			t.Errorf("%d bytes are in memory", used)
 		}
@@ -168,7 +168,7 @@ func TestUploadsThatStandStillShow(t *testing.T) {
 		t.Errorf("the node's troubles are %q", node.Troubles())
 	}
 	node.Crowd(-2 << 20)
-	must.Succeed(t, upload.WaitSaved(testservice.Context(t)))
+	testservice.AwaitStored(t, upload)
 	testnet.Eventually(t, "the trouble to end", func() bool { return len(node.Troubles()) == 0 })
 }
 

@@ -27,4 +27,10 @@ The first write after such a close even succeeds.
 
 **Cost.** What arrives before that close is still acknowledged, as with TCP. `End` fails for it, as before.
 
-**What is still open** is shown by `TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved`, marked.
+## What was left: the first bytes were still acknowledged
+
+**Fix.** Since [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md) only what is read counts as saved. What `serve` ignores no longer counts as read.
+
+**Test.** `TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved`.
+
+**What is still open.** While more bytes wait behind them, those in the queue of the socket count as read. `End` fails if the server never takes them.

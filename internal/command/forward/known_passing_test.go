@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -15,9 +16,6 @@ import (
 // The byte comes while serve has yet to look at its connection to the server.
 func TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "151", "was acknowledged for a server that had closed") {
-		return
-	}
 	ours, server := connected(t)
 	must.Succeed(t, server.Close())
 	ctx := testservice.Context(t)
@@ -25,11 +23,11 @@ func TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved(t *testing.T) {
 	client := must.Get(must.Get(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
 	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
 	must.Get(client.Write([]byte("!")))(t)
-	saved := client.WaitSaved(ctx) == nil
+	testservice.AwaitStored(t, client)
 	must.Succeed(t, client.CloseWrite())
 	Splice(t.Context(), served, ours)
-	if err := client.Session().End(testservice.Context(t)); saved && err != nil {
-		t.Errorf("a byte was acknowledged for a server that had closed, and then %v", err)
+	if err := client.WaitSaved(ctx); !errors.Is(err, wick.ErrReset) {
+		t.Errorf("for a byte that no server took, WaitSaved gave %v", err)
 	}
 }
 

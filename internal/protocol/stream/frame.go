@@ -78,6 +78,7 @@ type report struct {
 	received  uint64
 	sum       uint32 // of the bytes received
 	window    uint64 // how many more it will take
+	unread    uint64 // how many of the last received are not safe: see unread.go
 	closeSeen bool
 	stopped   bool
 	tallies   []tally
@@ -88,8 +89,13 @@ type report struct {
 func (p *report) append(b []byte) []byte {
 	b = wire.AppendUints(b, frameReport, uint64(p.id))
 	b = wire.AppendFlags(b, p.closed, p.closeSeen, p.stopped, p.reset, p.settled)
-	b = wire.AppendUints(b, p.acked, p.final, p.received, uint64(p.sum), p.window, uint64(len(p.tallies)))
-	for _, t := range p.tallies {
+	tallies := p.tallies
+	if p.unread > 0 { // it goes as a tally of bytes that are in order, which an earlier program passes over
+		unread := tally{span: span{p.received - p.unread, p.received}}
+		tallies = append([]tally{unread}, tallies[:min(len(tallies), maxTallies-1)]...)
+	}
+	b = wire.AppendUints(b, p.acked, p.final, p.received, uint64(p.sum), p.window, uint64(len(tallies)))
+	for _, t := range tallies {
 		b = wire.AppendUints(b, t.to-p.received, uint64(t.length()), uint64(t.have))
 	}
 	return b
@@ -105,7 +111,12 @@ func (p *report) parse(r *wire.Reader) {
 	p.window = r.Max(limits.BulkWindow)
 	for range r.Int(maxTallies) {
 		to := p.received + r.Max(limits.BulkWindow)
-		p.tallies = append(p.tallies, tally{span{to - r.Max(to), to}, r.Int(MaxNeed)})
+		t := tally{span{to - r.Max(to), to}, r.Int(MaxNeed)}
+		if to == p.received {
+			p.unread = t.to - t.from
+		} else {
+			p.tallies = append(p.tallies, t)
+		}
 	}
 }
 

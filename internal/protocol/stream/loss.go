@@ -32,14 +32,14 @@ func (m *Mux) SetWatchful() { m.watchful = true }
 // safe returns how many of the written bytes are acknowledged, as the application is told.
 func (s *Stream) safe() uint64 {
 	if !s.mux.diskless || s.mux.side == Source {
-		return s.out.acked
+		return s.out.acked - s.out.unread
 	}
 	// A source's window ends a fixed way beyond what it has released.
 	released := max(s.out.limit, s.id.window()) - s.id.window()
 	return min(s.out.acked, released)
 }
 
-// untaken reports that a diskless source has all that was written, and has yet to say that it has been read.
+// untaken reports that the other end has all that was written, and has yet to say that it has been read.
 func (s *Stream) untaken() bool {
 	return s.out.log.length() == 0 && s.safe() < s.out.acked && !s.out.refused && !s.reset
 }

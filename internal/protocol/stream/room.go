@@ -222,6 +222,8 @@ func (s *Stream) widened() bool {
 	limit := s.limit()
 	told := s.in.told
 	switch {
+	case s.in.toldUnread && s.unread() == 0:
+		return true
 	case s.in.stopped || limit <= told:
 		return false
 	case s.mux.diskless && s.mux.side == Source && s.Unreleased() == 0:

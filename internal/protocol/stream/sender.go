@@ -31,6 +31,7 @@ func (p *piece) missing() int { return p.need - p.have }
 type sender struct {
 	log    log
 	acked  uint64 // as log.start, unless the rest was abandoned
+	unread uint64 // how many of the last of those are not safe: see unread.go
 	sum    uint32 // of the bytes acknowledged
 	sent   uint64
 	limit  uint64  // the receiver takes no byte from here on

@@ -178,7 +178,11 @@ func (s *Stream) Unreleased() int { return s.in.log.length() }
 
 // Release gives up the first n bytes that Peek returns.
 func (s *Stream) Release(n int) {
-	s.in.log.trim(s.in.log.start + uint64(min(n, s.in.log.length())))
+	n = min(n, s.in.log.length())
+	s.in.log.trim(s.in.log.start + uint64(n))
+	if s.in.discarding {
+		s.in.dropped += uint64(n)
+	}
 	s.changed()
 }
 
