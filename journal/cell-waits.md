@@ -3,7 +3,7 @@
 **The problem.** The outside tests stopped a cell in six ways, each with two or three ordinary faults (1115 to 1119, and 1247). The waits that never ended all guard confirmed writes, so none can be dropped on a guess.
 `model/pledge.pml` asks only whether a write can be lost, and a cell that waits for ever loses none.
 
-`model/waits.pml` asks both questions of one set of steps. **The rules below are proposed. The code does not have them yet.**
+`model/waits.pml` asks both questions of one set of steps. Its rules are the code's, unless it is given others.
 
 ## The model
 
@@ -121,5 +121,4 @@ The likely cause is that etcd goes on writing to a stream that the firewall has 
 
 ## On the real code
 
-`internal/service/store/replica/known_waits_test.go` has a marked test of each of the six bugs. Each sits out a stall, so they run in `make known-bugs`.
-With a deaf or a mute node, they also ended with a pledge to a witness that its giver could not call, and so could never release.
+`internal/service/store/replica/waits_test.go` has a test of each stall.

@@ -9,28 +9,32 @@
  * the nodes take turns at every step, judging each other as the code does. A sound, connected majority must then
  * serve: see judge().
  *
- * With no other name defined, the rules are the code's. NEW is a set of proposed rules, and each TRY_ name is a rule
- * that fails. Raft is trusted, and has no terms here. Sets of nodes are bit masks. journal/cell-waits.md has the results,
- * and what is left out.
+ * With no other name defined, the rules are the code's. RULES is another set of rules, EARLIER a set of nodes whose release
+ * has none of them, and each TRY_ name a rule that fails. Raft is trusted, and has no terms here. Sets of nodes are bit masks.
+ * journal/cell-waits.md has the results, and what is left out.
  */
 
-/* The proposed rules. */
+/* The code's rules. */
 #define NO_WAIT_FOR_ELECTION 1   /* awaitColdStart goes on, though a majority runs */
 #define SICK_IS_ABSENT       2   /* a node is present only if calls pass both ways, and its disk works */
 #define REMOVAL_RELEASES     4   /* a pledge ends with its witness's membership */
 #define TWO_ROUNDS           8   /* all pledge first; then each writes, and answers if it still has that pledge and those voters */
-#define ONE_MINUTE           16  /* a node that already shuns the absent asks for pledges at once */
+#define ONE_MINUTE           16  /* a node that has shunned the absent since its start asks for pledges at once */
 #define NONE_NEED_BE_ABSENT  32  /* two voters are a bare majority */
 #define NO_HEIR              64  /* to admit a voter, the leader wins a new term itself */
-#define WITNESS_SHUNS        128 /* the witness pledges to itself, and no message of raft's ends a pledge or a testimony */
-#define PROPOSED             255
-/* Two that are not proposed. */
+#define WITNESS_SHUNS        128 /* the witness shuns the absent while it testifies, and no message of raft's ends a pledge or a testimony */
+#define CODE                 255
+/* Two that the code does without. */
 #define FOLLOWER_ADMITS      256 /* a node that cannot call the leader asks a follower, which takes the lead and admits it */
 #define EITHER_END_RELEASES  512 /* a witness that finds an absent node present also calls the givers, and lets them go */
-#ifndef NEW
-#define NEW 0
+#ifndef RULES
+#define RULES CODE
 #endif
-#define rule(r) (((NEW) & (r)) != 0)
+#ifndef EARLIER
+#define EARLIER 0
+#endif
+#define rule(r)      (((RULES) & (r)) != 0)
+#define keeps(n, r)  (rule(r) && !has(EARLIER, n))
 
 #ifndef N
 #define N 3
@@ -117,6 +121,7 @@ bit deadStreams;
 #define wired(a, b) (has(running, b) && sound(a) && sound(b) && joined(a, b))
 
 inline forget(w) {
+	pledge(w, w) = 0;
 	among[w] = 0;
 	absent[w] = 0;
 	asked[w] = 0;
@@ -140,18 +145,24 @@ inline exchange(a) {
 			findShunned(i, theirs);
 			if :: !has(ours, i) && !has(theirs, a) -> linked = linked | one(i) :: else fi;
 #ifndef TRY_WITNESS_IGNORES_THE_ABSENT
-			if :: !rule(WITNESS_SHUNS) && has(absent[a], i) -> forget(a) :: else fi;
-			if :: !rule(WITNESS_SHUNS) && has(absent[i], a) -> forget(i) :: else fi
+			if :: !keeps(a, WITNESS_SHUNS) && has(absent[a], i) -> forget(a) :: else fi;
+			if :: !keeps(i, WITNESS_SHUNS) && has(absent[i], a) -> forget(i) :: else fi
 #endif
 		:: else
 		fi
 	}
 }
 
+/* A change of members ends a testimony. */
+inline catchUp(a) {
+	if :: changes[last[a]] != changes[top] && keeps(a, WITNESS_SHUNS) -> forget(a) :: else fi;
+	last[a] = top
+}
+
 inline replicate() {
 	exchange(leader);
 	each(i) {
-		if :: has(linked, i) -> last[i] = top; bar[i] = 0 :: else fi
+		if :: has(linked, i) -> catchUp(i); bar[i] = 0 :: else fi
 	}
 	belowFloor = belowFloor & ~linked
 }
@@ -198,7 +209,7 @@ inline lead(next) {
 inline confirm() {
 	top++;
 	each(i) {
-		if :: has(holds, i) -> last[i] = top :: else fi
+		if :: has(holds, i) -> catchUp(i) :: else fi
 	}
 	dropProposal();
 	if :: !has(voters(top), leader) -> leader = NOBODY :: else fi
@@ -245,7 +256,7 @@ inline stop() {
 #ifdef TRY_HEIR_NOT_CALLED
 #define mayInherit(h) (h != leader && voting(h))
 #else
-#define mayInherit(h) (rule(NO_HEIR) -> h == leader : h != leader && voting(h) && reports(leader, h))
+#define mayInherit(h) (keeps(leader, NO_HEIR) -> h == leader : h != leader && voting(h) && reports(leader, h))
 #endif
 inline admit() {
 	testWrite(leader);
@@ -291,7 +302,7 @@ inline coldStart() {
 	each(i) {
 		if :: has(heard, i) && vouches(i) && has(pledged[i], n) && within(pledged[i], heard) -> excused = true :: else fi
 	}
-	if :: !rule(NO_WAIT_FOR_ELECTION) && majority(ready, last[best]) -> excused = false :: else fi;
+	if :: !keeps(n, NO_WAIT_FOR_ELECTION) && majority(ready, last[best]) -> excused = false :: else fi;
 	if
 	:: excused && within(one(n) | one(best), voters(last[best])) ->
 		running = running | one(n);
@@ -305,7 +316,7 @@ inline coldStart() {
 }
 
 /* bareMajority, as n sees it. */
-#define bare(away) (count(voters(last[n]) & ~(away)) == quorum(last[n]) && ((away) != 0 || rule(NONE_NEED_BE_ABSENT)))
+#define bare(away) (count(voters(last[n]) & ~(away)) == quorum(last[n]) && ((away) != 0 || keeps(n, NONE_NEED_BE_ABSENT)))
 
 #ifdef TRY_ONLY_THE_WITNESS_WRITES
 #define witnessWrites true
@@ -319,10 +330,10 @@ inline beginAsking(away) {
 	absent[n] = away;
 	asked[n] = one(n);
 	pledged[n] = (witnessWrites -> 0 : one(n));
-	if :: rule(WITNESS_SHUNS) -> pledge(n, n) = pledge(n, n) | away :: else fi
+	if :: keeps(n, WITNESS_SHUNS) -> pledge(n, n) = away :: else fi
 }
 
-/* Replica.pledge, at m, for the witness n: the first half, */
+/* Replica.pledge, at m, for the witness n, */
 #define mayBeAsked (has(among[n] & ~absent[n] & ~asked[n], m) && voting(m))
 inline give() {
 	pledge(m, n) = pledge(m, n) | absent[n];
@@ -330,11 +341,12 @@ inline give() {
 	if :: witnessWrites -> pledged[n] = pledged[n] | one(m) :: else fi
 }
 
-/* and the second. With witnessWrites, m is the witness itself. */
-#define owesWrite (has(asked[n] & ~pledged[n], m) && (m != n && !rule(TWO_ROUNDS) || (asked[n] | absent[n]) == among[n]))
+/* and Replica.uphold. With witnessWrites, m is the witness itself. */
+#define twoRounds (keeps(n, TWO_ROUNDS) && keeps(m, TWO_ROUNDS))
+#define owesWrite (has(asked[n] & ~pledged[n], m) && (m != n && !twoRounds || (asked[n] | absent[n]) == among[n]))
 inline writeAfterPledge() {
 	testWrite(m);
-	if :: wrote && among[n] != 0 && (among[n] == voters(last[m]) || !rule(TWO_ROUNDS)) -> pledged[n] = pledged[n] | one(m) :: else fi
+	if :: wrote && among[n] != 0 && (among[n] == voters(last[m]) || !twoRounds) -> pledged[n] = pledged[n] | one(m) :: else fi
 }
 
 /* Replica.release, by n, whose witness m takes the call. pledge.pml has its two halves apart. */
@@ -346,7 +358,7 @@ inline release() {
 #ifdef TRY_SILENCE_RELEASES
 #define lapsed (n != m && !calls(n, m))
 #else
-#define lapsed (rule(REMOVAL_RELEASES) && !has(members(last[n]), m))
+#define lapsed (keeps(n, REMOVAL_RELEASES) && !has(members(last[n]), m))
 #endif
 
 inline lapse() {
@@ -477,23 +489,37 @@ end:	do
 
 byte events, round, first;
 byte waited; /* has seen a bare majority for a minute */
+byte givenUp[N]; /* whom each node has shunned since its start */
 byte refusing; /* is between a crash and a start, so that its machine refuses connections */
 byte served; /* who served before the last event */
 bit  brief;  /* the next event need not wait for a minute */
 hidden byte turn, k, away, serving, whole, answered, stalled, keptOut;
 
+#define tells(a, b)    (keeps(a, SICK_IS_ABSENT) && keeps(b, SICK_IS_ABSENT))
+#define bothWays(a, b) (has(running, b) && calls(a, b) && (calls(b, a) || !tells(a, b)))
 #if defined(TRY_PRESENT_IF_ACKNOWLEDGING)
 #define present(a, b) (leader != NOBODY && wired(leader, b))
 #else
-#define present(a, b) (has(running, b) && calls(a, b) && (sound(b) && calls(b, a) || !rule(SICK_IS_ABSENT)))
+#define present(a, b) (bothWays(a, b) && (sound(b) || !tells(a, b)))
 #endif
 
-/* Replica.roll. */
 inline findAbsent(by, set) {
 	set = 0;
 	each(k) {
 		if :: k != by && has(voters(last[by]), k) && !present(by, k) -> set = set | one(k) :: else fi
 	}
+}
+
+/* Replica.roll, at n. */
+inline roll() {
+	findAbsent(n, away);
+	if
+	:: !majority(ALL & ~away, last[n]) ->
+		each(k) {
+			if :: bothWays(n, k) -> away = away & ~one(k) :: else fi
+		}
+	:: else
+	fi
 }
 
 /* findWhole says whether a node and each of a set can call each other. */
@@ -552,19 +578,24 @@ inline turnToStart() {
 			:: else
 			fi;
 			if :: heir != NOBODY -> admit() :: else -> coldStart() fi
-		fi
+		fi;
+		if :: keeps(n, ONE_MINUTE) -> findShunned(n, givenUp[n]) :: else fi
 	fi
 }
 
 /* keepWitnessing. */
 inline turnToWitness() {
-	findAbsent(n, away);
-	findShunned(n, ours);
+	roll();
+	ours = 0;
+	each(k) {
+		if :: k != n -> ours = ours | pledge(n, k) :: else fi
+	}
+	givenUp[n] = givenUp[n] & ours;
 	if
 	:: !voting(n) || !bare(away) -> waited = waited & ~one(n)
 	:: else ->
 		if
-		:: !vouches(n) && (has(waited, n) || within(away, refusing & ~blocked[n]) || rule(ONE_MINUTE) && within(away, ours)) ->
+		:: !vouches(n) && (has(waited, n) || within(away, refusing & ~blocked[n] | givenUp[n])) ->
 			beginAsking(away);
 			each(m) {
 				findAbsent(m, theirs);
@@ -573,12 +604,7 @@ inline turnToWitness() {
 			each(m) {
 				if :: owesWrite -> writeAfterPledge() :: else fi
 			}
-			if
-			:: !complete(n) ->
-				forget(n);
-				pledge(n, n) = 0
-			:: else
-			fi
+			if :: !complete(n) -> forget(n) :: else fi
 		:: else
 		fi
 	fi
@@ -589,7 +615,7 @@ inline turnToWitness() {
 inline turnToRelease() {
 	heard = 0;
 	each(k) {
-		if :: present(n, k) || !rule(WITNESS_SHUNS) && knocks(k) -> heard = heard | one(k) :: else fi
+		if :: present(n, k) || !keeps(n, WITNESS_SHUNS) && knocks(k) -> heard = heard | one(k) :: else fi
 	}
 	each(m) {
 		if :: (pledge(n, m) & heard) != 0 && calls(n, m) -> release() :: else fi;

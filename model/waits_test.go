@@ -37,32 +37,32 @@ func checkWaits(t *testing.T, searches []search) {
 	}
 }
 
-func TestTheModelOfWaitsFindsTheKnownStalls(t *testing.T) {
+func TestEachRuleForWaitsIsNeeded(t *testing.T) {
 	checkWaits(t, []search{
-		{"a broken link", "EVENTS=2 KINDS=RESTART+LINK", cellStopped},
-		{"a hung disk", "EVENTS=2 KINDS=RESTART+HANG", cellStopped},
-		{"a removed witness", "EVENTS=3 KINDS=DIE+CHANGE+REPAIR N=4 SHRINK", nodeKeptOut},
-		{"two restarts in a minute", "EVENTS=3 KINDS=RESTART+DIE", cellStopped},
-		{"a dead learner", "EVENTS=2 KINDS=RESTART+DIE JOIN", cellStopped},
-		{"a firewall", "EVENTS=2 KINDS=RESTART+DEAF", cellStopped},
-		{"but none after a death and one restart", "EVENTS=2 KINDS=RESTART+DIE", ""},
+		{"a broken link", "RULES=CODE-NO_WAIT_FOR_ELECTION EVENTS=2 KINDS=RESTART+LINK", cellStopped},
+		{"a hung disk", "RULES=CODE-SICK_IS_ABSENT EVENTS=2 KINDS=RESTART+HANG", cellStopped},
+		{"a removed witness", "RULES=CODE-REMOVAL_RELEASES EVENTS=3 KINDS=DIE+CHANGE+REPAIR N=4 SHRINK", nodeKeptOut},
+		{"two restarts in a minute", "RULES=CODE-ONE_MINUTE EVENTS=3 KINDS=RESTART+DIE", cellStopped},
+		{"a dead learner", "RULES=CODE-NONE_NEED_BE_ABSENT EVENTS=2 KINDS=RESTART+DIE JOIN", cellStopped},
+		{"a firewall", "RULES=0 EVENTS=2 KINDS=RESTART+DEAF", cellStopped},
+		{"but none for a death and one restart", "RULES=0 EVENTS=2 KINDS=RESTART+DIE", ""},
 	})
 }
 
-func TestTheProposedRulesEndThoseWaits(t *testing.T) {
+func TestTheCellsWaitsEnd(t *testing.T) {
 	checkWaits(t, []search{
-		{"any two events", "NEW=PROPOSED EVENTS=2", ""},
-		{"any three events", "NEW=PROPOSED EVENTS=3 ONLY_THE_CELL", ""},
-		{"a learner", "NEW=PROPOSED EVENTS=2 JOIN", ""},
-		{"a replacement", "NEW=PROPOSED EVENTS=4 KINDS=DIE+CHANGE+REPAIR N=4 REPLACE", ""},
+		{"any two events", "EVENTS=2", ""},
+		{"any three events", "EVENTS=3 ONLY_THE_CELL", ""},
+		{"a learner", "EVENTS=2 JOIN", ""},
+		{"a replacement", "EVENTS=4 KINDS=DIE+CHANGE+REPAIR N=4 REPLACE", ""},
 	})
 }
 
 func TestTheRulesForWaitsLoseNoWriteOnThreeNodes(t *testing.T) {
 	checkWaits(t, []search{
 		{"the code's", "JOIN", ""},
-		{"the proposed", "NEW=PROPOSED JOIN", ""},
-		{"unless silence ends a pledge", "NEW=PROPOSED TRY_SILENCE_RELEASES", writeLost},
-		{"unless learners are not awaited", "NEW=PROPOSED JOIN FAULTS=2 TRY_LEARNERS_NOT_AWAITED", writeLost},
+		{"beside an earlier release", "JOIN EARLIER=1", ""},
+		{"unless silence ends a pledge", "TRY_SILENCE_RELEASES", writeLost},
+		{"unless learners are not awaited", "JOIN FAULTS=2 TRY_LEARNERS_NOT_AWAITED", writeLost},
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -35,6 +36,8 @@ type insides struct {
 	logMu *sync.RWMutex
 	// etcd times its syncs only for the whole process, and only once they have ended: see timedLog.
 	storage *storage.Storage
+	// The public view of the members does not say which have been removed.
+	cluster *membership.RaftCluster
 }
 
 // reachInto fails unless all that this file expects is there. etcd must not have started.
@@ -56,6 +59,7 @@ func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
 		log:           reach[*wal.WAL](etcd, "r", "storage", "w"),
 		logMu:         reach[sync.RWMutex](etcd, "r", "storage", "mux"),
 		storage:       reach[storage.Storage](etcd, "r", "storage"),
+		cluster:       etcd.Cluster().(*membership.RaftCluster),
 	}
 	// These are found anew at each use.
 	indexSize(etcd)

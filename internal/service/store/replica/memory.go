@@ -46,7 +46,7 @@ func (s *Replica) countKeys() int64 {
 func (s *Replica) keepTrimmingLog() {
 	var need logNeed
 	for s.sleep(s.ctx, trimEvery) == nil {
-		present, absent := s.roll(votersOf(s.members()))
+		present, absent := s.divide(votersOf(s.members()), s.hears)
 		needed := need.tick(len(absent) > 0, s.etcd.AppliedIndex())
 		if lagging := s.laggingAt(present); needed == 0 || lagging > 0 && lagging < needed {
 			needed = lagging

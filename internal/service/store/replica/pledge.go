@@ -3,18 +3,19 @@ package replica
 // While a minority is away, the nodes that are left may be a bare majority. If one of them then restarts, the guard
 // must fear that it committed a write with the absent nodes alone, and has since forgotten that. Pledges rule it out.
 //
-// A witness asks each of the others to shun the absent nodes: to drop all their messages. Each does, and then commits a
-// write. From then on no write commits without the witness, so for as long as that runs, its log has everything. A node
+// A witness shuns the absent nodes: it drops all their messages. It asks each of the others to do so too, and once all do, to
+// commit a write. From then on no write commits without the witness, so for as long as that runs, its log has everything. A node
 // may then start on its testimony, provided that it takes the pledge up again.
 //
-// A pledge ends only once the witness has been told. So if the witness dies and the absent nodes return, the cluster waits
+// A pledge ends only once the witness has been told, or removed. So if the witness dies and the absent nodes return, the cluster waits
 // where it could have served. That is why pledges are asked for only after a long absence, or where they cost nothing: when a node is
 // being stopped, or when the absent ones have stopped, and so could not start without the witness in any case.
 //
-// All of this is in memory, where no old disk can bring it back. model/pledge.pml checks it.
+// All of this is in memory, where no old disk can bring it back. model/pledge.pml and model/waits.pml check it.
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
@@ -33,10 +35,13 @@ import (
 )
 
 const (
-	pledgeMethod    peer.Method[pledgeRequest, peer.None] = "wick.pledge/1"
-	releaseMethod   peer.Method[peer.None, peer.None]     = "wick.release/1"
-	testimonyMethod peer.Method[peer.None, testimony]     = "wick.testimony/1"
-	leavingMethod   peer.Method[peer.None, peer.None]     = "wick.leaving/1"
+	pledgeMethod    peer.Method[pledgeRequest, receipt] = "wick.pledge/2"
+	upholdMethod    peer.Method[receipt, peer.None]     = "wick.uphold/1"
+	releaseMethod   peer.Method[peer.None, peer.None]   = "wick.release/1"
+	testimonyMethod peer.Method[peer.None, testimony]   = "wick.testimony/1"
+	leavingMethod   peer.Method[peer.None, peer.None]   = "wick.leaving/1"
+	// oneRoundMethod is what an earlier release has in place of the first two.
+	oneRoundMethod peer.Method[pledgeRequest, peer.None] = "wick.pledge/1"
 
 	// pledgePatience covers a change of leader and a write.
 	pledgePatience = 3 * time.Second
@@ -44,12 +49,18 @@ const (
 	greetPatience = pollTimeout / 2
 )
 
-var errNobodyAbsent = errors.New("the nodes that answer are not a bare majority")
+var (
+	errNobodyAbsent = errors.New("the nodes that answer are not a bare majority")
+	errPledgeVoid   = errors.New("the nodes have changed while pledges were gathered")
+)
 
 type pledgeRequest struct {
-	Witness string
-	Absent  []member
+	Witness        string
+	Voters, Absent []member // an earlier release names no voters
 }
+
+// A receipt names one pledge.
+type receipt struct{ Witness, Serial string }
 
 // A testimony is what a witness relies on. It never changes.
 type testimony struct {
@@ -59,8 +70,10 @@ type testimony struct {
 
 // A pledge is replaced whenever its witness asks again, so that an earlier release cannot end it.
 type pledge struct {
+	serial  string
+	witness uint64   // its ID, or zero if that is not known
+	voters  []member // as the witness has them
 	absent  []member
-	knocked atomic.Bool // one of them has sent a message
 }
 
 type pledges struct {
@@ -78,40 +91,70 @@ func hasID(members []member, id uint64) bool {
 
 // filter calls step unless the sender of a message is shunned.
 func (p *pledges) filter(m *raftpb.Message, step func() error) error {
-	if t := p.testimony.Load(); t != nil && hasID(t.Absent, m.GetFrom()) {
-		p.testimony.CompareAndSwap(t, nil) // that node could help to admit another, which would not know of its pledge
-	}
 	if m.GetType() == raftpb.MsgProp { // which makes no majority, and waits while there is no leader
 		return step()
 	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	shunned := false
+	// A witness that dealt with the absent could help them to admit a node, which would not know of its pledge.
+	if t := p.testimony.Load(); t != nil && hasID(t.Absent, m.GetFrom()) {
+		return nil
+	}
 	for _, given := range p.given {
 		if hasID(given.absent, m.GetFrom()) {
-			given.knocked.Store(true)
-			shunned = true
+			return nil
 		}
 	}
-	if shunned {
-		return nil
+	if m.GetType() == raftpb.MsgSnap { // which may pass over changes of members
+		p.dropTestimony()
 	}
 	return step()
 }
 
-// give adds to the nodes that are shunned for a witness.
-func (p *pledges) give(witness string, absent []member) {
+// beginTestimony returns once no message of the absent can reach raft.
+func (p *pledges) beginTestimony(t *testimony) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	next := &pledge{absent: slices.Clone(absent)}
-	if earlier := p.given[witness]; earlier != nil {
+	p.testimony.Store(t)
+}
+
+// dropTestimony is always safe. It follows every change of members, since a later one may bring the same voters back.
+func (p *pledges) dropTestimony() { p.testimony.Store(nil) }
+
+// dropTestimonyIf ends a testimony if one of the nodes that it does without is back.
+func (p *pledges) dropTestimonyIf(back func(member) bool) {
+	if t := p.testimony.Load(); t != nil && slices.ContainsFunc(t.Absent, back) {
+		p.testimony.CompareAndSwap(t, nil)
+	}
+}
+
+// give adds to the nodes that are shunned for a witness.
+func (p *pledges) give(r pledgeRequest) receipt {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := &pledge{serial: rand.Text(), voters: r.Voters, absent: slices.Clone(r.Absent)}
+	for _, m := range r.Voters {
+		if m.Address == r.Witness {
+			next.witness = m.ID
+		}
+	}
+	if earlier := p.given[r.Witness]; earlier != nil {
 		for _, m := range earlier.absent {
-			if !hasID(absent, m.ID) {
+			if !hasID(r.Absent, m.ID) {
 				next.absent = append(next.absent, m)
 			}
 		}
 	}
-	p.given[witness] = next
+	p.given[r.Witness] = next
+	return receipt{r.Witness, next.serial}
+}
+
+// shunned returns the nodes that this one has pledged to do without.
+func (p *pledges) shunned() (absent []member) {
+	for _, given := range p.all() {
+		absent = append(absent, given.absent...)
+	}
+	return absent
 }
 
 func (p *pledges) all() map[string]*pledge {
@@ -131,39 +174,27 @@ func (p *pledges) end(witness string, told *pledge) {
 
 func (s *Replica) servePledges(mux *peer.Mux) {
 	pledgeMethod.Serve(mux, whenRunning(s, s.pledge))
+	upholdMethod.Serve(mux, whenRunning(s, s.uphold))
+	oneRoundMethod.Serve(mux, whenRunning(s, func(ctx context.Context, r pledgeRequest) (peer.None, error) {
+		given, err := s.pledge(ctx, r)
+		if err != nil {
+			return peer.None{}, err
+		}
+		return s.uphold(ctx, given)
+	}))
 	leavingMethod.Serve(mux, whenRunning(s, func(ctx context.Context, _ peer.None) (peer.None, error) {
 		s.awaitRoll()
 		return peer.None{}, s.gatherPledges(ctx)
 	}))
 	testimonyMethod.Serve(mux, func(context.Context, peer.None) (testimony, error) { return s.testify(), nil })
 	releaseMethod.Serve(mux, func(context.Context, peer.None) (peer.None, error) {
-		s.pledges.testimony.Store(nil)
+		s.pledges.dropTestimony()
 		return peer.None{}, nil
 	})
 }
 
 func (s *Replica) serving() bool {
 	return s.ctx.Err() == nil && s.raft.Load() != nil && s.standing.Load().Waiting == ""
-}
-
-// roll divides the other voters into those that this node hears, and the rest.
-func (s *Replica) roll(voters []member) (present, absent []member) {
-	for _, m := range voters {
-		switch {
-		case m.Address == s.cfg.Address:
-		case s.hears(m):
-			present = append(present, m)
-		default:
-			absent = append(absent, m)
-		}
-	}
-	return present, absent
-}
-
-// bareMajority reports whether this node and those present are a majority that can spare none.
-func bareMajority(present, absent []member) bool {
-	voters := 1 + len(present) + len(absent)
-	return len(absent) > 0 && 1+len(present) == voters/2+1
 }
 
 // gatherPledges makes this node a witness, if it is not one already.
@@ -180,18 +211,9 @@ func (s *Replica) gatherPledges(ctx context.Context) error {
 		return errNobodyAbsent
 	}
 	asking := &testimony{Voters: voters, Absent: absent}
-	p.testimony.Store(asking)
-	ctx, cancel := context.WithTimeout(ctx, pledgePatience)
-	defer cancel()
-	var g errgroup.Group
-	for _, m := range present {
-		g.Go(func() error {
-			_, err := pledgeMethod.Ask(ctx, s.peers.Apart(m.Address), pledgeRequest{s.cfg.Address, absent})
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		p.testimony.Store(nil)
+	p.beginTestimony(asking)
+	if err := s.askForPledges(ctx, present, pledgeRequest{s.cfg.Address, voters, absent}); err != nil {
+		p.dropTestimony()
 		return err
 	}
 	if !p.testimony.CompareAndSwap(asking, &testimony{Voters: voters, Absent: absent, Complete: true}) {
@@ -201,6 +223,40 @@ func (s *Replica) gatherPledges(ctx context.Context) error {
 	return nil
 }
 
+// askForPledges takes two rounds, to show that all the pledges were held at one time. With one, a node could
+// pledge, restart, and be admitted with no pledge by the absent and by a node that has yet to be asked.
+func (s *Replica) askForPledges(ctx context.Context, givers []member, r pledgeRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, pledgePatience)
+	defer cancel()
+	receipts := make([]receipt, len(givers)) // those of an earlier release stay blank, and it pledges in each round
+	var first, second errgroup.Group
+	for i, m := range givers {
+		first.Go(func() (err error) {
+			receipts[i], err = pledgeMethod.Ask(ctx, s.peers.Apart(m.Address), r)
+			if errors.Is(err, &peer.Error{Code: peer.NoMethod}) {
+				_, err = oneRoundMethod.Ask(ctx, s.peers.Apart(m.Address), r)
+			}
+			return err
+		})
+	}
+	if err := first.Wait(); err != nil {
+		return err
+	}
+	for i, m := range givers {
+		second.Go(func() error {
+			if receipts[i] != (receipt{}) {
+				_, err := upholdMethod.Ask(ctx, s.peers.Apart(m.Address), receipts[i])
+				return err
+			}
+			if _, err := oneRoundMethod.Ask(ctx, s.peers.Apart(m.Address), r); err != nil {
+				return err
+			}
+			return s.testWrite(ctx, pledgePatience) // it has not compared the voters, so this node must learn of any change
+		})
+	}
+	return second.Wait()
+}
+
 func addressesOf(members []member) (addresses []string) {
 	for _, m := range members {
 		addresses = append(addresses, m.Address)
@@ -208,14 +264,33 @@ func addressesOf(members []member) (addresses []string) {
 	return addresses
 }
 
-// pledge is the other side of gatherPledges.
-func (s *Replica) pledge(ctx context.Context, r pledgeRequest) (peer.None, error) {
-	if !s.serving() || slices.ContainsFunc(r.Absent, s.hears) {
-		return peer.None{}, errNobodyAbsent
+// pledge answers the first round of askForPledges.
+func (s *Replica) pledge(_ context.Context, r pledgeRequest) (receipt, error) {
+	if !s.serving() || slices.ContainsFunc(r.Absent, s.isPresent) {
+		return receipt{}, errNobodyAbsent
 	}
-	s.pledges.give(r.Witness, r.Absent)
+	if s.votersDifferFrom(r.Voters) {
+		return receipt{}, errPledgeVoid
+	}
+	return s.pledges.give(r), nil
+}
+
+// uphold answers the second.
+func (s *Replica) uphold(ctx context.Context, r receipt) (peer.None, error) {
 	// The witness may lack what was committed before now. It cannot take this write without that.
-	return peer.None{}, s.testWrite(ctx, pledgePatience)
+	if err := s.testWrite(ctx, pledgePatience); err != nil {
+		return peer.None{}, err
+	}
+	held := s.pledges.all()[r.Witness]
+	if held == nil || held.serial != r.Serial || s.votersDifferFrom(held.voters) {
+		return peer.None{}, errPledgeVoid
+	}
+	return peer.None{}, nil
+}
+
+// votersDifferFrom takes the voters that a witness has named, if it has.
+func (s *Replica) votersDifferFrom(named []member) bool {
+	return named != nil && !slices.Equal(named, votersOf(s.members()))
 }
 
 // testify returns what this node relies on. With other voters, a write might have been committed without it.
@@ -240,17 +315,21 @@ func (s *Replica) membersMayChange() bool {
 	return err != nil || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal })
 }
 
-// keepWitnessing asks for pledges once the nodes have long been a bare majority, or the rest have stopped.
+// keepWitnessing asks for pledges once the nodes have long been a bare majority. It does not wait for
+// those that have stopped, or that this node has shunned ever since it started.
 func (s *Replica) keepWitnessing() {
 	const every = 2 * signEvery
+	givenUp := s.pledges.shunned()
+	awaited := func(m member) bool { return s.mayRun(m) && !hasID(givenUp, m.ID) }
 	for bare := time.Duration(0); s.sleep(s.ctx, every) == nil; {
+		givenUp = slices.DeleteFunc(givenUp, func(m member) bool { return !hasID(s.pledges.shunned(), m.ID) })
 		present, absent := s.roll(votersOf(s.members()))
 		if !bareMajority(present, absent) {
 			bare = 0
 			continue
 		}
 		bare += every
-		due := bare >= s.cfg.absentAfter || !slices.ContainsFunc(absent, s.mayRun)
+		due := bare >= s.cfg.AbsentAfter || !slices.ContainsFunc(absent, awaited)
 		if due && s.gatherPledges(s.ctx) != nil {
 			s.sleep(s.ctx, min(bare, pledgePatience))
 		}
@@ -267,6 +346,7 @@ func (s *Replica) noteStarted(address string) {
 	if _, was := s.pledges.stopped.LoadAndDelete(address); !was {
 		return
 	}
+	s.pledges.dropTestimonyIf(func(m member) bool { return m.Address == address })
 	against := s.pledges.all()
 	maps.DeleteFunc(against, func(_ string, p *pledge) bool { return !slices.Contains(addressesOf(p.absent), address) })
 	s.release(against, greetPatience)
@@ -302,13 +382,24 @@ func (s *Replica) findWitness() {
 // dueForRelease returns the pledges against nodes that are back.
 func (s *Replica) dueForRelease() map[string]*pledge {
 	due := s.pledges.all()
-	maps.DeleteFunc(due, func(_ string, p *pledge) bool { return !p.knocked.Load() && !slices.ContainsFunc(p.absent, s.hears) })
+	maps.DeleteFunc(due, func(_ string, p *pledge) bool { return !slices.ContainsFunc(p.absent, s.isPresent) })
 	return due
 }
 
 func (s *Replica) keepReleasing() {
 	for s.sleep(s.ctx, signEvery) == nil {
+		s.endPledgesToTheRemoved()
 		s.release(s.dueForRelease(), pledgePatience)
+	}
+}
+
+// endPledgesToTheRemoved need not tell them. A removal cannot commit without the witness, whose testimony it voids.
+func (s *Replica) endPledgesToTheRemoved() {
+	for witness, p := range s.pledges.all() {
+		// It is not enough that it is no member: an old disk may not know of it yet.
+		if s.inside.cluster.IsIDRemoved(types.ID(p.witness)) {
+			s.pledges.end(witness, p)
+		}
 	}
 }
 
@@ -333,7 +424,7 @@ func (s *Replica) awaitedWitness() (waiting string) {
 	if len(witnesses) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s to answer: this node has promised it to do without the nodes that were away", witnesses[0])
+	return fmt.Sprintf("%s to answer: this node has promised it to do without the nodes that were away. %s", witnesses[0], bringBack)
 }
 
 // addTestimonies is for a survey that has found no leader. A node that may be a witness, and does not say, counts as silent.
@@ -356,8 +447,8 @@ func (s *Replica) addTestimonies(ctx context.Context, reports map[string]report,
 // takeUpPledges comes before every cold start, since this node's last run may have given any of them.
 func (s *Replica) takeUpPledges(self report, reports map[string]report) {
 	for address, r := range reports {
-		if absent := r.testimony.Absent; len(absent) > 0 && !hasID(absent, self.ID) {
-			s.pledges.give(address, absent)
+		if t := r.testimony; len(t.Absent) > 0 && !hasID(t.Absent, self.ID) {
+			s.pledges.give(pledgeRequest{address, t.Voters, t.Absent})
 		}
 	}
 }

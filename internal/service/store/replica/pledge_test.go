@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/peer"
 )
 
 func awaitMissed(t *testing.T, by []*testNode, count int) {
@@ -22,7 +25,7 @@ func awaitMissed(t *testing.T, by []*testNode, count int) {
 func createHasty(t *testing.T, n int) []Config {
 	configs := create(t, n)
 	for i := range configs {
-		configs[i].absentAfter = time.Second
+		configs[i].AbsentAfter = time.Second
 	}
 	return configs
 }
@@ -167,5 +170,79 @@ func TestANodeThatIsStoppedBeforeItHasHeardTheOthersFindsAWitness(t *testing.T) 
 	nodes[1].halt()
 	if !nodes[0].testify().Complete {
 		t.Error("it left with no witness, and so cannot start again")
+	}
+}
+
+// A node sheds its pledge by a restart, if the absent and a node that has yet to pledge admit it.
+func TestPledgesThatWereNeverHeldAtOneTimeMakeNoWitness(t *testing.T) {
+	t.Parallel()
+	nodes := start(t, create(t, 5)...)
+	witness := nodes[0]
+	quick := nodes[1]
+	late := nodes[2]
+	pledgeMethod.Serve(late.cfg.Methods, func(ctx context.Context, r pledgeRequest) (receipt, error) {
+		for r.Witness == witness.cfg.Address && quick.pledges.all()[r.Witness] == nil {
+			if err := late.sleep(ctx, retryEvery); err != nil {
+				return receipt{}, err
+			}
+		}
+		late.sleep(ctx, 3*pollEvery) // for the other to write, if it does not wait for this one
+		quick.pledges.end(r.Witness, quick.pledges.all()[r.Witness])
+		return late.pledge(ctx, r)
+	})
+	halt(nodes[3:]...)
+	eventually(t, "the witness to find a pledge void", func() bool {
+		err := witness.gatherPledges(patient(t))
+		if err == nil {
+			t.Fatal("it is a witness, though one of the others could commit with the absent")
+		}
+		return strings.Contains(err.Error(), errPledgeVoid.Error())
+	})
+}
+
+// The write that upholds it could then commit without the witness, which need never learn of the change.
+func TestNoPledgeIsUpheldOnceTheVotersHaveChanged(t *testing.T) {
+	t.Parallel()
+	nodes := start(t, create(t, 3)...)
+	giver := nodes[0]
+	voters := votersOf(giver.members())
+	var receipts []receipt
+	for _, witness := range []string{nodes[2].cfg.Address, "one that stays"} {
+		receipts = append(receipts, must.Get(giver.pledge(patient(t), pledgeRequest{Witness: witness, Voters: voters}))(t))
+	}
+	must.Succeed(t, adminOf(t, giver.cfg).Remove(patient(t), nodes[2].cfg.Address))
+	for _, given := range receipts {
+		eventually(t, "the pledge to be found void", func() bool {
+			_, err := giver.uphold(patient(t), given)
+			if err == nil {
+				t.Fatal("it upheld its pledge to", given.Witness)
+			}
+			return errors.Is(err, errPledgeVoid)
+		})
+	}
+}
+
+func TestPledgesPassBothWaysWithAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	nodes := start(t, create(t, 3)...)
+	later := nodes[0]
+	earlier := nodes[1]
+	pledgeMethod.Serve(earlier.cfg.Methods, func(context.Context, pledgeRequest) (receipt, error) {
+		return receipt{}, &peer.Error{Code: peer.NoMethod}
+	})
+	absent, _ := later.memberAt(nodes[2].cfg.Address)
+	nodes[2].halt()
+	awaitWitness(t, later)
+	if !hasID(earlier.pledges.shunned(), absent.ID) {
+		t.Error("the earlier release was not asked")
+	}
+
+	request := pledgeRequest{Witness: "one that names no voters", Absent: []member{absent}}
+	eventually(t, "a pledge in one round", func() bool {
+		return errorOf(oneRoundMethod.Ask(patient(t), earlier.peers.Apart(later.cfg.Address), request)) == nil
+	})
+	later.endPledgesToTheRemoved()
+	if later.pledges.all()[request.Witness] == nil {
+		t.Error("a pledge to an earlier release was not kept")
 	}
 }

@@ -42,8 +42,9 @@ type rollCall struct {
 }
 
 type attendance struct {
-	quiet  int      // ticks since its last sign
-	misses []string // as of that sign
+	quiet    int      // ticks since its last sign
+	misses   []string // as of that sign
+	ailments          // likewise
 }
 
 // hear takes a sign of life.

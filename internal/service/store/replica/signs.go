@@ -3,12 +3,15 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/service/peer"
 )
 
 const (
@@ -22,6 +25,18 @@ const (
 	// canvassEvery repeats a request for votes that came before the voter knew that the leader is gone.
 	canvassEvery = 25 * time.Millisecond
 )
+
+// A sign is one sign of life.
+type sign struct {
+	Misses []string `json:",omitempty"` // see rollCall.missed
+	ailments
+}
+
+// ailments are what may keep a node that is heard from doing its part.
+type ailments struct {
+	Unheard []string `json:",omitempty"` // the voters whose signs it does not get, whoever is to blame
+	Sick    bool     `json:",omitempty"` // its disk hangs, or is too slow for it to vote
+}
 
 // signs carries signs of life between the nodes, for a rollCall.
 type signs struct {
@@ -66,14 +81,23 @@ func (s *Replica) Detour(address string) (via string) {
 	return s.signs.roll.detour(address)
 }
 
+// lastFrom returns what a node last said of itself, and whether it is still heard.
+func (g *signs) lastFrom(address string) (last ailments, heard bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if a := g.roll.others[address]; a != nil {
+		last = a.ailments
+	}
+	return last, g.roll.hears(address)
+}
+
 func (s *Replica) hears(m member) bool {
-	s.signs.mu.Lock()
-	defer s.signs.mu.Unlock()
-	return s.signs.roll.hears(m.Address)
+	_, heard := s.signs.lastFrom(m.Address)
+	return heard
 }
 
 // awaitRoll returns once each other node has been heard again, or is missed. One may have gone a moment ago,
-// and a node that has just started may not have heard any yet.
+// and a node that has just started may not have heard any yet, or been heard.
 func (s *Replica) awaitRoll() {
 	g := s.signs
 	g.mu.Lock()
@@ -87,10 +111,10 @@ func (s *Replica) awaitRoll() {
 }
 
 func (s *Replica) awaitsFirstSign(m member) bool {
+	unheard := m.Address != s.cfg.Address && !s.linked(m)
 	g := s.signs
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	unheard := m.Address != s.cfg.Address && g.roll.others[m.Address] == nil
 	return unheard && s.mayRun(m) && g.roll.ticks < mostPatience
 }
 
@@ -111,23 +135,32 @@ func (g *signs) patience() time.Duration {
 	return time.Duration(g.roll.patience()) * signEvery
 }
 
-// serveSigns sends a sign at each tick, for as long as the other node listens.
-func (s *Replica) serveSigns(ctx context.Context, w io.Writer) error {
-	for {
-		s.signs.mu.Lock()
-		missed := s.signs.roll.missed()
-		ticked := s.signs.ticked
-		s.signs.mu.Unlock()
-
-		if err := json.NewEncoder(w).Encode(missed); err != nil {
-			return err
-		}
-		select {
-		case <-ticked:
-		case <-ctx.Done():
-			return nil
+// serveSigns sends a sign in some form at each tick, for as long as the other node listens.
+func (s *Replica) serveSigns(form func(sign) any) func(context.Context, io.Writer) error {
+	return func(ctx context.Context, w io.Writer) error {
+		for {
+			next, ticked := s.ownSign()
+			if err := json.NewEncoder(w).Encode(form(next)); err != nil {
+				return err
+			}
+			select {
+			case <-ticked:
+			case <-ctx.Done():
+				return nil
+			}
 		}
 	}
+}
+
+func (s *Replica) ownSign() (now sign, ticked <-chan struct{}) {
+	others := s.otherVoters()
+	g := s.signs
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now.Misses = g.roll.missed()
+	now.Unheard = slices.DeleteFunc(others, g.roll.hears)
+	now.Sick = s.diskIsSick()
+	return now, g.ticked
 }
 
 // keepCallingRoll listens to every other voter, and keeps the roll call's time.
@@ -156,6 +189,7 @@ func (s *Replica) keepCallingRoll() {
 			close(s.signs.ticked)
 			s.signs.ticked = make(chan struct{})
 		})
+		s.pledges.dropTestimonyIf(s.isPresent) // here, since keepReleasing may be held up by a call
 		select {
 		case <-ticker.C:
 		case <-s.ctx.Done():
@@ -192,6 +226,10 @@ func (s *Replica) keepListening(ctx context.Context, address string) {
 // listenTo takes one node's signs until the connection fails.
 func (s *Replica) listenTo(ctx context.Context, address string) {
 	body, err := s.peers.Follow(ctx, address, signsStream)
+	earlierRelease := errors.Is(err, &peer.Error{Code: peer.NoMethod})
+	if earlierRelease {
+		body, err = s.peers.Follow(ctx, address, missesStream)
+	}
 	s.noteDialled(address, err)
 	if err != nil {
 		return
@@ -199,11 +237,18 @@ func (s *Replica) listenTo(ctx context.Context, address string) {
 	defer body.Close()
 	decoder := json.NewDecoder(body)
 	for take := (*rollCall).greet; ; take = (*rollCall).hear {
-		var misses []string
-		if decoder.Decode(&misses) != nil {
+		var next sign
+		var form any = &next
+		if earlierRelease {
+			form = &next.Misses
+		}
+		if decoder.Decode(form) != nil {
 			return
 		}
-		s.updateRoll(func(roll *rollCall) { take(roll, address, misses) })
+		s.updateRoll(func(roll *rollCall) {
+			take(roll, address, next.Misses)
+			roll.others[address].ailments = next.ailments
+		})
 	}
 }
 

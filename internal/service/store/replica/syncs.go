@@ -50,6 +50,16 @@ func (l *timedLog) end(now time.Time) {
 	l.began = time.Time{}
 }
 
+// busyFor returns how long the write that is under way has taken, if there is one.
+func (l *timedLog) busyFor() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.began.IsZero() {
+		return 0
+	}
+	return time.Since(l.began)
+}
+
 // quickest is what tells a slow disk from a busy one, on which some syncs are still quick.
 func (l *timedLog) quickest(now time.Time) (took time.Duration) {
 	l.mu.Lock()

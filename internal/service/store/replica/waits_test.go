@@ -1,28 +1,19 @@
-//go:build slowbugs
-
 package replica
 
 import (
 	"context"
-	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store/storetest"
 )
 
-const (
-	// minute stands for limits.AbsentAfter.
-	minute = time.Second
-	// returnWithin is many times what a node needs to start and serve.
-	returnWithin = 8 * time.Second
-
-	keptOut = "the node that was started again does not serve"
-)
+// minute stands for limits.AbsentAfter.
+const minute = time.Second
 
 // A wiredCell has a cutter for the calls of each node to each other.
 type wiredCell struct {
@@ -30,14 +21,12 @@ type wiredCell struct {
 	calls map[[2]string]*storetest.Cutter
 }
 
-// createWired logs nothing, since a marked test may print only its failure.
 func createWired(t *testing.T, size int) (*wiredCell, []Config) {
 	c := &wiredCell{calls: map[[2]string]*storetest.Cutter{}}
 	configs := create(t, size)
 	for i := range configs {
 		cfg := &configs[i]
-		cfg.Log = slog.New(slog.DiscardHandler)
-		cfg.absentAfter = minute
+		cfg.AbsentAfter = minute
 		for _, to := range cfg.Peers {
 			c.calls[[2]string{cfg.Address, to}] = new(storetest.Cutter)
 		}
@@ -71,51 +60,40 @@ func (c *wiredCell) block(from, to *testNode) {
 	c.calls[[2]string{from.cfg.Address, to.cfg.Address}].Cut.Store(true)
 }
 
-// allowWitness gives a node the time to become a witness, or to cease to be one. It need not do either.
-func allowWitness(n *testNode, is bool) {
-	for began := time.Now(); n.testify().Complete != is && time.Since(began) < minute+pledgePatience; {
-		time.Sleep(pollEvery)
-	}
+func (c *wiredCell) part(a, b *testNode) {
+	c.block(a, b)
+	c.block(b, a)
+}
+
+func awaitWitness(t *testing.T, n *testNode) {
+	t.Helper()
+	eventually(t, "a witness", func() bool { return n.testify().Complete })
 }
 
 // expectReturn starts a node that has stopped, and expects it to serve, with the tip.
 func expectReturn(t *testing.T, n *testNode) {
 	t.Helper()
-	opened := openAside(t, n.cfg)
-	for began := time.Now(); opened.Load() == nil; time.Sleep(pollEvery) {
-		if time.Since(began) > returnWithin {
-			r, _ := reportMethod.Ask(patient(t), adminOf(t, n.cfg).peers.Apart(n.cfg.Address), caller{})
-			t.Fatal(keptOut+": it waits for", r.Waiting)
-		}
-	}
-	back := &testNode{Replica: opened.Load()}
+	back := start(t, n.cfg)[0]
 	expectTip(t, back)
 	must.Succeed(t, back.save(t, Change{Key: "later", Value: []byte("saved")}))
 }
 
 func TestANodeRestartsWhileTheLinkBetweenTheOthersIsBroken(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1115", keptOut) {
-		return
-	}
 	c := startWired(t, 3)
-	c.block(c.nodes[1], c.nodes[2])
-	c.block(c.nodes[2], c.nodes[1])
+	c.part(c.nodes[1], c.nodes[2])
 	crash(c.nodes[0])
 	expectReturn(t, c.nodes[0])
 }
 
 func TestALeaderRestartsWhileAnotherNodeCanCallNobody(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1115", keptOut) {
-		return
-	}
 	c := startWired(t, 3)
 	mute := c.nodes[2]
 	c.block(mute, c.nodes[0])
 	c.block(mute, c.nodes[1])
 	crash(c.nodes[0])
-	allowWitness(c.nodes[1], true)
+	time.Sleep(minute + pledgePatience) // the other two may ask each other for pledges
 	expectReturn(t, c.nodes[0])
 }
 
@@ -129,29 +107,23 @@ func hangDisk(t *testing.T, n *testNode) {
 
 func TestANodeRestartsWhileTheDiskOfAnotherHangs(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1116", keptOut) {
-		return
-	}
 	nodes := startWired(t, 3).nodes
 	hangDisk(t, nodes[2])
 	must.Succeed(t, nodes[0].save(t, Change{Key: "meanwhile", Value: []byte("saved")}))
-	allowWitness(nodes[0], true)
+	awaitWitness(t, nodes[0])
 	crash(nodes[1])
 	expectReturn(t, nodes[1])
 }
 
 func TestANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1117", keptOut) {
-		return
-	}
 	nodes := startWired(t, 5).nodes
 	witness := nodes[2]
 	down := nodes[3]
 	down.halt()
 	admin := adminOf(t, nodes[0].cfg)
 	must.Succeed(t, admin.Remove(patient(t), nodes[4].cfg.Address))
-	eventually(t, "a witness", func() bool { return witness.testify().Complete })
+	awaitWitness(t, witness)
 	must.Succeed(t, admin.Remove(patient(t), witness.cfg.Address))
 	witness.halt()
 	expectReturn(t, down)
@@ -159,34 +131,27 @@ func TestANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
 
 func TestTwoNodesRestartInTurnLongAfterTheThirdHasGone(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1118", keptOut) {
-		return
-	}
 	c := startWired(t, 3)
 	nodes := c.nodes
 	for _, n := range nodes[:2] {
-		c.block(n, nodes[2])
-		c.block(nodes[2], n)
+		c.part(n, nodes[2])
 	}
-	eventually(t, "a witness", func() bool { return nodes[0].testify().Complete })
+	awaitWitness(t, nodes[0])
 	nodes[1].halt()
 	cfg := nodes[1].cfg
-	cfg.absentAfter = time.Hour // so that the crash comes before a minute that is counted from this start
-	allowWitness(start(t, cfg)[0], true)
+	cfg.AbsentAfter = time.Hour // so that the crash comes before a minute that is counted from this start
+	awaitWitness(t, start(t, cfg)[0])
 	crash(nodes[0])
 	expectReturn(t, nodes[0])
 }
 
 func TestANodeRestartsAfterAnotherHasDiedWhileRejoining(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1119", keptOut) {
-		return
-	}
 	nodes := startWired(t, 3).nodes
 	nodes[2].halt()
 	emptied := applicant{Address: nodes[2].cfg.Address, Cluster: nodes[0].Era()}
 	eventually(t, "a learner", func() bool { return errorOf(nodes[0].admit(patient(t), emptied)) == nil })
-	allowWitness(nodes[0], true)
+	awaitWitness(t, nodes[0])
 	nodes[1].halt()
 	expectReturn(t, nodes[1])
 }
@@ -196,18 +161,51 @@ func TestANodeRestartsWhileNobodyCanCallAnother(t *testing.T) {
 	for restarted, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			if known.Bug(t, "1247", keptOut) {
-				return
-			}
 			c := startWired(t, 3)
 			sound := c.nodes[:2]
 			c.block(sound[0], c.nodes[2])
 			c.block(sound[1], c.nodes[2])
-			awaitMissed(t, sound, 1)
-			time.Sleep(2 * minute) // their testimonies come and go
+			awaitWitness(t, sound[1-restarted])
 			crash(sound[restarted])
-			allowWitness(sound[1-restarted], false)
 			expectReturn(t, sound[restarted])
 		})
 	}
+}
+
+func TestANodeRestartsWhileALinkFailsOneWay(t *testing.T) {
+	t.Parallel()
+	c := startWired(t, 3)
+	c.block(c.nodes[0], c.nodes[1])
+	crash(c.nodes[2])
+	expectReturn(t, c.nodes[2])
+}
+
+// The others may reach no majority, or the leader may be unable to call them.
+func TestALeaderAdmitsANodeInANewTermWithNoHeir(t *testing.T) {
+	t.Parallel()
+	c := startWired(t, 3)
+	leader := c.nodes[0]
+	returning := applicant{c.nodes[2].cfg.Address, leader.Era(), uint64(c.nodes[2].etcd.MemberID())}
+	crash(c.nodes[2])
+	reportMethod.Serve(c.nodes[1].cfg.Methods, func(context.Context, caller) (report, error) { return report{}, errNotStarted })
+	eventually(t, "an admission", func() bool {
+		c.giveLead(t, leader)
+		before := leader.voter.Status().GetTerm()
+		as, err := leader.admit(patient(t), returning)
+		if err == nil && as.Floor.Term <= before {
+			t.Errorf("it was admitted in term %d, in which it may have voted", as.Floor.Term)
+		}
+		return err == nil
+	})
+}
+
+func TestANodeWithNoLeaderSaysWhomItLacksAndWhatToDo(t *testing.T) {
+	t.Parallel()
+	nodes := startWired(t, 3).nodes
+	crash(nodes[1])
+	hangDisk(t, nodes[2])
+	eventually(t, "both to be named", func() bool {
+		waiting := must.Get(nodes[0].ownReport())(t).Waiting
+		return strings.Contains(waiting, "start "+nodes[1].cfg.Address) && strings.Contains(waiting, "mend the disk of "+nodes[2].cfg.Address)
+	})
 }
