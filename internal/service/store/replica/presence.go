@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"example.org/wick/internal/base/durable"
 )
 
 const (
@@ -119,6 +121,6 @@ func namelessFile(dir string) *os.File {
 	if err != nil {
 		return nil
 	}
-	os.Remove(file.Name())
+	durable.Remove(file.Name()) // the next start takes any that is left
 	return file
 }
