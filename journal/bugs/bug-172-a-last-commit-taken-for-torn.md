@@ -15,3 +15,6 @@
 **What is left.** The mark has no sync of its own, so after a power cut it may be one commit behind, as it is in a browser. Damage to that commit too would still pass for a tear.
 
 **Found by** a tester of the core, on the real programs.
+
+**That is now mended** by a second sync, before the commit returns. `TestACommitThatReturnedIsNotTakenForTornAfterAPowerCut`. Every commit of a source so costs two syncs, in a browser too.
+One sync for both would not do: a power cut could keep the mark and tear the frame, and a sound folder would then be called damaged.

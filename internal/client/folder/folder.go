@@ -3,8 +3,8 @@
 //
 // It promises that a commit that returned nil survives a crash or a power cut, that any other
 // commit happened in full or not at all, that damage is reported and never read as data, and that
-// once a folder has been opened again its earlier opener can commit nothing. A commit costs one
-// fsync, and between commits a Folder holds no descriptor.
+// once a folder has been opened again its earlier opener can commit nothing. A commit costs two
+// fsyncs, and between commits a Folder holds no descriptor.
 package folder
 
 import (
@@ -28,7 +28,7 @@ const (
 	lockName = "lock"
 
 	// slack is how far a log may outgrow twice its contents before it is rewritten. It spreads a
-	// rewrite's two fsyncs over a hundred small commits, and bounds how long deleted values stay.
+	// rewrite's fsyncs over a hundred small commits, and bounds how long deleted values stay.
 	slack = 32 << 10
 
 	// maxBusy bounds the threads and descriptors that a slow disk can tie up in one process.

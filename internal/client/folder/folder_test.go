@@ -217,3 +217,27 @@ func TestACommitThatWasNotSyncedIsNotFoundByTheNextOpener(t *testing.T) {
 		t.Errorf("the folder has %q", keys)
 	}
 }
+
+// A syncedCopy has what a power cut would leave of a file.
+type syncedCopy struct {
+	*os.File
+	left []byte
+}
+
+func (c *syncedCopy) Sync() (err error) {
+	c.left, err = os.ReadFile(c.Name())
+	return err
+}
+
+func TestACommitThatReturnedIsNotTakenForTornAfterAPowerCut(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir)
+	commit(t, f, Change{"a", []byte("first")})
+	file := &syncedCopy{File: must.Get(os.OpenFile(filepath.Join(dir, logName), os.O_RDWR, 0))(t)}
+	defer file.Close()
+	must.Succeed(t, f.log.append(file, []Change{{"a", []byte("last")}}))
+	file.left[len(file.left)-1] ^= 1
+	if got, err := parseLog(file.left, testKey); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the damage was read as %q, with %v", got, err)
+	}
+}

@@ -98,8 +98,9 @@ func (l *log) append(file syncer, changes []Change) error {
 		spoil(file, start)
 		return err
 	}
-	// From now on a bad last frame is damage. The commit is safe whatever becomes of this, so it needs no sync of its own.
+	// From now on a bad last frame is damage. The commit has happened whatever becomes of the mark, so it must not be called failed.
 	file.WriteAt(l.mark(uint64(l.end)), int64(headerSize))
+	file.Sync()
 	return nil
 }
 
