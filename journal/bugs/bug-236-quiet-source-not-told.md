@@ -16,3 +16,6 @@ and each puts off the next probe, so the knock after every fifth probe seldom co
 That took at most 108 s once the network was back, and 275 s if it lost packets. None of 30 whose sessions survived was left knocking.
 
 **Found by** the record, in the run named here.
+
+**The screen said "Connected" until a knock got through.** Now what was heard before a restore no longer counts, so the status has no `Heard` and is not `CaughtUp`, and the screen says "Reaching the newsroom" until the restored cell answers.
+`TestWhatWasHeardBeforeARestoreNoLongerCounts`. It costs no packet. Messages keep the label that they had until then.

@@ -25,8 +25,16 @@ func (s *Source) askDrainedAt() time.Time {
 // CaughtUp reports that the intake has said in this life that all it had written was delivered, that it has told of
 // nothing since which has not arrived, and that it has been quiet for a while.
 func (s *Source) CaughtUp(now time.Time) bool {
-	if !s.drained || !s.linked || s.Streams.Owed() {
+	if !s.drained || !s.linked || s.Streams.Owed() || s.keepalive.unsure {
 		return false
 	}
 	return now.Sub(s.fedAt) > caughtUpAfter*(s.expected(s.net)+slack)
+}
+
+// Heard is zero too while a restore may have lost the session, since what was heard before then proves nothing.
+func (s *Source) Heard() time.Time {
+	if s.keepalive.unsure {
+		return time.Time{}
+	}
+	return s.heard
 }

@@ -95,6 +95,20 @@ func TestAQuietSourceIsToldOfARestoreThatLacksItsSession(t *testing.T) {
 	}
 }
 
+func TestWhatWasHeardBeforeARestoreNoLongerCounts(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.chat(false)
+	w.run(time.Minute)
+	heard := func() bool { return !w.source.Heard().IsZero() }
+	w.require(heard(), "the service was never heard")
+	w.Filter = func(bool) bool { return false }
+	w.restoreIntake(time.Second)
+	w.run(20 * time.Second)
+	w.require(!heard(), "the source counts on a session that the restore may have lost")
+	w.Filter = nil
+	w.require(w.until(2*time.Minute, heard), "the restored service has the session, and is not heard")
+}
+
 // A download's supplies go in several packets each, and some arrive after the source has restarted.
 func TestARestartDuringADownloadSpendsNoBlockTwice(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
