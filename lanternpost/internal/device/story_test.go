@@ -302,6 +302,14 @@ func TestAConvertedFolderIsJudgedByTheHistoryAndSendsNothingByItself(t *testing.
 		t.Errorf("it writes %+v, and uploads %+v", k.written, k.Uploads)
 	}
 
+	// After a restore, the deleted document may be another that took the number.
+	for _, k := range []*tale{k, convert()} {
+		k.comeBack(format.Restored{Era: 2}, file(0, Hash{}, format.Fate{Verdict: format.Verified, Deleted: true}), welcome)
+		if standing := k.Standing(k.Entry(4)); standing != Lost {
+			t.Errorf("a document that the restore may have lost has the standing %d", standing)
+		}
+	}
+
 	k = convert()
 	withheld := format.Welcome{Conversation: welcome.Conversation, Withheld: true}
 	k.comeBack(withheld)

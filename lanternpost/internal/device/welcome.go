@@ -21,6 +21,7 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		if changed && !d.sharesHistory() {
 			d.Sealing.forgetReaders()
 		}
+		d.dropGuesses()
 		d.judge(w.Withheld, changed)
 		d.noteReplacements()
 		d.sayAgain(m, expected)
@@ -45,6 +46,21 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 	d.Hops = 0
 	d.Census = Census{}
 	d.Denial = nil
+}
+
+// dropGuesses stops taking a deleted document for this device's own, once a restore may have given its number to another.
+func (d *Device) dropGuesses() {
+	if d.Restore == nil {
+		return
+	}
+	for position := range d.Entries {
+		if d.Census.Guessed.Has(position) {
+			e := d.Entry(position)
+			e.Document.Fate.Deleted = false
+			d.put(e)
+			d.Census.Listed.remove(position)
+		}
+	}
 }
 
 // judge finds which entries the newsroom lacks.
