@@ -17,3 +17,5 @@ Erasing waits for nobody, and settings that are saved behind it are removed agai
 The claim on Windows compiles, and has never been run. A disk that has no locks keeps nobody out.
 
 **Found by** the outside review of 2100203, where it looked at the source's side.
+
+**A claim that fails now refuses.** Any error but a missing folder counted as a claim that was held. `TestAFolderThatCannotBeLockedIsNotClaimed`. A disk with no locks could not hold a session anyway, whose log takes a lock at each commit. Windows and macOS have still not been run.

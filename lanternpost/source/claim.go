@@ -25,9 +25,14 @@ const claimPatience = 10 * time.Second
 func (c *Client) claim(ctx context.Context, create bool) (release func(), err error) {
 	for began := time.Now(); time.Since(began) < claimPatience; {
 		made := create && c.makeFolder()
-		letGo, taken := tryClaim(c.dir, made)
-		if !taken {
+		letGo, err := tryClaim(c.dir)
+		switch missing := errors.Is(err, fs.ErrNotExist); {
+		case err == nil:
 			return func() { leave(letGo, c.removeIfEmpty) }, nil
+		case missing && !made: // there is nothing to keep anyone from
+			return func() {}, nil
+		case !missing && err != errInUse:
+			return nil, err
 		}
 		select {
 		case <-time.After(50 * time.Millisecond):

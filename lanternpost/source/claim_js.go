@@ -1,4 +1,4 @@
 package source
 
 // tryClaim has nothing to do, since a browser's storage keeps other tabs out by itself.
-func tryClaim(string, bool) (release func(), taken bool) { return func() {}, false }
+func tryClaim(string) (release func(), err error) { return func() {}, nil }
