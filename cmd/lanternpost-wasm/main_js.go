@@ -77,7 +77,6 @@ func start(host js.Value) (*screens.Screens, error) {
 		languages = append(languages, language.String())
 	}
 	client := source.New(folder, network)
-	client.Proxy = wick.NoProxy // the browser applies its own
 	client.NeedsLink = true
 	client.SetLanguage(words.Match(languages...))
 	return screens.New(client, screens.Host{Link: host.Get("link").String(), ServedBy: host.Get("servedBy").String(), Keeps: keeps}), nil

@@ -11,3 +11,5 @@
 **The cost.** One more question for everybody who returns directly. A script must answer it, or give the flag.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
+
+**The page for browsers now asks too,** in words of its own, before it dials anything. It no longer answers for the person. The return in `link.test.js` waits for that question. Its host has seen the address by then (K118).

@@ -123,6 +123,8 @@ async function withFirefox(stage) {
   await bare.press("I already have a codename");
   await bare.fill("#codename", codename);
   await bare.press("Bring it back");
+  await bare.see("Connect through this browser?");
+  await bare.press("Continue");
   await bare.see(said.at(-1));
   assert.deepEqual(await bare.all(".message > p.text"), said);
   await bare.see("This browser keeps nothing");

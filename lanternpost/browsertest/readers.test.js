@@ -83,6 +83,8 @@ test("a source chooses who reads, and is told when they have left", { timeout: 4
   await laptop.press("I already have a codename");
   await laptop.fill("#codename", codename);
   await laptop.press("Bring it back");
+  await laptop.see("Connect through this browser?");
+  await laptop.press("Continue");
   await laptop.see("no longer has this conversation");
   await laptop.see("harbour.txt");
   assert(!(await laptop.text()).includes("Who signed it?"), "a former editor's reply is shown unasked");
@@ -130,6 +132,8 @@ test("only sending chooses who reads", { timeout: 480_000 }, async (t) => {
   await phone.press("I already have a codename");
   await phone.fill("#codename", codename);
   await phone.press("Bring it back");
+  await phone.see("Connect through this browser?");
+  await phone.press("Continue");
   await phone.see("Who is to read this?");
   await tick(phone);
   await phone.write("The first message.");
