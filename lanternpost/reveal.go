@@ -16,16 +16,19 @@ const (
 // in any order or form. It also does if it has nothing but words of the codename, as each line of a pasted list has.
 func (c Codename) RevealedBy(text string) bool {
 	letters := strings.Join(plainWords(text), "")
-	var words, removals []string
-	for word := range strings.FieldsSeq(string(c)) {
-		word = strings.ReplaceAll(word, "-", "")
-		words = append(words, word)
+	var removals []string
+	for _, word := range c.bareWords() {
 		removals = append(removals, word, "")
 	}
-	if letters != "" && strings.NewReplacer(removals...).Replace(letters) == "" {
-		return true
-	}
-	words = slices.DeleteFunc(words, func(word string) bool { return !strings.Contains(letters, word) })
+	return letters != "" && strings.NewReplacer(removals...).Replace(letters) == "" || c.RevealedWithin(text)
+}
+
+func (c Codename) bareWords() []string { return strings.Fields(strings.ReplaceAll(string(c), "-", "")) }
+
+// RevealedWithin is RevealedBy for a part of a longer text, which gives the codename away only by most of its words.
+func (c Codename) RevealedWithin(passage string) bool {
+	letters := strings.Join(plainWords(passage), "")
+	words := slices.DeleteFunc(c.bareWords(), func(word string) bool { return !strings.Contains(letters, word) })
 	if len(words) < revealingWords {
 		return false
 	}

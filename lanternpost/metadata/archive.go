@@ -67,6 +67,9 @@ func (i *inspector) officePart(name string, text []byte) (marks int) {
 	if !i.markup(text, kind) {
 		i.unseen(unseenDamaged)
 	}
+	if i.onText != nil {
+		i.passages(section(i.prose))
+	}
 	return invisible.Count(string(i.prose))
 }
 

@@ -96,11 +96,14 @@ type inspector struct {
 	depth  int      // how many packed parts enclose it
 	prose  []byte   // the text of the office document's part that is being searched
 	pdf    *pdfFile // the PDF being searched, if any
+
+	onText func(passage string) // if set, only text is sought: see passages.go
 }
 
 // Inspect looks through a file.
-func Inspect(r io.ReaderAt, size int64) (result Result) {
-	i := newInspector(size)
+func Inspect(r io.ReaderAt, size int64) Result { return newInspector(size).inspect(r, size) }
+
+func (i *inspector) inspect(r io.ReaderAt, size int64) (result Result) {
 	defer func() {
 		// The fuzz target calls file directly, so this hides no bug from it.
 		if recover() != nil {
@@ -125,6 +128,8 @@ func (i *inspector) file(r *io.SectionReader) {
 		i.zipFile(r)
 	case hasAnyPrefix(head, "\x1f\x8b"):
 		i.gzipFile(r)
+	case i.onText != nil:
+		i.textFile(r, head)
 	case hasAnyPrefix(head, "II*\x00", "MM\x00*", "IIRO", "IIU\x00"): // TIFF, and most cameras' raw files
 		i.unseen(unseenInPicture)
 		i.tiff(r, mainTags)

@@ -120,11 +120,11 @@ func changed(path string) error {
 // checkBundle is checkDocument for each of a bundle's files.
 func (c *Client) checkBundle(ctx context.Context, d *Document) error {
 	for i, file := range d.Files {
+		err := c.checkDocument(ctx, file, d.SentAs(i))
+		file.rest()
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		err := c.checkDocument(ctx, file, d.SentAs(i))
-		file.rest()
 		if err != nil {
 			return words.New("Nothing was sent, because {file} has words of your codename in it, or in its name. Choose the files again without it.", file.Path)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/invisible"
+	"example.org/wick/lanternpost/metadata"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -76,7 +77,7 @@ func (c *Client) checkOutgoing(text string) error {
 	return nil
 }
 
-// checkDocument also holds back the file in which a source has noted its codename, if that is near the start and not compressed.
+// checkDocument also holds back the file in which a source has noted its codename.
 func (c *Client) checkDocument(ctx context.Context, d *Document, name string) error {
 	if neutralPath.MatchString(strings.TrimSuffix(name, extension(name))) {
 		name = ""
@@ -87,7 +88,21 @@ func (c *Client) checkDocument(ctx context.Context, d *Document, name string) er
 	const searched = 64 << 10
 	start := make([]byte, min(d.Size, searched))
 	n, _ := d.content.ReadAt(start, 0) // sending it meets any failure again
-	return cmp.Or(c.checkOutgoing(name), c.checkOutgoing(strings.ToValidUTF8(string(start[:n]), "")))
+	return cmp.Or(c.checkOutgoing(name), c.checkOutgoing(strings.ToValidUTF8(string(start[:n]), "")), c.checkPassages(ctx, d))
+}
+
+// checkPassages looks for the codename in all of a document's text.
+func (c *Client) checkPassages(ctx context.Context, d *Document) (err error) {
+	codename := c.codename.Load()
+	if codename == nil {
+		return nil
+	}
+	metadata.Passages(stoppable{d.content, ctx}, d.Size, func(passage string) {
+		if err == nil && codename.RevealedWithin(strings.ToValidUTF8(passage, "")) {
+			err = ErrRevealing
+		}
+	})
+	return cmp.Or(err, ctx.Err())
 }
 
 // neutralPath matches the names that this program gives, whose words a codename may have by chance.
