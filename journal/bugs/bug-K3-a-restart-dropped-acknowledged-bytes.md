@@ -24,3 +24,4 @@ Both ends need the fix: with an earlier program at either, all is as before.
 - Offering the rest after the restart. A server that keeps no place would take it for a new request.
 
 **What went wrong on the way.** `wick-connect` took unread bytes for bytes on their way, and gave a slow server 10 s where it had had 70. Four of its tests showed that.
+A source also counted them as unsent, so `End` lost its limit of a minute: `TestACloseWaitsForAServiceThatCouldLoseUnreadBytesButNotForEver`.

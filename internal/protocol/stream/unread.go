@@ -31,6 +31,9 @@ func (s *Stream) Discard() { s.in.discarding = true }
 // Exposed returns how many bytes the service has saved, beyond those that count as acknowledged.
 func (s *Stream) Exposed() uint64 { return s.out.unread }
 
+// AwaitsReading reports whether the other end has yet to say that it has read some bytes which it has saved.
+func (m *Mux) AwaitsReading() bool { return slices.ContainsFunc(m.streams, (*Stream).untaken) }
+
 // takeUnread follows a report whose acknowledgement has been taken. The bytes that were safe before it stay so.
 func (s *Stream) takeUnread(p *report, safe uint64) {
 	if s.mux.side == Source {

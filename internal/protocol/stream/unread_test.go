@@ -47,7 +47,7 @@ func TestOnlyWhatAFleetingServiceHasReadIsAcknowledged(t *testing.T) {
 		expect(3)
 		restartBoth(a, b)
 		expect(3)
-		if a.Idle() || a.Stream(id).out.log.length() > 0 {
+		if !a.AwaitsReading() || len(a.owed()) == 0 || a.Stream(id).out.log.length() > 0 {
 			t.Error("the source should go on asking, and send no byte again")
 		}
 		old := b.packet()
