@@ -82,7 +82,10 @@ func TestATheft(t *testing.T) {
 
 	// One node publishes the revocation, though its cluster cannot start without the other.
 	spare := w.desk(3, "service.key", 0, 1)
-	w.run("wick", "key", "revoke", "root.key", "service.key", "--above", "0", "--remove", thief.identity, "--add", spare.identity)
+	advice := w.run("wick", "key", "revoke", "root.key", "service.key", "--above", "0", "--remove", thief.identity, "--add", spare.identity)
+	if !strings.Contains(advice, "TLS key") {
+		t.Errorf("the revocation does not name what it leaves to the thief: %s", advice)
+	}
 	early := w.desk(0, "service.key", 1)
 	early.launch()
 	w.net.Await(t, func(v *directory.View) bool { return v.Refusal(w.node(2).ID) == directory.ErrRevoked })

@@ -48,15 +48,14 @@ func (c *keyring) load(identity link.Key) (err error) {
 }
 
 // ownCells returns the service's cells, less the nodes that only the roster gives it. A stranger could
-// otherwise add a cell that is always down. A node that holds the root has no list to go by.
-func (c *keyring) ownCells(v *directory.View) (cells []directory.Cell) {
-	all := v.Cells(c.keys.Charter.Address)
-	if c.keys.HoldsRoot() {
-		return all
-	}
+// otherwise add a cell that is always down. A node that holds the root has only the list of cells to go by.
+func (c *keyring) ownCells(v *directory.View, listed charter.Cells) (cells []directory.Cell) {
 	known := c.keys.Nodes()
-	for _, cell := range all {
+	for _, cell := range v.Cells(c.keys.Charter.Address) {
 		cell.Roster = slices.DeleteFunc(slices.Clone(cell.Roster), func(e directory.Entry) bool {
+			if c.keys.HoldsRoot() {
+				return listed.Lacks(cell.Number) && v.Certificate(e.ID) == nil
+			}
 			return v.Refusal(e.ID) != nil && !slices.Contains(known, e.Identity)
 		})
 		if len(cell.Roster) > 0 {

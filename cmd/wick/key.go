@@ -84,6 +84,7 @@ func (c *keyRevoke) Run(ctx context.Context) error {
 			"If that has as many revocations as this one, a later card or more cells, copy it to " + c.Out + ", and revoke again.")
 	}
 	fmt.Printf("Stop every intake node, copy %s to each, and start them. The first to start publishes the revocation.\n", c.Out)
+	fmt.Println("STILL TO CHANGE, since no revocation can: the nodes' TLS key, the bucket's access key, the mail server's password and the webhook's address.")
 	fmt.Println(`The rest is in docs/deploy.md, under "After a theft".`)
 	return nil
 }

@@ -14,3 +14,15 @@ in `/healthz`, its log and `wick cluster status`. It keeps its shards, since the
 **Not built.** An alarm at silence, which an idle desk would raise. [222](bug-222-network-status-and-the-last-hop.md) is what is left.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+## A silent cut
+
+**Cause.** An idle link was first probed after 60 s, which suits a gateway's thousands, and given up 15 s later. Only then did the 20 surveys begin.
+
+**Fix.** Both ends of a link to an intake node probe it after 4 s, and then each second. So it ends 10 s after a cut, as a busy link does, and the relay dials again.
+
+**Test.** `TestASilentCutFromTheLastLayerShowsSoon` has the kernel drop all that comes for the node. It gave up after a minute before, and now takes 10 s.
+
+**Cost.** A probe every 4 s on each such link that is idle.
+
+**Left.** The checks stay green for 20 to 30 s. That is the time that relays are given to dial a node, so that a restart raises no alarm.

@@ -20,6 +20,8 @@ const (
 
 	// idleProbe is rare, because a gateway has thousands of idle links.
 	idleProbe = 60 * time.Second
+	// watchedProbe takes its place on a link that is watched, and is then repeated each second.
+	watchedProbe = 4 * time.Second
 )
 
 // Control calls f with the descriptor of c, if it has one.
@@ -36,6 +38,14 @@ func Tune(c net.Conn) {
 	Control(c, func(fd int) {
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(idleProbe.Seconds()))
+	})
+}
+
+// Watch has a tuned link that is cut in silence end as soon when it is idle as when it is busy.
+func Watch(c net.Conn) {
+	Control(c, func(fd int) {
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1)
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(watchedProbe.Seconds()))
 	})
 }
 

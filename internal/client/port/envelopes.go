@@ -47,7 +47,7 @@ type pile struct {
 // toService returns the next envelope.
 func (c *Client) toService(v *directory.View) (*envelope, error) {
 	cell := c.destination(v)
-	return c.cfg.Envelopes.take(destination{v, c.cfg.Service, cell.Number}, cell.Working)
+	return c.cfg.Envelopes.take(destination{v, c.cfg.Service, cell.Number}, cell.LastHops)
 }
 
 func (e *Envelopes) take(to destination, lastHops []sphinx.Ref) (*envelope, error) {

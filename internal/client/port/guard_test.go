@@ -105,7 +105,7 @@ func emptyTown(t *testing.T, layers ...int) *town {
 					case kind == mixnet.FramePull:
 						g.pulls.Add(1)
 					case kind == mixnet.FramePing:
-						c.Send(mixnet.FramePing)
+						c.Send(mixnet.FramePing, body)
 					}
 				}
 			}, g)

@@ -10,6 +10,10 @@ const (
 	// packet, and has PingPatience to answer. TCP would not notice a frozen one.
 	quietLimit   = 15 * time.Second
 	PingPatience = 5 * time.Second
+	// After IdleLimit the ping goes alone.
+	IdleLimit = 2 * quietLimit
+	// stalledAfter is longer than the slowest link takes from one echo to the next.
+	stalledAfter = 2 * time.Second
 
 	// A link is busy after busyRun packets with no gap of busyGap. A conversation is not.
 	busyRun = 8
@@ -85,6 +89,11 @@ func (p *Pulse) Answered(now time.Time, body []byte) {
 func (p *Pulse) forget(n uint32) {
 	p.first += n
 	p.awaited = p.awaited[n:]
+}
+
+// Stalled reports whether a ping is long overdue, and nothing else has come either.
+func (p *Pulse) Stalled(now time.Time) bool {
+	return min(p.Lag(now), now.Sub(p.heard)) > stalledAfter
 }
 
 // Lag returns by how much the oldest ping is overdue.

@@ -46,7 +46,7 @@ const (
 	QueuedFor = 10 * time.Second
 	// Parked replies, for keys that were lost in a restart, wait for their stubs. Other replies never wait for an
 	// absent owner: the queue is shared, so a service could see at which gateways they push out its own.
-	Parked    = 1024
+	Parked    = 4096
 	ParkedFor = 5 * time.Second
 	// BeaconEvery is the longest that it goes without an update to its sources. Each wakes every source twice.
 	BeaconEvery = 5 * time.Minute

@@ -5,6 +5,7 @@
 package mailbox
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -42,12 +43,16 @@ type Office struct {
 	waiting  map[*Box]bool // those with a reply that waits for a pull
 	lookedAt time.Time
 	stubs    map[sphinx.Stub]addressee
-	parked   []*node.Packet // oldest first
+	parked   list.List // of *node.Packet, oldest first
+	parkedAs map[sphinx.Stub]*list.Element
 }
 
 // NewOffice returns an Office with no mailboxes.
 func NewOffice(counters *node.Counters) *Office {
-	return &Office{counters: counters, now: time.Now(), boxes: make(map[sphinx.Mailbox]*Box), waiting: make(map[*Box]bool), stubs: make(map[sphinx.Stub]addressee)}
+	return &Office{
+		counters: counters, now: time.Now(), boxes: make(map[sphinx.Mailbox]*Box), waiting: make(map[*Box]bool),
+		stubs: make(map[sphinx.Stub]addressee), parkedAs: make(map[sphinx.Stub]*list.Element),
+	}
 }
 
 // Role returns the Office's part in its mixer, which also calls tick.
@@ -102,7 +107,7 @@ func (o *Office) deliver(p *node.Packet) {
 // expire drops the replies that have waited too long for a stub or a pull.
 func (o *Office) expire(now time.Time) {
 	o.now = now
-	for len(o.parked) > 0 && now.Sub(o.parked[0].Due) > limits.ParkedFor {
+	for o.parked.Len() > 0 && now.Sub(o.oldestParked().Due) > limits.ParkedFor {
 		o.dropParked()
 	}
 	if now.Sub(o.lookedAt) < mixnet.PadInterval { // thousands may be waiting

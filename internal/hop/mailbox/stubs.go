@@ -1,8 +1,6 @@
 package mailbox
 
 import (
-	"slices"
-
 	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/mixnet"
@@ -37,16 +35,26 @@ func (o *Office) deliverOrPark(p *node.Packet) {
 	if delivered {
 		return
 	}
-	if len(o.parked) == limits.Parked {
+	if o.parkedAs[p.Stub] != nil { // only the first would be let through
+		o.counters.Drop(node.DropKey)
+		return
+	}
+	if o.parked.Len() == limits.Parked {
 		o.dropParked()
 	}
 	kept := *p
-	o.parked = append(o.parked, &kept)
+	o.parkedAs[p.Stub] = o.parked.PushBack(&kept)
+}
+
+func (o *Office) oldestParked() *node.Packet { return o.parked.Front().Value.(*node.Packet) }
+
+func (o *Office) unpark(stub sphinx.Stub) *node.Packet {
+	defer delete(o.parkedAs, stub)
+	return o.parked.Remove(o.parkedAs[stub]).(*node.Packet)
 }
 
 func (o *Office) dropParked() {
-	o.parked[0] = nil
-	o.parked = o.parked[1:]
+	o.unpark(o.oldestParked().Stub)
 	o.counters.Drop(node.DropKey)
 }
 
@@ -73,8 +81,8 @@ func (b *Box) SetStubs(stubs []mixnet.Stub) {
 	for i, stub := range stubs {
 		b.stubs[i] = stub.Stub
 		o.stubs[stub.Stub] = addressee{b, stub.Label}
-	}
-	if len(stubs) > 0 {
-		o.parked = slices.DeleteFunc(o.parked, o.deliverByStub)
+		if o.parkedAs[stub.Stub] != nil {
+			o.deliverByStub(o.unpark(stub.Stub))
+		}
 	}
 }

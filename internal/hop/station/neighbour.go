@@ -90,7 +90,7 @@ func (o *outlink) dial(ctx context.Context) {
 	for ; ctx.Err() == nil; when.Sleep(ctx, redialPause) {
 		c, err := endpoint.Dial(ctx, o.peer.Address, o.peer.Identity)
 		if err == nil {
-			c.SetLimits(neighbourLimits)
+			setUp(c, o.peer.Tier == directory.IntakeTier)
 			err = o.station.poller.Add(c, o)
 		}
 		if err == nil {
@@ -102,6 +102,14 @@ func (o *outlink) dial(ctx context.Context) {
 		} else {
 			o.station.node.Log.Debug("cannot reach a neighbour", "node", o.peer.ID, "error", err)
 		}
+	}
+}
+
+// setUp prepares either end of a link. No probe of the authorities' takes one to an intake node, so that is watched.
+func setUp(c *link.Conn, toIntake bool) {
+	c.SetLimits(neighbourLimits)
+	if toIntake {
+		c.Watch()
 	}
 }
 
@@ -223,7 +231,7 @@ func (s *Station) accept(ctx context.Context, c *link.Conn) {
 		return
 	}
 	var r poller.Receiver = &inlink{station: s}
-	c.SetLimits(neighbourLimits)
+	setUp(c, s.is(directory.IntakeTier))
 	if s.actsAsSource(c.Peer()) {
 		r = s.role.Source()
 	}

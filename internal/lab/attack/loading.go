@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/hop/limits"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
@@ -57,7 +59,7 @@ func (s *spy) awaitHoards(all []*quarry, blocks int) {
 // restarted, so that those blocks are for lost keys too.
 func countParked(t testnet.T) []Finding {
 	const volley = 3600
-	s := newSpy(t, testnet.Options{Relays: 3, Gateways: spiedGateways})
+	s := newSpy(t, testnet.Options{Relays: 3, Gateways: spiedGateways, Hooks: shortenParking})
 	all := s.meetCrowd(16)
 	s.hoard(all)
 	s.awaitHoards(all, volley+200)
@@ -74,6 +76,23 @@ func countParked(t testnet.T) []Finding {
 	}
 	time.Sleep(5 * time.Second)
 	return []Finding{found.within(0.25, "keys that last as long as the hoard", named("", all[len(all)/2:], guess).Success)}
+}
+
+// shortenParking has a gateway's queue full with 1,024 replies, so that a hoard of a few minutes overflows it.
+func shortenParking(*testnet.Node) node.Hooks {
+	return node.Hooks{Out: func(next node.Sink) node.Sink {
+		return func(p *node.Packet) {
+			next(p)
+			if p.Stub == (sphinx.Stub{}) {
+				return
+			}
+			filler := *p
+			for range limits.Parked/1024 - 1 {
+				rand.Read(filler.Stub[:])
+				next(&filler)
+			}
+		}
+	}}
 }
 
 // emptied parks replies at each gateway, and returns those that have none left after a volley.
