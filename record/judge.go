@@ -90,6 +90,13 @@ func (f *file) wiped(by float64) bool {
 	return slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.from < by })
 }
 
+// mayHaveTaken reports whether a deletion or a restore came after one of some things was first offered, and before a time.
+func (f *file) mayHaveTaken(by float64, toks ...string) bool {
+	return slices.ContainsFunc(toks, func(tok string) bool {
+		return f.offers[tok] != nil && f.excused(fact{from: f.offers[tok].T0, known: by}, by)
+	})
+}
+
 func (f *file) restored(from, to float64) bool {
 	return slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.restore && w.from < to && w.until > from })
 }
@@ -101,11 +108,15 @@ func (c *court) faulted(op string, from, to float64) bool {
 // forgotten reports that a restore may have undone a source's choice by a time: the backup lacks it, and so may the archive.
 // A choice does not wait for an archive that is down. It gets there just after it is confirmed, and so is unsure if the spool is lost then.
 // A voiding does wait, unless an earlier release made it. Only the wipes of its own conversation count.
+// A restore that has lost the archive too knows it, and must withhold every history. P44 then lets a void codename open a session.
 func (c *court) forgotten(wipes []wipe, e *Event, by float64) bool {
 	return slices.ContainsFunc(wipes, func(w wipe) bool {
 		waits := e.Op == "void" && len(c.files[e.Src].named) > 0 && !c.files[e.Src].renamed(by)
 		unsure := !waits && (e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting))
-		return w.restore && w.from < by && e.T > w.keeps && e.T0 < w.until && (unsure || w.archiveToo)
+		if w.archiveToo {
+			unsure = e.Op == "void"
+		}
+		return w.restore && w.from < by && e.T > w.keeps && e.T0 < w.until && unsure
 	})
 }
 
@@ -385,7 +396,7 @@ func (c *court) request(f *file, e *Event) {
 		c.thread(f, e)
 		c.filing(f, e)
 	case "write":
-		c.hold(slices.IsSorted(e.Pos) || f.wiped(e.T), "P30 a batch is out of order", e, e.Pos)
+		c.hold(slices.IsSorted(e.Pos) || f.mayHaveTaken(e.T, e.Toks...), "P30 a batch is out of order", e, e.Pos)
 		for _, a := range f.owed(e.T0, e.T) {
 			if i := slices.Index(e.Toks, a.tok); a.pos >= 0 && len(e.Pos) > 0 {
 				c.hold(i < 0 && !slices.Contains(e.Pos, a.pos) || i >= 0 && e.Pos[i] == a.pos, "P27 a position was given twice, or a retry got another", e, e.Toks, e.Pos, a)
@@ -394,7 +405,7 @@ func (c *court) request(f *file, e *Event) {
 	case "clash":
 		c.hold(!e.good() || f.freed(e), "P30 an id was taken with another text", e, e.Toks)
 	case "download":
-		c.hold(f.wiped(e.T) && !e.Final || e.Sums[1] == e.Sums[0] && e.Sums[2] == f.sumOf(e.Toks[0]), "P34 a whole download has other bytes, or does not open", e, e.Toks, e.Sums)
+		c.hold(f.mayHaveTaken(e.T, e.Toks[0]) && !e.Final || e.Sums[1] == e.Sums[0] && e.Sums[2] == f.sumOf(e.Toks[0]), "P34 a whole download has other bytes, or does not open", e, e.Toks, e.Sums)
 	case "export":
 		c.hold(e.Thread != nil, "P53 a whole export does not open", e)
 		if e.Thread != nil {
@@ -413,7 +424,7 @@ func (c *court) access(f *file, e *Event) {
 	in, out := f.admits(e)
 	c.hold(in || !e.good(), "P54 a restricted conversation was open to another editor", e)
 	aboutDocument := e.Op == "download" || e.Op == "shred"
-	removed := aboutDocument && (f.began("shred", e.T, e.Toks[0]) || f.began("cancel", e.T, e.Toks[0]) || f.cancelledByVoiding(e.Toks[0], e.T) || f.wiped(e.T) && !e.Final)
+	removed := aboutDocument && (f.began("shred", e.T, e.Toks[0]) || f.began("cancel", e.T, e.Toks[0]) || f.cancelledByVoiding(e.Toks[0], e.T) || f.mayHaveTaken(e.T, e.Toks[0]) && !e.Final)
 	if !out && !removed && e.Conv == f.idAt(e.T) && !f.renamed(e.T) && len(f.owed(e.T0, e.T)) > 0 {
 		c.hold(e.Status != 404, "P43 a conversation or a document that is there was called unknown", e, e.Toks)
 	}
@@ -427,7 +438,8 @@ func (c *court) thread(f *file, e *Event) {
 	t := e.Thread
 	places := map[string][]Entry{}
 	changing := slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.from < e.T && w.until > e.T0 })
-	hidden := false
+	hidden := 0 // entries that cannot be read, each of which may be one that is missing
+	missing := map[string]bool{}
 	clashes := f.clashes(e.T)
 	last := ""
 	c.hold(len(t.Entries) == t.Length || changing, "P27 a conversation is shorter than its length", e, len(t.Entries), t.Length)
@@ -439,11 +451,11 @@ func (c *court) thread(f *file, e *Event) {
 			continue
 		}
 		if entry.closed() {
-			hidden = true
+			hidden++
 			continue
 		}
 		if entry.Kind == "lost" || entry.Kind == "unavailable" {
-			hidden = true
+			hidden++
 			c.hold(entry.Kind != "lost" || changing || c.faulted("damage", e.T0, e.T), "P38 an entry is called lost, and nothing was damaged", e, entry)
 			c.hold(!e.Final, "P40 an entry cannot be read at the end", e, entry)
 		}
@@ -480,7 +492,10 @@ func (c *court) thread(f *file, e *Event) {
 			there := a.pos < len(t.Entries) && (t.Entries[a.pos].Tok == a.tok || t.Entries[a.pos].closed() || slices.Contains([]string{"lost", "unavailable"}, t.Entries[a.pos].Kind))
 			c.hold(there, "P27 an entry that was confirmed or shown is not at its position", e, a)
 		default:
-			c.hold(len(places[a.tok]) > 0 || hidden, "P23 something that was called saved is not at the desk", e, a)
+			if len(places[a.tok]) == 0 {
+				missing[a.tok] = true
+			}
+			c.hold(!missing[a.tok] || len(missing) <= hidden, "P23 something that was called saved is not at the desk", e, a)
 		}
 	}
 	for _, d := range f.events {
@@ -852,7 +867,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 			continue
 		}
 		c.hold(f.offers[item.Tok] != nil && item.Mine == (kind == 'm' || kind == 'd') && (kind == 'd' || item.Sum == f.sumOf(item.Tok)), "P28 a source was shown something that was not sent to it", e, item)
-		if kind == 'r' && item.State == "" && !f.wiped(e.T) {
+		if kind == 'r' && item.State == "" && !f.mayHaveTaken(e.T, item.Tok) {
 			c.hold(item.Tok > last || !whole && item.Tok != last, "P28 replies came twice, or out of order", e, last, item.Tok)
 			last = item.Tok
 		}
@@ -884,7 +899,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 	}
 	for _, a := range f.facts {
 		kind, _ := kindOf(a.tok)
-		if kind == 'r' && a.tok < last && !f.wiped(e.T) {
+		if kind == 'r' && a.tok < last && !f.mayHaveTaken(e.T, a.tok) {
 			c.hold(len(states[a.tok]) > 0, "P28 a reply was skipped", e, a.tok, "before", last)
 		}
 		if entered != nil && (kind == 'm' || kind == 'r') && a.known < entered.T0 && !f.excused(a, fetched) {

@@ -48,16 +48,24 @@ func (c *court) sealedSince() float64 {
 
 // mayBeFormer reports whether the key that signed something may have been replaced or shut out by a time.
 func (c *court) mayBeFormer(f *file, tok string, by float64) bool {
-	offer := f.offers[tok]
-	shutOut := func(e *Event) bool {
-		return e.T0 < by && e.Arg != "" && (offer == nil || !slices.Contains(strings.Split(e.Arg, ","), offer.Who))
+	var who string
+	if offer := f.offers[tok]; offer != nil {
+		who = offer.Who
 	}
-	return (offer == nil || offer.Who == loser) && c.faulted("lost laptop", 0, by) || slices.ContainsFunc(f.byOp["editors"], shutOut)
+	return c.mayHaveBeenOut(f, who, by)
+}
+
+// mayHaveBeenOut is the same for an editor's key, or with no name for any editor's.
+func (c *court) mayHaveBeenOut(f *file, who string, by float64) bool {
+	shutOut := func(e *Event) bool {
+		return e.T0 < by && e.Arg != "" && !slices.Contains(strings.Split(e.Arg, ","), who)
+	}
+	return (who == "" || who == loser) && c.faulted("lost laptop", 0, by) || slices.ContainsFunc(f.byOp["editors"], shutOut)
 }
 
 // mayLackKeys reports whether e's editor may have yet to be given some of a conversation's. At the end none may.
 func (c *court) mayLackKeys(f *file, e *Event) bool {
-	return c.sealedSince() < math.Inf(1) && !e.Final && f.began("editors", e.T)
+	return c.sealedSince() < math.Inf(1) && !e.Final && f.began("editors", e.T) && c.mayHaveBeenOut(f, e.Who, e.T)
 }
 
 // restrictions returns the lists of editors that a reading may show. A program shows only those whose keys can read, and

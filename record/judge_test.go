@@ -156,3 +156,43 @@ func TestADeletionExcusesAHistoryOnlyIfNoConversationIsLeftToWithhold(t *testing
 		}
 	}
 }
+
+// hearing returns a court that has one source's events.
+func hearing(events ...*Event) (*court, *file) {
+	c := &court{events: events, files: map[string]*file{"faults": {}}, findings: map[string][]string{}, checks: map[string]int{}}
+	c.gather()
+	return c, c.files["s00"]
+}
+
+func act(kind, op string, at float64, tok string) *Event {
+	return &Event{Kind: kind, Op: op, Src: "s00", T0: at, T: at + 1, Status: 200, Toks: []string{tok}, Sums: []string{"sum"}}
+}
+
+func TestADeletionExcusesNoDisorderOfLaterReplies(t *testing.T) {
+	const first = "s00r001q00001"
+	const second = "s00r002q00002"
+	for _, shown := range [][]string{{first, second}, {second, first}, {first, first}, {second}} {
+		c, f := hearing(act("editor", "delete", 10, ""), act("editor", "write", 20, first), act("editor", "write", 30, second))
+		view := new(View)
+		for _, tok := range shown {
+			view.Items = append(view.Items, Item{Tok: tok, Sum: "sum"})
+		}
+		c.screen(f, &Event{T0: 40, T: 40, View: view}, nil)
+		if held := len(c.findings) == 0; held != slices.Equal(shown, []string{first, second}) {
+			t.Errorf("a screen of %v gives %v", shown, c.findings)
+		}
+	}
+}
+
+func TestAnEntryThatCannotBeReadStandsForOnlyOneMessage(t *testing.T) {
+	c, f := hearing(act("source", "send", 10, "s00m001q00001"), act("source", "send", 20, "s00m002q00002"))
+	reading := &Event{T0: 40, T: 41, Thread: &Thread{Entries: []Entry{{Kind: "unavailable"}}}}
+	reading.Thread.Length = 1
+	for tok := range f.offers {
+		f.facts = append(f.facts, fact{tok, -1, 10, 30})
+		c.thread(f, reading)
+		if len(c.findings) != len(f.facts)-1 {
+			t.Errorf("%d saved messages give %v", len(f.facts), c.findings)
+		}
+	}
+}
