@@ -15,3 +15,4 @@ The first device reconnected, showed its own as no longer on the servers, and ex
 
 **In a converted folder** the number alone still matched. It now counts only while the newsroom tells of no restore. After one, the document shows as one that the newsroom had and lacks, which is true whether it was lost or deleted, and the person decides.
 A folder that had matched it wrongly is put right at its next return. `TestAConvertedFolderIsJudgedByTheHistoryAndSendsNothingByItself`. The cost is that such a source may send again what editors had deleted.
+To note which documents were matched by number would spare those deleted since the conversion, but takes a new version of the folder.

@@ -290,8 +290,6 @@ type Census struct {
 	Listed Set `json:",omitempty"` // in the history
 	Stated Set `json:",omitempty"` // by a state
 	Back   Set `json:",omitempty"` // listed, and absent until then
-	// Guessed has the converted documents that were listed only by a deleted one's number.
-	Guessed Set `json:",omitempty"`
 	// Spanned is how many IDs its states have named.
 	Spanned int `json:",omitempty"`
 	// Restored says that it has told of a restore which is new to this device.

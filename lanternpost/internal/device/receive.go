@@ -114,9 +114,6 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 	if d.Stage == Returning {
 		d.Census.Listed.add(e.Position)
 	}
-	if d.Stage == Returning && e.Document != nil && e.ID != f.ID {
-		d.Census.Guessed.add(e.Position)
-	}
 	if d.Stage == Returning && d.Absent.Has(e.Position) {
 		d.Census.Back.add(e.Position)
 	}

@@ -48,14 +48,14 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 	d.Denial = nil
 }
 
-// dropGuesses stops taking a deleted document for this device's own, once a restore may have given its number to another.
+// dropGuesses is for a converted folder, which knows a deleted document by its number alone. A restore may have given that to another.
 func (d *Device) dropGuesses() {
-	if d.Restore == nil {
+	if d.Restore == nil || !d.Converted {
 		return
 	}
 	for position := range d.Entries {
-		if d.Census.Guessed.Has(position) {
-			e := d.Entry(position)
+		e := d.Entry(position)
+		if e.ID.Legacy() && !e.Foreign && e.Document != nil && e.Document.Fate.Deleted && !e.Document.Withdrawn {
 			e.Document.Fate.Deleted = false
 			d.put(e)
 			d.Census.Listed.remove(position)
