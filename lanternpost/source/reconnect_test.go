@@ -584,6 +584,29 @@ func TestAWaitingDocumentGoesThoughAnotherDeviceSentItsBytesUnderAnotherName(t *
 	}
 }
 
+func TestAWaitingDocumentThatAnotherDeviceHasSealedAndSentDoesNotGo(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
+	p := newPerson(t, r.Network, r.Address)
+	first := sender{p, p.enter(t.TempDir(), Entrance{}), r}
+	first.Lock()
+	second := first.elsewhere()
+	uploadAs(t, second.Client, "invoice", "the same bytes")
+	second.settle()
+	second.Lock()
+
+	r.Stop(0) // so that the first has yet to hear that its session has ended
+	first.Client = p.unlock(first.dir)
+	uploadAs(t, first.Client, "invoice", "the same bytes")
+	r.Restart(0)
+	first.reconnect()
+	first.want("invoice", nil)
+	if filed := first.filed(); len(filed) != 1 {
+		t.Errorf("the newsroom has %d", len(filed))
+	}
+}
+
 func TestEveryDeviceMissesADocumentThatWasDeletedAsItArrived(t *testing.T) {
 	t.Parallel()
 	s := newSender(t, newsroom.Config{})

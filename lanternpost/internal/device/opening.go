@@ -96,6 +96,7 @@ func (d *Device) Judge(b *Batch, thread *sealing.Thread, trust *sealing.Trust) (
 	if d.Sealing.Next != b.from {
 		return nil
 	}
+	wasOpeningHistory := d.OpeningHistory()
 	d.advance(b.to)
 	for i, position := range b.positions {
 		e := d.Entry(position)
@@ -104,6 +105,9 @@ func (d *Device) Judge(b *Batch, thread *sealing.Thread, trust *sealing.Trust) (
 		if e.Kind == format.Reply && e.Verdict.Good() {
 			replies = append(replies, e)
 		}
+	}
+	if wasOpeningHistory && !d.OpeningHistory() {
+		d.freeReplaced()
 	}
 	return replies
 }

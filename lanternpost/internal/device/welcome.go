@@ -106,6 +106,16 @@ func (d *Device) noteReplacements() {
 	}
 }
 
+// freeReplaced gives up the copies that another device has sent. It is for when a history's names are open, and nothing has yet been written.
+func (d *Device) freeReplaced() {
+	d.noteReplacements()
+	for _, u := range slices.Concat(d.Kept, d.Uploads) {
+		if d.Entry(u.Position).Replaced {
+			d.free(u.Position)
+		}
+	}
+}
+
 // maxUnarrived keeps a history of nothing but failures from taking long to compare.
 const maxUnarrived = 256
 
