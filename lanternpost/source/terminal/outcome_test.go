@@ -211,3 +211,19 @@ func TestAScriptsVoidingDropsNoDocumentThatTheNewsroomLacks(t *testing.T) {
 		t.Errorf("it ended with %v, after:\n%s", err, output)
 	}
 }
+
+func TestAPasteAnswersNoQuestionAndMakesNoChoice(t *testing.T) {
+	var said strings.Builder
+	talk := &terminal{screen: newConsole(strings.NewReader(pasteStart+"\rYes\r"+pasteEnd+"no\r"+pasteStart+"/anyway\r/to 0\r"+pasteEnd), &said), Language: words.English}
+	if yes, err := talk.confirm(t.Context(), "Send it?"); yes || err != nil || strings.Count(said.String(), "paste") != 2 {
+		t.Fatalf("the answer is %v, with %v, after:\n%s", yes, err, &said)
+	}
+	for range 2 {
+		l := <-talk.next()
+		talk.taken()
+		must.Succeed(t, talk.hear(t.Context(), nil, nil, l))
+	}
+	if strings.Count(said.String(), "paste") != 4 {
+		t.Errorf("it said:\n%s", &said)
+	}
+}
