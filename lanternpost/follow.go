@@ -116,12 +116,14 @@ func (s *step) leave(next device.Route) {
 	s.c.startMove(s.tx.Session())
 }
 
-// Reconnect replaces a session that is over with a return, and leaves alone one that is not. It does not wait: see
+// Reconnect replaces with a return a session that is over, or whose history is [Status.Unavailable]. It leaves any other alone.
+// It does not wait: see
 // [Conversation.WaitReady]. What was on its way then goes on by itself, if the newsroom has the same conversation.
 // The rest stays in the history as missing. A reconnection never begins a conversation.
 func (c *Conversation) Reconnect(ctx context.Context) error {
 	return c.replace(ctx, func(s *step) error {
-		if s.over || s.tx.Status().State == wick.Ending {
+		lacksHistory := s.Stage == device.Ready && s.Gap != nil && s.Gap.Unavailable
+		if s.over || s.tx.Status().State == wick.Ending || lacksHistory {
 			s.noteGone()
 			s.Reconnect()
 			s.c.startMove(s.tx.Session())

@@ -133,6 +133,27 @@ func TestChatGoesOnWhileTheArchiveIsDown(t *testing.T) {
 	agree(t, room, c.Source, c.source, c.editor)
 }
 
+func TestAReconnectionFetchesWhatAnOutageLeftOut(t *testing.T) {
+	t.Parallel()
+	r, archive := startFolding(t, 1)
+	room := r.Rooms[0]
+	c := &talk{Source: r.Begin(), t: t}
+	c.exchange(room)
+	c.fold(room)
+	archive.down.Store(true)
+	c.comeBack(r)
+	if !c.Status(t.Context()).Unavailable {
+		t.Fatal("nothing was left out")
+	}
+	archive.down.Store(false)
+	testnet.Eventually(t, "the archive to be read", func() bool { return !strings.Contains(kinds(t, room, c.ID), "u") })
+	must.Succeed(t, c.Reconnect(t.Context()))
+	must.Succeed(t, c.WaitReady(t.Context()))
+	if history := must.Get(c.History(t.Context()))(t); len(history) != 2 || c.Status(t.Context()).Unavailable {
+		t.Errorf("the source has %d entries", len(history))
+	}
+}
+
 func TestADamagedSegmentIsNamedAndCostsOnlyItself(t *testing.T) {
 	t.Parallel()
 	r, archive := startFolding(t, 1)

@@ -42,3 +42,23 @@ func TestWordsThatStandApartAreNotJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestANumberIsNotFoundByAPartOfItsGroups(t *testing.T) {
+	t.Parallel()
+	wantFound(t, "5,000,000", "some 5 000 000 euros")
+	wantFound(t, "5,000,000", "5000000")
+	for _, text := range []string{"5,000", "5 of the 2,000"} {
+		if len(Strike(Parse("5,000,000").Terms, text)) == 0 {
+			t.Errorf("it is found in %q", text)
+		}
+	}
+}
+
+func TestATelephoneNumberIsFoundHoweverItIsGrouped(t *testing.T) {
+	if known.Bug(t, "1605", "the number is missed") {
+		return
+	}
+	if len(Strike(Parse("02079460958").Terms, "020 7946 0958")) > 0 {
+		t.Error("the number is missed")
+	}
+}

@@ -34,7 +34,7 @@ func unfinished(e lanternpost.Entry) bool {
 // gapItem is the newsroom's word that it has left some of the history out.
 func gapItem(l *words.Language, status lanternpost.Status) Item {
 	item := Item{Key: "gap", Notice: true, Time: time.Now(), DayOnly: true}
-	item.Text = l.Say("The newsroom cannot reach some earlier messages just now. You can still write, and get replies. To see them, come back later with your codename.")
+	item.Text = l.Say("The newsroom cannot reach some earlier messages just now. You can still write, and get replies. To see them, reconnect later.")
 	if status.Stored && !status.Unavailable {
 		item.Text = l.Say("The newsroom has locked away what was written before it began to seal messages. The editors still have that, but your codename no longer brings it back.")
 	}

@@ -119,7 +119,7 @@ func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, ty
 	if err == source.ErrNotFetched && command != "/void" {
 		err = nil // only a voiding would lose them
 	}
-	if err == nil && (command != "/reconnect" || view.Connection.Tone == source.Bad) {
+	if err == nil && (command != "/reconnect" || view.Connection.Tone == source.Bad || view.Unfetched) {
 		err = t.obey(ctx, s, view, typed)
 	}
 	if errors.Is(err, source.ErrLocked) {
