@@ -1,6 +1,10 @@
 package search
 
-import "testing"
+import (
+	"testing"
+
+	"example.org/wick/internal/rigs/known"
+)
 
 func wantFound(t *testing.T, typed, text string) {
 	t.Helper()

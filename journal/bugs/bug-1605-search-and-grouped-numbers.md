@@ -1,0 +1,15 @@
+# 1605: a search went by how a number is grouped
+
+**Found by** the fourth outside test of the clients and connectors.
+
+**How it showed.** `5,000,000` found "5,000". `02079460958` missed "020 7946 0958", and `ID` missed "ユーザーID".
+
+**Cause.** Each group was sought by itself. Only groups of three are joined in a text. The mark that lengthens a kana belongs to no script, and so sticks to a Latin word.
+
+**Fix.** The groups of a number in thousands must be together, and in order.
+
+**Test.** `TestANumberIsNotFoundByAPartOfItsGroups`, and the marked `TestATelephoneNumberIsFoundHoweverItIsGrouped`.
+
+**Cost.** None.
+
+**What is left.** The misses, which were not tried. Both change what is indexed, so desks' sketches and editors' indexes must be made again.
