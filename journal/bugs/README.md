@@ -5,6 +5,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 
 - [001](bug-001-return-refused.md): a return was refused while a stranger had a seat on another node.
 - [002](bug-002-generation-drawn-again.md): a restart that drew an earlier generation swallowed packets.
+- [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
 - [003](bug-003-keys-taken-for-an-outage.md): the time that keys take to make was taken for an outage.
 - [004](bug-004-first-view-forgets.md): the first view after a restart could lack a revocation.
 - [005](bug-005-tests-of-cells-and-seats.md): four tests of cells and seats each failed once on a busy machine.
@@ -622,12 +623,17 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1561](bug-1561-an-empty-memo-hides-for-good.md): an empty memo hides a conversation at every restore.
 - [1562](bug-1562-a-deletion-with-no-memo.md): in a cell of two releases, a restore brings back a deleted document.
 - [1571](bug-1571-slow-syncs-hold-replies.md): while syncs are slow, at times no reply is saved.
-- [C2](bug-C2-a-restore-takes-unreadable-for-none.md): A backup or a restore took what it could not read for nothing.
-- [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
-- [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
+- [1601](bug-1601-a-paste-answers-questions.md): a paste answered the terminal's questions.
+- [1602](bug-1602-a-reconnection-repeats-documents.md): a reconnection sent again what another device had sent.
+- [1603](bug-1603-history-stays-away-after-an-outage.md): history that a return had missed stayed away.
+- [1605](bug-1605-search-and-grouped-numbers.md): a search went by how a number is grouped.
+- [1606](bug-1606-a-script-that-erases-exits-0.md): a script that ends with `/erase` exits 0 with a reply unprinted.
+- [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
+- [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
+- [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
+- [K8](bug-K8-a-lost-session-ended-well.md): a session that the service had lost ended in good order.
 - [K18](bug-K18-search-misses-while-catching-up.md): a new editor's search missed a note.
 - [K19](bug-K19-connected-before-the-last-reply.md): a return says that it is connected before its last reply has come.
-- [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K20](bug-K20-new-conversation-keeps-old-readers.md): a conversation that was begun again kept the old one's readers.
 - [K21](bug-K21-a-program-lists-what-is-closed.md): an editor's program lists what is deleted or closed to them.
 - [K22](bug-K22-a-new-note-shows-as-no-key.md): a colleague's new note shows as `no_key`.
@@ -636,16 +642,25 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K26](bug-K26-an-export-is-logged-as-downloads.md): an export through the editors' program is logged as downloads.
 - [K27](bug-K27-numbers-in-fours.md): a search misses an IBAN, and a short word with a footnote.
 - [K28](bug-K28-repeated-reply-is-a-clash.md): a repeated reply is called a clash.
+- [K29](bug-K29-a-declined-document-shows-on-one-device.md): a declined document showed only on the device that sent it.
 - [K30](bug-K30-check-missed-the-clusters-port.md): `check` passed a file that used the cluster's port twice.
 - [K31](bug-K31-status-succeeded-while-paused.md): `status` succeeded while the service was paused.
 - [K34](bug-K34-searches-are-incomplete-with-no-fault.md): two searches call themselves incomplete with no fault.
 - [K36](bug-K36-a-voided-conversation-is-taken-for-a-copy.md): a voided conversation from before level 5 is taken for a copy.
 - [K37](bug-K37-a-converted-reply-shows-twice.md): with no history, a reply shows twice after the conversion.
-- [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
 - [K43](bug-K43-a-gateways-clock-was-blamed-on-the-source.md): a gateway's wrong clock was blamed on the source.
 - [K47](bug-K47-unsigned-restriction.md): a restriction from before sealing did not bind its source.
 - [K49](bug-K49-removed-account-kept-its-key.md): an account that was removed at a desk kept its key in the list.
 - [K53](bug-K53-a-temporary-file-stays-in-the-archive.md): a temporary file stays in the archive's folder.
 - [K54](bug-K54-restore-undoes-deletions.md): a restore undid deletions and restrictions.
+- [K58](bug-K58-a-codename-deep-in-a-document.md): a codename deep in a file, or in a Word document, went to the newsroom.
 - [K66](bug-K66-an-earlier-backup-undoes-a-choice.md): a backup from before level 5 undoes a later choice.
-- [K8](bug-K8-a-lost-session-ended-well.md): a session that the service had lost ended in good order.
+- [K78](bug-K78-a-withheld-revocation.md): two gateways can hide a revocation for a day.
+- [K81](bug-K81-a-liar-evicts-while-another-is-down.md): one lying authority can evict any node while another is down.
+- [K94](bug-K94-a-desk-that-swallows-its-share.md): a desk that the last layer could not reach swallowed its share of the packets.
+- [K95](bug-K95-a-silent-gateway.md): a silent gateway stayed in use, and paused uploads.
+- [K110](bug-K110-no-charter-while-an-authority-is-down.md): a service waited while one authority was down and two differed.
+- [K114](bug-K114-a-strangers-cell.md): a stranger on the roster gave a service a cell that was always down.
+- [K130](bug-K130-an-authority-and-a-relay.md): one authority and one relay could split the view.
+- [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
+- [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
