@@ -15,3 +15,10 @@ That still left a source with keys of a day to run out in the 22nd hour of an ou
 The service can bring either on by its silence, as it could a knock before. The short form of each attack in `internal/lab/attack` still holds, but none runs long enough to reach the ration.
 
 **Found by** the outside review of 2100203, where it looked at the protocol.
+
+## Knocks took the ration
+
+The last four blocks of a ration were kept for a knock, and a supply needed four more. Knocks came before so many had grown, so few supplies left. Both figures are now two.
+With keys of a day, a dry intake then tried 99 times in an hour, in place of 59: `TestKnocksLeaveAPartOfTheRationForSupplies`. After seven hours of lost replies, the median wait of eight seeds fell from 121 s to 70. The longest was 310 s, and 243 before.
+
+The ration itself stays, since a source may drop no live key, and its memory is bounded.

@@ -31,3 +31,22 @@ None would find a relay that answers a knock and drops packets. A stall ends whe
 It does not show that nothing helps in a milder case, where neither more copies nor a source's loops would take long, and those were not tried. With 15 of 50 dead in each layer, 99 short replies in 100 took under 12 s. With 25, one in ten took over nine minutes, and with 32 most had not come after twenty.
 
 **Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.
+
+## Favouring paths that have answered
+
+This was built in the simulation, and measured. With a chance of *q*, each relay of a block or a packet is that of one of the last 32 blocks that were answered. It was on from the start of the fault, since a service can be silent whenever it likes.
+There are 50 relays in a layer, 10% loss a hop, and 40 seeds.
+
+| what it gains: a short reply's median and p90, in seconds, cut off at 600 | uniform | *q* = 0.1 | *q* = 0.5 |
+| --- | --- | --- | --- |
+| 25 dead in each layer | 3, 23 | 2, 10 | 1, 9 |
+| 32 dead | 53, 600 | 8, 600 | 1, 279 |
+| 47 dead, as in the test | 600, 600 | 600, 600 | 600, 600 |
+
+| what it gives away, after 45 minutes | uniform | *q* = 0.1 | *q* = 0.5 |
+| --- | --- | --- | --- |
+| A service answers only on blocks that begin at its relay: the source's packets that enter by that relay | 1.8% | **11.7%** | **50.7%** |
+| It has a relay in each layer, and adds them in turn: sources with a packet through all three in ten minutes | 0 of 40 | 0 | **7** |
+| A middle relay, with no service, passes replies only to one of the last layer: replies by that one | 1.9% | 2.0% | 2.2% |
+
+A relay of the first layer sees which gateway a packet came from. So a service steers a source by just the share that is favoured, and where the stall is worst nothing has answered, and nothing is gained. **It was not kept.**

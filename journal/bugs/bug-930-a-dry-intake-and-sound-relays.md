@@ -1,6 +1,7 @@
 # 930: a dry intake waits for a probe, if the relays were never at fault
 
-**Open.** It is what is left of [405](bug-405-large-stock-and-dry-intake.md).
+**Open for long outages.** It is what is left of [405](bug-405-large-stock-and-dry-intake.md). A stock of 64 [now lasts](bug-K86-a-burst-takes-the-whole-stock.md) through five minutes for a short reply, and not through ten.
+No pace mends every length: each try uses up a block, so tries at bounded gaps end.
 
 **How it shows.** Nothing passes a quiet source's gateways for minutes, though its links stay up and no view shows it. Or a cell loses a session's blocks, and no view shows that. The next reply then takes up to a few minutes.
 

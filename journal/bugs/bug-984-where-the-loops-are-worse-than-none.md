@@ -1,6 +1,8 @@
 # 984: after some pairs of faults, a reply is later than it would be with no loops
 
-**Open.** It came with the fix for [405](bug-405-large-stock-and-dry-intake.md), and is what [982](bug-982-a-reserve-that-the-loops-hurried.md) and [983](bug-983-half-a-stock-kept-for-lost-loops.md) leave. Nothing is lost, and the wait is that of any [dry intake](bug-930-a-dry-intake-and-sound-relays.md).
+**Mended where no loop comes back,** [with K86](bug-K86-a-burst-takes-the-whole-stock.md), which has the new figures. Where the gateways pass nothing for long after the relays are back, one reply in 100 still waits one or two minutes. The rest of this page is from before.
+
+It came with the fix for [405](bug-405-large-stock-and-dry-intake.md), and is what [982](bug-982-a-reserve-that-the-loops-hurried.md) and [983](bug-983-half-a-stock-kept-for-lost-loops.md) leave. Nothing is lost, and the wait is that of any [dry intake](bug-930-a-dry-intake-and-sound-relays.md).
 
 **How it shows.** These are the seconds from the last fault's end, at the median and for one in 100. They are from the simulation, with 500 seeds and 10% loss a hop. Each fault's length varies by a quarter, and no view shows any. A long reply is 20 KB.
 
@@ -29,6 +31,6 @@ Rounds of only four copies while loops are lost did not save enough to mend that
 
 **The loops are still the lesser evil.** Without them, one fault is enough for a wait of minutes, and promise 5 is about that very fault. With them it takes two that overlap, and the wait is about as long as that one fault's was. The last four rows also need a node that the last layer cannot reach, which the network's status reports.
 
-**Test.** `TestALongReplyFollowsAShortOutageThoughNoLoopComesBack`, marked. It passes if no loops are sent.
+**Test.** `TestALongReplyFollowsAShortOutageThoughNoLoopComesBack`.
 
 **Found by** a tester of the fixes for 980 and 981, in the simulation.

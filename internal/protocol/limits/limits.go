@@ -71,12 +71,9 @@ const (
 	ConfirmWithin = 45 * time.Second
 	// TalkingFor is how long after its last bytes a session counts as in conversation.
 	TalkingFor = 20 * time.Second
-	// PresentPatience bounds the wait between rounds for a source that sends probes and acknowledges nothing.
+	// PresentPatience bounds the wait between rounds for a source that acknowledges nothing.
 	// At that pace its probes bring more blocks than the rounds spend, so the stock lasts.
 	PresentPatience = 45 * time.Second
-	// AbsentPatience is the same for one that has not been heard for AbsentAfter. Its return ends the wait.
-	AbsentPatience = 10 * time.Minute
-	AbsentAfter    = 4 * ProbeEvery
 	// ReadWithin is how long a source that is closing waits for a service that answers, and does not read.
 	ReadWithin = time.Minute
 	// FarewellFor is how long an ended session stays to tell its source. After that, a knock does.

@@ -39,17 +39,3 @@ func TestAReplyResumesWithinTwentyRoundTripsOfALongOutageBeyondTheRelays(t *test
 		w.require(w.until(20*unloaded(w.View), arrived), "the reply has not come")
 	}
 }
-
-// The last layer cannot reach this node, so its loops never show that the outage has ended. With no lookout this passes.
-func TestALongReplyFollowsAShortOutageThoughNoLoopComesBack(t *testing.T) {
-	if known.Bug(t, "984", "the reply has not come") {
-		return
-	}
-	for seed := range uint64(40) {
-		w := newWorld(t, seed, gentle().losing(0)).open()
-		w.run(time.Minute)
-		arrived := w.blackOut(20*time.Second, 60_000)
-		w.loopsLost = true
-		w.require(w.until(10*unloaded(w.View), arrived), "the reply has not come")
-	}
-}

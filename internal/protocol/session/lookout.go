@@ -89,7 +89,7 @@ func (l *Lookout) weigh(opened bool) {
 		l.deficit = min(l.deficit, lossyAt/2)
 		l.strayed = 0
 		l.lossy = 0
-	case l.lossy > 0 || l.deficit >= lossyAt && l.strayed > beatsPerTrip:
+	case l.lossy > 0 || l.deficit >= lossyAt && l.strayed > closedAfter:
 		l.lossy = lossyFor
 	default:
 		l.strayed = max(l.strayed, 1)
@@ -152,6 +152,5 @@ func (s *Intake) followLookout(now time.Time, net supply.Network) {
 	}
 	s.Streams.Restart()
 	s.sentIn = nil
-	s.openedAt = now
-	s.reserve.nextAt = time.Time{}
+	s.reserve.hurry()
 }

@@ -132,3 +132,14 @@ func TestAShortReplyFollowsAShortOutageThoughNoLoopComesBack(t *testing.T) {
 		w.require(w.until(12*unloaded(w.View), arrived), "the reply has not come")
 	}
 }
+
+// The last layer cannot reach this node, so its loops never show that the outage has ended.
+func TestALongReplyFollowsAShortOutageThoughNoLoopComesBack(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		w.run(time.Minute)
+		arrived := w.blackOut(20*time.Second, 60_000)
+		w.loopsLost = true
+		w.require(w.until(10*unloaded(w.View), arrived), "the reply has not come")
+	}
+}

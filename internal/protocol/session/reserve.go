@@ -8,30 +8,80 @@ import (
 	"example.org/wick/internal/protocol/supply"
 )
 
-// reserveShare is the part of a plain capacity that is spent a pair at a time, unless the source is watching.
-const reserveShare = 3.0 / 16
+const (
+	// reserveShare is the part of a plain capacity that no burst may take from a source at rest.
+	reserveShare = 3.0 / 16
+	// lostAfter so many round trips with no answer, it is no longer bad luck that more copies could make up for.
+	lostAfter = 3
+)
 
-// A reserve keeps one burst from taking the whole stock with it if it is lost. A source whose last snapshot showed a
+// A reserve keeps a burst or an outage from taking the whole stock with it. A source whose last snapshot showed a
 // full stock is at rest, and sends only its rare probes. Any reply that arrives shows it the shortfall, so the
-// last blocks are worth most if they leave at different times (promise 5).
+// last blocks are worth most if they leave at different times (promise 5). The less is heard of the source, the more do.
 type reserve struct {
-	// watched says that the source will go on supplying until it is shown a full stock, so nothing need be kept.
+	// watched says that the source will go on supplying until it is shown a full stock.
 	watched bool
+	// warned says that a view has shown the source a loss. It may have a grace period, or think its blocks unharmed.
+	warned  bool
+	hurried bool // the loops have started the rounds again, and the source has not supplied since
+	contact contact
 	nextAt  time.Time // when another pair may go; zero if it may now
 }
 
-// lift is for a supply that the source wants confirmed, or a view that explains why replies were lost.
+// A contact is what the intake has lately heard of its source.
+type contact uint8
+
+const (
+	inTouch    contact = iota // no answer is overdue
+	outOfTouch                // a whole round has brought no word, so the next may be lost too
+	lostTouch                 // so have several
+)
+
+// contact goes by more than probes, which a source sends whether or not replies reach it.
+func (s *Intake) contact(now time.Time, net supply.Network) contact {
+	round := s.expected(net) + slack
+	switch {
+	case !s.Confirmed() || s.lossy(): // only many copies can help
+		return inTouch
+	case s.sentIn == nil || s.silence(now) < round, s.heard.After(s.repliedAt): // a probe pays for one round
+		return inTouch
+	case s.silence(now) > lostAfter*round:
+		return lostTouch
+	}
+	return outOfTouch
+}
+
+// silence returns how long replies have gone unanswered.
+func (s *Intake) silence(now time.Time) time.Duration {
+	return now.Sub(when.Latest(s.sentAt, s.spokeAt))
+}
+
+// lift is for a supply that the source wants confirmed.
 func (r *reserve) lift() { *r = reserve{watched: true} }
+
+// halve is for a view that has lost most paths.
+func (r *reserve) halve() {
+	r.warned = true
+	r.nextAt = time.Time{}
+}
+
+// hurry lets a pair go at once.
+func (r *reserve) hurry() {
+	r.hurried = true
+	r.nextAt = time.Time{}
+}
 
 // shown takes the stock in a snapshot. The source overlooks a small shortfall.
 func (r *reserve) shown(held, full int) {
 	if float64(full-held) <= supply.Overlooked(full) {
 		r.watched = false
+		r.warned = false
 	}
 }
 
 // follow notes that time has passed.
-func (r *reserve) follow(now time.Time) {
+func (r *reserve) follow(now time.Time, c contact) {
+	r.contact = c
 	if when.Due(r.nextAt, now) {
 		r.nextAt = time.Time{}
 	}
@@ -39,11 +89,28 @@ func (r *reserve) follow(now time.Time) {
 
 // size returns how many blocks are in the reserve when the stock is full.
 func (r *reserve) size(full int) int {
-	if r.watched {
+	switch {
+	case r.contact == lostTouch:
+		return full
+	case r.contact == outOfTouch:
+		return full/floorShare + plainReserve(full)
+	case r.watched:
 		return 0
+	case r.warned:
+		return plainReserve(full) / 2
 	}
-	return int(float64(min(full, limits.PlainCapacity)) * reserveShare)
+	return plainReserve(full)
 }
+
+// floor returns how many blocks the trickle and bulk leave alone.
+func (r *reserve) floor(full int) int {
+	if r.watched || r.warned {
+		return full / floorShare
+	}
+	return full/floorShare + plainReserve(full)
+}
+
+func plainReserve(full int) int { return int(float64(min(full, limits.PlainCapacity)) * reserveShare) }
 
 // reached reports whether the next pair would take from the reserve.
 func (r *reserve) reached(usable, full int) bool { return usable < r.size(full)+minCopies }
@@ -56,9 +123,17 @@ func (r *reserve) keeps(usable, full int) int {
 	return r.size(full)
 }
 
-// spent takes what a flight has left. If that is only the reserve, the next pair must wait.
-func (r *reserve) spent(now time.Time, usable, full int, wait time.Duration) {
-	if r.reached(usable, full) {
-		r.nextAt = now.Add(wait)
+// spent takes what a flight has left. If that is only the reserve, the next pair must wait: at least for an
+// answer, and the longer the silence has been and the fewer blocks are left, the longer.
+func (r *reserve) spent(now time.Time, usable, full int, answer, silence time.Duration) {
+	if !r.reached(usable, full) {
+		return
 	}
+	wait := silence / 3 * 2
+	if r.hurried { // the silence is older than it seems, and a second fault may outlast the first
+		wait = silence
+	} else if usable > plainReserve(full) {
+		wait = wait / time.Duration(usable) * time.Duration(plainReserve(full))
+	}
+	r.nextAt = now.Add(max(answer, min(wait, limits.PresentPatience)))
 }

@@ -33,7 +33,8 @@ func (s *Supplier) perBlock() time.Duration {
 
 func (s *Supplier) onRation() bool { return s.blocks.Next()-s.ration.from > maxIgnored }
 
-// allowance returns how many blocks may be made now. The last few of a ration are kept for a knock, whose kind is Probe.
+// allowance returns how many blocks may be made now. The last pair of a ration is kept for a knock, whose kind is Probe.
+// No more is kept, or knocks would take it all as it grows.
 func (s *Supplier) allowance(now time.Time, kind Kind) int {
 	allowed := s.blocks.Allowance(now)
 	if !s.onRation() {
@@ -41,9 +42,9 @@ func (s *Supplier) allowance(now time.Time, kind Kind) int {
 	}
 	saved := int(min(now.Sub(s.ration.usedTo)/s.perBlock(), rationBurst))
 	if kind != Probe {
-		saved -= answerSize
+		saved -= answerCost
 	}
-	if saved < answerSize {
+	if saved < answerCost {
 		return 0
 	}
 	return min(allowed, saved)
