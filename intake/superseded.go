@@ -24,6 +24,7 @@ const offRoster = "the roster has given this cell to other nodes, as after a res
 // supersession is what a node has learnt of a cluster that has taken its own one's place.
 type supersession struct {
 	byRoster  atomic.Bool
+	cutOff    atomic.Bool
 	byService atomic.Pointer[string]
 }
 
@@ -39,6 +40,10 @@ func (n *Node) Superseded() string {
 // Supersede is for a service that has learnt that by its own means. An empty reason takes it back.
 func (n *Node) Supersede(why string) { n.supersession.byService.Store(&why) }
 
+// CutOff reports that neither the authorities nor any gateway gave the node the roster when it last asked.
+// [Node.Superseded] may then be out of date.
+func (n *Node) CutOff() bool { return n.supersession.cutOff.Load() }
+
 func (n *Node) keepCheckingRoster(identity link.Key) {
 	started := n.Now()
 	n.every(rosterEvery, func() { n.checkRoster(identity, started) })
@@ -49,6 +54,7 @@ func (n *Node) keepCheckingRoster(identity link.Key) {
 func (n *Node) checkRoster(identity link.Key, started time.Time) {
 	if n.port.Clock().HearsMajority(time.Now()) {
 		n.supersession.byRoster.Store(n.isReplacedIn(n.port.View(), identity))
+		n.supersession.cutOff.Store(false)
 		return
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, rosterEvery)
@@ -58,6 +64,7 @@ func (n *Node) checkRoster(identity link.Key, started time.Time) {
 	if v := follower.View(); v != nil && follower.Tally().Signed.After(started) {
 		n.supersession.byRoster.Store(n.isReplacedIn(v, identity))
 	}
+	n.supersession.cutOff.Store(follower.View() == nil)
 }
 
 // isReplacedIn reports that a view lacks this node, and that its cell is served there by strangers alone.

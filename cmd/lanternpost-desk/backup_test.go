@@ -617,6 +617,9 @@ func TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
 	desk.Close()
 	must.Succeed(t, move.Run(t.Context()))
 	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
+	if gaps := must.Get(newsroom.Folder("old").Numbers(t.Context(), "gaps-memo"))(t); len(gaps) == 0 {
+		t.Error("a restore would take the old one for whole")
+	}
 }
 
 // The second would write its spool under the name that the first is about to put in place, without the parts that it needs.

@@ -92,17 +92,10 @@ func (c *Client) PutLike(ctx context.Context, name string, number int, sealed []
 	return err
 }
 
-// CheckReplaceable fails if a guest is about to write over a document's part that differs from its own. After a
-// revocation each copy of a spool draws its own key for an upload, so the tenant could not open the guest's part.
-func (c *Client) CheckReplaceable(ctx context.Context, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
-	err := c.use(ctx, func(ctx context.Context, a Archive) error {
-		there, err := a.Get(ctx, name, number)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) {
-			return nil
-		}
-		if err != nil || same(there, sealed) {
-			return err
-		}
+// CheckReplaceable fails for a guest, before it puts a part that may be under a key of its own. After a revocation each
+// copy of a spool draws one for an upload, and the tenant may put the same part at any moment.
+func (c *Client) CheckReplaceable(ctx context.Context) error {
+	err := c.use(ctx, func(ctx context.Context, _ Archive) error {
 		s, err := c.checkMark(ctx)
 		if err != nil || !s.guest {
 			return err

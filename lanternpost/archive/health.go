@@ -75,6 +75,9 @@ func (c *Client) Troubles() (troubles []string) {
 // Failing reports that the archive has failed the latest write, reading or probe.
 func (c *Client) Failing() bool { return c.health.failing() }
 
+// Unreadable reports that it has failed the latest reading, by which the node would learn of a take-over.
+func (c *Client) Unreadable() bool { return c.health.readFailed.Load() }
+
 // HeldBack reports that a removal, or a part that would replace another, waits for the tenancy.
 func (c *Client) HeldBack() bool { return c.health.heldBack.Load() }
 

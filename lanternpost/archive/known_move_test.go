@@ -1,11 +1,17 @@
 package archive
 
 import (
+	"context"
+	"io/fs"
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
+
+type readOnly struct{ Folder }
+
+func (readOnly) Put(context.Context, string, int, []byte) error { return fs.ErrPermission }
 
 func TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole(t *testing.T) {
 	if known.Bug(t, "1504", "has its mark, and no gap") {
@@ -14,7 +20,8 @@ func TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole(t *testing.T) {
 	ctx := t.Context()
 	old := Folder(t.TempDir())
 	must.Succeed(t, old.Put(ctx, markName, 0, nil))
-	must.Get(MoveFromReadOnly(ctx, Folder(t.TempDir()), old))(t)
+	must.Get(MoveFromReadOnly(ctx, Folder(t.TempDir()), readOnly{old}))(t)
+	Abandon(ctx, readOnly{old})
 	if _, err := findMark(ctx, old); err == nil && len(must.Get(old.Numbers(ctx, gapsName))(t)) == 0 {
 		t.Error("the old archive has its mark, and no gap")
 	}

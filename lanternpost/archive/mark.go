@@ -195,7 +195,7 @@ func (u user) check(ctx context.Context, a Archive, marked bool) (s standing, er
 	}
 	hasTenancy, err := readMark(ctx, a, tenancyName(u.Cell), &s.tenancy)
 	if err == nil && u.Noted && !hasTenancy {
-		return s, u.checkSigned(ctx, a)
+		return s, u.checkSigned(ctx, a, s.mark.Address != "")
 	}
 	if err == nil && s.tenancy.Era == someEra {
 		var visited bool
@@ -216,7 +216,8 @@ func (u user) check(ctx context.Context, a Archive, marked bool) (s standing, er
 }
 
 // checkSigned fails if an archive is known never to have been used by u's cell, nor given a copy of one that was.
-func (u user) checkSigned(ctx context.Context, a Archive) error {
+// If it is in use, it must show that, whether or not its cells have signed from the first.
+func (u user) checkSigned(ctx context.Context, a Archive, inUse bool) error {
 	for _, name := range []string{signatureName(u.Cell), heldName(u.Cell)} {
 		found, err := readMark(ctx, a, name, new(tenancy))
 		if found || err != nil {
@@ -224,7 +225,7 @@ func (u user) checkSigned(ctx context.Context, a Archive) error {
 		}
 	}
 	signed, err := readMark(ctx, a, signedName, new(tenancy))
-	if signed {
+	if signed || inUse {
 		return errors.Join(ErrOtherArchive, errOtherCell)
 	}
 	return err

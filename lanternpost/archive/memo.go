@@ -44,6 +44,22 @@ func (c *Client) AddToMemo(ctx context.Context, name string, sealed []byte) erro
 	})
 }
 
+// MendMemo puts a part that outranks all of a memo's others in the place of each that is empty or damaged.
+// A guest does nothing, since the tenant may know of a later one.
+func (c *Client) MendMemo(ctx context.Context, name string, sealed []byte) error {
+	s, err := c.checkMark(ctx)
+	if err != nil || s.guest {
+		return err
+	}
+	parts, err := c.ReadAll(ctx, name, func(int) bool { return true })
+	for number, part := range parts {
+		if err == nil && len(part) == 0 {
+			err = c.Put(ctx, name, number, sealed)
+		}
+	}
+	return err
+}
+
 // Seal returns a part for the memo that has this key.
 func (k Key) Seal(plain []byte) []byte { return (*format.DocumentKey)(&k).Seal(0, plain) }
 

@@ -47,6 +47,9 @@ func Move(ctx context.Context, to, from Archive, needed ...Part) (copied int64, 
 	return c.outcome(err)
 }
 
+// ErrMoved is how [MoveFromReadOnly] refuses a new archive that has a mark.
+var ErrMoved = errors.New("the new folder or bucket has been used, or this move has already ended: start the desks with it, or give an empty one")
+
 // MoveFromReadOnly is [Move] for an archive that takes no writes, and so cannot be closed. If any desk can
 // still add to that, the new one will lack it.
 func MoveFromReadOnly(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
@@ -55,7 +58,7 @@ func MoveFromReadOnly(ctx context.Context, to, from Archive, needed ...Part) (co
 		return 0, err
 	}
 	if used, err := readMark(ctx, to, markName, new(mark)); used || err != nil { // a repeat would bring back what has been deleted since
-		return 0, cmp.Or(err, errors.New("the new folder or bucket has been used, or this move has already ended: start the desks with it, or give an empty one"))
+		return 0, cmp.Or(err, ErrMoved)
 	}
 	c := &copying{last: true}
 	err = c.rest(ctx, to, from, needed, func() error { return nil })
@@ -63,6 +66,15 @@ func MoveFromReadOnly(ctx context.Context, to, from Archive, needed ...Part) (co
 		err = writeMark(ctx, to, markName, m)
 	}
 	return c.outcome(err)
+}
+
+// Abandon leaves a gap in an archive that [MoveFromReadOnly] has copied. It keeps its mark, and gets no more memos, so
+// a restore would otherwise take it for whole.
+func Abandon(ctx context.Context, a Archive) error {
+	if a == nil {
+		return nil
+	}
+	return leaveGap(ctx, a)
 }
 
 // rest makes a move's last copy, of all but the mark. It calls begin once it knows that the two archives are apart.

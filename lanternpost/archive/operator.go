@@ -34,7 +34,7 @@ func CheckNew(ctx context.Context, a Archive, address wick.Address, cell wick.Ce
 
 // CheckSigned fails if an archive is known to have nothing of a cell's.
 func CheckSigned(ctx context.Context, a Archive, cell wick.Cell) error {
-	return user{Cell: cell}.checkSigned(ctx, a)
+	return user{Cell: cell}.checkSigned(ctx, a, false)
 }
 
 // CheckTenancy fails if another cluster has an archive than that of the node whose spool is in dir, or may have.

@@ -57,5 +57,9 @@ func (d *Desk) checkNotSuperseded() error {
 	if why := d.node.Superseded(); why != "" {
 		return screens.Refusal(http.StatusServiceUnavailable, "This desk has been replaced. Ask its operator which to use, and tell them that "+why+".")
 	}
+	if d.node.CutOff() && d.room.Archive().Unreadable() {
+		return screens.Refusal(http.StatusServiceUnavailable, "This desk reaches neither the network nor the place where documents are kept, "+
+			"so it cannot tell whether it has been replaced. Try another, and tell your operator.")
+	}
 	return nil
 }

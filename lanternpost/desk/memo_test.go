@@ -303,3 +303,16 @@ func TestARemovalHoldsAfterARevocationAndARestore(t *testing.T) {
 		t.Error("the name's next holder would be taken for the first")
 	}
 }
+
+func TestAHandOverIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
+	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	c := openCellsOn(t, 1, 1, folder)
+	ada := c.program("ada", true)
+	_, api := c.tip(c.Begin(), "the harbour")
+	c.program("bo", false).want(204, "PATCH", api, map[string]any{"editors": []string{"bo"}})
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	ada.await("/", "No editor can see 1 restricted conversation", true)
+	folder.down.Store(true)
+	ada.want(202, "POST", "/people", url.Values{"stranded": {"bo"}, "heir": {"ada"}}, "Handed over: 1 of 1", "would undo it")
+	ada.want(200, "GET", api, nil)
+}

@@ -67,7 +67,7 @@ func (o Operator) Survey(ctx context.Context, w Window) ([]Leavings, error) {
 
 // Purge returns once all is deleted.
 func (o Operator) Purge(ctx context.Context, p Purge) (purged Purged, err error) {
-	err = o.call(ctx, "/api/purge", p, &purged)
+	err = o.call(ctx, "/api/purge/2", p, &purged)
 	return purged, err
 }
 
@@ -112,6 +112,9 @@ func (o Operator) post(ctx context.Context, path string, question, answer any) e
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
 		return json.NewDecoder(response.Body).Decode(answer)
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return errors.New("nothing was done, since the desk runs an earlier release: upgrade it first")
 	}
 	refusal := struct{ Error string }{response.Status}
 	json.NewDecoder(response.Body).Decode(&refusal) // if it is not the desk's JSON, the status must do

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -214,4 +215,28 @@ func TestNoCellIsAskedToPurgeByAnEarlierReleasesRule(t *testing.T) {
 		_, err := purgeMethod.Ask(t.Context(), c.all[0].node, 1, order)
 		return err == nil
 	})
+}
+
+func TestAPurgeKeepsWhatWasSentAfterItsWindow(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	s := c.Begin()
+	c.tip(s, "hello")
+	c.tip(c.Begin(), "junk")
+	window := Window{Since: time.Now().Add(-time.Hour), Until: c.Rooms[0].Node().Now()}
+	_, api := c.tip(s, "the proof")
+	ada.await("/", "the proof", true)
+	ada.want(200, "POST", "/api/purge", Purge{Window: window, Unread: true}, `"conversations":1`)
+	ada.want(200, "GET", api, nil, "the proof")
+}
+
+func TestAnOperatorAsksNoEarlierDeskToPurge(t *testing.T) {
+	earlier := http.NewServeMux()
+	earlier.HandleFunc("POST /api/purge", func(http.ResponseWriter, *http.Request) { t.Error("it purges by its own rule") })
+	server := httptest.NewServer(earlier)
+	defer server.Close()
+	_, err := Operator{URL: server.URL, Client: server.Client()}.Purge(t.Context(), Purge{Unread: true})
+	if !strings.Contains(fmt.Sprint(err), "upgrade it first") {
+		t.Errorf("the purge gives %v", err)
+	}
 }

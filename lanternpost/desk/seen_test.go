@@ -192,3 +192,17 @@ func TestAllThatMatchSaysThatARowHasMoved(t *testing.T) {
 	ada.await("/", "potions", true)
 	ada.want(200, "POST", "/bulk", url.Values{"all": {"on"}, "drawn": {drawn}, "do": {"spam"}}, "1 conversation: marked", "more may match")
 }
+
+func TestAllThatMatchDeletesNoNoteUnderSpam(t *testing.T) {
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	_, api := c.tip(c.Begin(), "pills")
+	_, junk := c.tip(c.Begin(), "watches")
+	ada.want(204, "PATCH", api, map[string]any{"spam": true})
+	ada.want(204, "PATCH", junk, map[string]any{"spam": true})
+	drawn := screens.CursorOf(newsroom.Place{Active: c.Rooms[0].Node().Now().UnixNano()})
+	ada.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "this one is true", "note": true})
+	ada.await("/?view=spam", ada.find(api, `"version":"([^"]+)"`), true)
+	ada.want(200, "POST", "/bulk", url.Values{"view": {"spam"}, "all": {"on"}, "drawn": {drawn}, "do": {"delete"}, "sure": {"1"}}, "1 conversation: deleted")
+	ada.want(200, "GET", api, nil, "this one is true")
+}

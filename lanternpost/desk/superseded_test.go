@@ -29,3 +29,17 @@ func TestADeskServesNoEditorOnceAnotherClusterHasTakenOver(t *testing.T) {
 	testnet.Eventually(t, "it to be taken back", func() bool { return d.node.Superseded() == "" })
 	ada.want(200, "GET", "/api/conversations", nil)
 }
+
+func TestADeskThatCouldNotLearnOfItsReplacementServesNoEditor(t *testing.T) {
+	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	c := openCellsOn(t, 1, 1, folder)
+	ada := c.program("ada", true)
+	archive := c.Rooms[0].Archive()
+	c.StopNetwork()
+	folder.down.Store(true)
+	testnet.Eventually(t, "the desk to reach nothing", func() bool { return c.all[0].node.CutOff() && archive.Unreadable() })
+	ada.want(503, "GET", "/api/conversations", nil, "cannot tell whether it has been replaced")
+	folder.down.Store(false)
+	testnet.Eventually(t, "it to reach the archive", func() bool { return !archive.Unreadable() })
+	ada.want(200, "GET", "/api/conversations", nil)
+}

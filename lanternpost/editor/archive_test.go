@@ -94,3 +94,16 @@ func TestASearchFindsWhatWasLostOnceItIsMended(t *testing.T) {
 	w.awaits("the search finds the tip", func() bool { return mara.shows("q=harbour", s.ID.String()) })
 	mara.lists("q=nowhere")
 }
+
+func TestARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	w, store := folding(t)
+	mara := w.enrolling()
+	s := w.tip(0, "tip")
+	mara.reads(s, "tip")
+	store.down.Store(true)
+	mara.call(202, "PATCH", path(s), object{"editors": []string{"mara"}, "label": "port"})
+	if v := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t); !v.Restricted() || len(v.Labels) != 1 {
+		t.Errorf("it is kept to %q, and has the labels %q", v.Editors, v.Labels)
+	}
+}

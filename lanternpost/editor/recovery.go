@@ -175,12 +175,15 @@ func (p *Program) TakeAnswer(ctx context.Context, file []byte) error {
 	if _, err := p.exchangeKeys(ctx); err != nil {
 		return err
 	}
+	var untold error
 	for _, c := range a.Conversations {
 		err := p.submitAll(ctx, screens.Submission{Target: screens.Target{ID: c.ID}, Messages: c.Messages})
-		if err != nil && !errors.Is(err, screens.ErrNoPage) {
+		if screens.Untold(err) {
+			untold = err
+		} else if err != nil && !errors.Is(err, screens.ErrNoPage) {
 			return err
 		}
 		p.refresh(ctx, c.ID)
 	}
-	return nil
+	return untold
 }

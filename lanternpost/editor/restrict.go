@@ -188,14 +188,14 @@ func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool
 		}
 		return b, err
 	})
-	if err != nil {
+	if err != nil && !screens.Untold(err) {
 		return err
 	}
-	err = p.with(t.ID, func(c *conversation) error {
+	unnoted := p.with(t.ID, func(c *conversation) error {
 		p.noteClaim(c, true)
 		return nil
 	})
-	return cmp.Or(err, local(p.save()))
+	return cmp.Or(unnoted, local(p.save()), err)
 }
 
 // dropIfPlain has a history fetched again if it came plain. The desk may have sealed it since, under keys that the items lack.

@@ -66,13 +66,17 @@ func (p *Program) shareConversations(ctx context.Context, editor sealing.Person)
 	}
 	failed := 0
 	var doubted []string
+	var untold error
 	for row := range p.allRows() {
 		if row.Unshown == 0 || !row.Admits(editor.Account) {
 			continue
 		}
 		_, err := p.write(ctx, screens.Target{ID: row.ID}, false, func(k *keyring, c *conversation) (batch, error) { return p.draftShare(k, c, editor, desk.Roster) })
+		if screens.Untold(err) {
+			untold = err
+		}
 		switch err {
-		case nil, screens.ErrNoPage:
+		case nil, screens.ErrNoPage, untold:
 		case errCopy, errNewReader:
 			doubted = append(doubted, fmt.Sprintf("%s (%s)", search.Nickname(row.Named()), row.ID))
 		default:
@@ -89,7 +93,7 @@ func (p *Program) shareConversations(ctx context.Context, editor sealing.Person)
 		return screens.Refusal(http.StatusAccepted, fmt.Sprintf("%s is enrolled and has the past, but for %s where sharing could add a reader. Check who may read each, and set that again: %s.",
 			editor.Name, screens.Count(len(doubted), "conversation"), strings.Join(doubted[:min(len(doubted), named)], ", ")))
 	}
-	return nil
+	return untold
 }
 
 var errNewReader = errors.New("a share would give an entry to an account that has never had it")

@@ -157,16 +157,21 @@ func (b *batch) seal(t *sealing.Trust, me *sealing.Keys, thread *sealing.Thread)
 
 // submitInBatches returns no more positions than there are messages, and with no error no fewer.
 func (p *Program) submitInBatches(ctx context.Context, s screens.Submission) (positions []int, err error) {
+	var untold error // the messages are filed, so the rest must follow
 	for some := range slices.Chunk(s.Messages, filing.MaxBatch) {
 		s.Messages = some
 		more, err := p.desks.Submit(ctx, s)
+		if screens.Untold(err) {
+			untold = err
+			err = nil
+		}
 		positions = append(positions, more[:min(len(more), len(some))]...)
 		if err != nil || len(more) < len(some) {
 			return positions, cmp.Or(err, errSilent)
 		}
 		s.Seen = filing.Seen{} // an audience entry has changed it
 	}
-	return positions, nil
+	return positions, untold
 }
 
 func (p *Program) submitAll(ctx context.Context, s screens.Submission) error {
@@ -240,14 +245,14 @@ func (p *Program) Change(ctx context.Context, c screens.Change) error {
 		c.Editors = nil
 		return p.desks.Change(ctx, c)
 	}
-	if err != nil || len(c.Acts) == 0 {
+	if err != nil && !screens.Untold(err) || len(c.Acts) == 0 {
 		return err
 	}
 	problem, refused := errors.AsType[screens.Problem](local(p.changeRest(ctx, c)))
 	if refused {
 		return screens.Refusal(problem.Status, "Who may read it was changed, but perhaps not the rest. "+problem.Text)
 	}
-	return nil
+	return err
 }
 
 func (p *Program) changeRest(ctx context.Context, c screens.Change) error {

@@ -47,10 +47,10 @@ type Filing struct {
 // Admits reports whether an editor may see the conversation.
 func (f Filing) Admits(editor string) bool { return f.Editors == "" || f.Editors.Has(editor) }
 
-// WorkedOn reports that an editor has written in a conversation, or assigned or restricted it, and that
-// it is not spam. To read or label one is not enough: editors do that to a flood.
+// WorkedOn reports that an editor has written in a conversation, or has assigned or restricted one that
+// is not spam. To read or label one is not enough: editors do that to a flood.
 func (f Filing) WorkedOn() bool {
-	return !f.Spam && (f.Written || f.Assignee != "" || f.Editors != "")
+	return f.Written || !f.Spam && (f.Assignee != "" || f.Editors != "")
 }
 
 // Kept reports that no purge may take a conversation: editors have taken it up, or it has something for a team,

@@ -3,7 +3,6 @@ package newsroom
 // Every node watches for chores, and a box's owner carries out its own.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -140,7 +139,7 @@ func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document
 		}
 		number := conversation.PartNumber(from, len(part.Value)-format.SealOverhead)
 		if status.Revocations > 0 { // until the first, every copy of the spool has the same key for it
-			if err := n.archive.CheckReplaceable(ctx, document, number, part.Value, bytes.Equal); err != nil {
+			if err := n.archive.CheckReplaceable(ctx); err != nil {
 				return err
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/archive"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	gapsKey  = "conversation-gaps"
 	// gapsEvery is how often a cell looks for new ones. A backup from before it has looked is doubted.
 	gapsEvery = 5 * time.Second
+	// mendEvery is how often it looks for memos of restrictions that cannot be read.
+	mendEvery = time.Hour
 )
 
 // A doubt is when a restore found that memos may be lost.
@@ -51,6 +54,24 @@ func (n *Newsroom) noteDoubt(ctx context.Context, why string) error {
 		return n.noteDoubt(ctx, why)
 	}
 	return err
+}
+
+// doubtNoArchive notes a doubt if a cell that has just been restored has no archive, or had none at its backup.
+// checked is what that had at checkedKey.
+func (n *Newsroom) doubtNoArchive(ctx context.Context, checked intake.Entry) error {
+	if !n.HasArchive() {
+		return n.noteDoubt(ctx, "it has no folder or bucket to keep memos in")
+	}
+	marked, err := n.node.Get(ctx, archive.MarkedKey)
+	beforeMarks := string(checked.Value) == eraText(0) // as the conversion from level 1 or 2 leaves it
+	if err != nil || marked.Value != nil || beforeMarks {
+		return err
+	}
+	gaps, err := n.node.Get(ctx, gapsKey) // which shows an archive too, should a salvage have lost the other
+	if err != nil || gaps.Value != nil {
+		return err
+	}
+	return n.noteDoubt(ctx, "it had no folder or bucket to keep memos in when the backup was made")
 }
 
 // doubtGaps notes a doubt if the cell has just been restored, and the archive has a gap that its backup had not seen.
@@ -95,9 +116,20 @@ func (n *Newsroom) doubted(ctx context.Context) (time.Time, error) {
 
 // keepFillingGaps runs until ctx ends. The memos must have been heeded. The archive's probe tells of any failure.
 func (n *Newsroom) keepFillingGaps(ctx context.Context) {
+	var mended time.Time
+	mendedAt := 0 // a level. Until the upgrade is finished, an earlier desk may leave more empty memos.
 	for ; n.HasArchive() && ctx.Err() == nil; sleep(ctx, gapsEvery) {
-		if n.node.Leads() {
-			n.fillGaps(ctx)
+		if !n.node.Leads() {
+			continue
+		}
+		n.fillGaps(ctx)
+		level := n.node.Level()
+		if level == mendedAt && time.Since(mended) < mendEvery {
+			continue
+		}
+		if err := n.mendRestrictions(ctx); err == nil {
+			mendedAt = level
+			mended = time.Now()
 		}
 	}
 }

@@ -238,6 +238,30 @@ func (n *Newsroom) repeatMemos(ctx context.Context) error {
 	return restrictions
 }
 
+// mendRestrictions puts each conversation's last restriction in the place of any in its memo that cannot be read.
+// Those are no later, and would hide it at every restore. One that is kept to [conversation.Salvaged] may not know its last.
+func (n *Newsroom) mendRestrictions(ctx context.Context) error {
+	records := map[wick.SessionID][]byte{}
+	err := n.readTable(ctx, conversation.RestrictionKey, func(r intake.Record) {
+		if r.Key == conversation.RestrictionKey {
+			records[r.Session] = slices.Clone(r.Value)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for box, record := range records {
+		h, err := n.savedHead(ctx, box)
+		if err == nil && h.Stage == conversation.Live && !slices.Contains(h.Editors, conversation.Salvaged) {
+			err = n.archive.MendMemo(ctx, h.Key.MemoKey(conversation.ActRestrict).MemoName(), h.Key.SealMemo(conversation.ActRestrict, record))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // AwaitMemos returns once editors may be shown the cell's conversations, which after a restore is when the memos are
 // heeded. It needs [Newsroom.Watch].
 func (n *Newsroom) AwaitMemos(ctx context.Context) error {

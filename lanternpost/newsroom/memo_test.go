@@ -148,3 +148,43 @@ func TestARestoreThatCannotOpenADecisionWithholdsEveryHistory(t *testing.T) {
 	restore()
 	wantNothingBack(t, r, sources[0])
 }
+
+func TestAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	watch(t, r.Rooms[0])
+	testnet.Eventually(t, "the cluster is noted", r.Rooms[0].HasChecked)
+	s := r.Begin()
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	restore := r.BackUp(0)
+	must.Succeed(t, s.WithholdHistory(ctx))
+	s.Close()
+	r.SetArchive(0, newsroom.Folder(t.TempDir()))
+	restore()
+	watch(t, r.Rooms[0])
+	wantNothingBack(t, r, s)
+}
+
+// A desk that went back to the last release leaves such a memo.
+func TestAnEmptyMemoOfARestrictionIsMendedByTheCellThatKnowsBetter(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	folder := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	sources, restore := tipAndBackUp(t, r, 1)
+	id := sources[0].ID
+	editors := []string{"ada"}
+	memo := filepath.Base(deletionsMemo(t, folder, func() error { return r.Rooms[0].Change(ctx, id, newsroom.Change{Editors: &editors}) }))
+	r.Stop(0)
+	must.Succeed(t, errors.Join(folder.Delete(ctx, memo), folder.Put(ctx, memo, 0, nil)))
+	r.Restart(0)
+	watch(t, r.Rooms[0])
+	testnet.Eventually(t, "the memo is mended", func() bool { return len(must.Get(folder.Get(ctx, memo, 0))(t)) > 0 })
+	restore()
+	awaitHeeding(t, r)
+	if got := must.Get(r.Rooms[0].Look(ctx, id))(t).Editors; !reflect.DeepEqual(got, editors) {
+		t.Errorf("it is kept to %q", got)
+	}
+}

@@ -77,10 +77,8 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	last, e, err := n.lastRestore(ctx)
 	unchecked := string(checked.Value) != n.noteText()
 	if err == nil && unchecked && (checked.Value != nil || len(salvages) > 0) && last.Era != n.node.Era() {
-		if !n.HasArchive() {
-			if err := n.noteDoubt(ctx, "it has no folder or bucket to keep memos in"); err != nil {
-				return err
-			}
+		if err := n.doubtNoArchive(ctx, checked); err != nil {
+			return err
 		}
 		if string(checked.Value) == eraText(last.Era) {
 			last.Settled = last.Time

@@ -326,3 +326,39 @@ func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 	}
 	must.Get(archive.BackUp(r.ctx, Folder(t.TempDir()), live, needed...))(t)
 }
+
+// The live desks may put their own at any moment after a rehearsal has looked.
+func TestARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut(t *testing.T) {
+	t.Parallel()
+	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
+	live := Folder(t.TempDir())
+	r.startOn(stuckFolder{live})
+	must.Succeed(t, r.archive.Claim(r.ctx))
+	content := []byte("the minutes")
+	session := r.rawChat(format.Hello{}).Session()
+	box := wick.SessionID(r.rawID())
+	bulk := must.Get(session.OpenStream(r.ctx, wick.Bulk))(t)
+	must.Get(bulk.Write(append(offer("minutes", format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
+	testnet.Eventually(t, "the bytes to be on their way", func() bool { return r.isMoving(box) })
+	must.Get(r.node.Status(r.ctx, box))(t) // which answers once they are saved
+	cfg := &r.service.Configs[0]
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
+	defer admin.Close()
+	var backup bytes.Buffer
+	must.Succeed(t, admin.Backup(r.ctx, &backup))
+	session.Close()
+	r.revoke()
+	r.Close()
+
+	cfg.Dir = t.TempDir()
+	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
+	r.startOn(live)
+	testnet.Eventually(t, "the rehearsal to hold back", func() bool {
+		r.node.Status(r.ctx, box) // which loads the session
+		d := must.Get(conversation.DecodeDocument(must.Get(r.node.Record(r.ctx, box, conversation.DocumentKey(0)))(t)))(t)
+		if len(must.Get(live.Numbers(r.ctx, d.Parts.Name))(t)) > 0 {
+			t.Fatal("it has put a part under a key of its own")
+		}
+		return r.archive.HeldBack()
+	})
+}

@@ -31,14 +31,21 @@ type act[What any] struct {
 }
 
 // While nodes are upgraded, an owner may not know of Seen, and passes over it in callChange. That can only leave too much
-// unread. What must be held to Seen has these names, which such an owner does not serve.
+// unread. What must be held to Seen, or leave a memo, has these names, which such an owner does not serve.
 const (
 	callChangeSeen order[act[Change]]                = "newsroom.change-seen/1"
 	callDeleteSeen order[act[conversation.Deletion]] = "newsroom.delete-seen/1"
 )
 
+// callEarlierShred is what a desk asks that awaits its upgrade.
+const callEarlierShred order[act[int]] = "newsroom.shred/2"
+
 func (n *Newsroom) serveActs() {
+	shred := func(s *step, a act[int]) error { return s.DeleteDocumentSeen(a.Asker, a.What, a.Seen) }
+	callShred.serve(n, shred)
+	callEarlierShred.serve(n, shred)
 	change := func(s *step, a act[Change]) error { return s.ChangeSeen(a.Asker, a.What, a.Seen) }
+	restrictMethod.Serve(n.node, n.takeSubmission)
 	callChange.serve(n, change)
 	callChangeSeen.serve(n, change)
 	callDeleteSeen.serve(n, func(s *step, a act[conversation.Deletion]) error { return s.DeleteSeen(a.Asker, a.What, a.Seen) })
@@ -47,16 +54,8 @@ func (n *Newsroom) serveActs() {
 // sendChange has a conversation's owner make a change.
 func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) error {
 	seen := seenIn(ctx)
-	var editors []string // if they change after this look, so does the version
-	if c.Editors != nil && !seen.IsZero() {
-		v, err := n.Look(ctx, id)
-		if err != nil {
-			return err
-		}
-		editors = v.Editors
-	}
 	method := callChange
-	if c.NeedsAllSeen(editors) && !seen.IsZero() {
+	if c.Editors != nil || c.NeedsAllSeen(nil) && !seen.IsZero() {
 		method = callChangeSeen
 	}
 	box, err := n.reach(ctx, id, method.to(ctx, n, act[Change]{about(ctx, n, id, c), seen}))

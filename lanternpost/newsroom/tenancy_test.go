@@ -33,6 +33,8 @@ func TestACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
 		}
 	}
 	refused("at first", shared)
+	must.Succeed(t, shared.Delete(ctx, "marked-by"))
+	refused("had it first been marked by hand", shared)
 	must.Get(archive.BeginMove(ctx, shared, own))(t)
 	refused("before the move's last run", shared)
 

@@ -101,6 +101,7 @@ func New(store Store, cfg Options) *Screens {
 	route(admins, "GET /api/audit", s.apiAudit)
 	route(operators, "POST /api/survey", withBody(s.apiSurvey))
 	route(operators, "POST /api/purge", withBody(s.apiPurge))
+	route(operators, "POST /api/purge/2", withBody(s.apiPurge)) // which no desk has that purges by an earlier rule
 
 	route(anyone, "/", func(*visit) error { return ErrNoPage })
 	s.handler = http.NewCrossOriginProtection().Handler(mux)

@@ -56,12 +56,14 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 		s.note(NoteDoubted)
 		s.beginWithholding()
 	}
-	if s.tx.Get(withheldKey) == nil {
+	if !s.NoHistory {
 		return
 	}
+	chosenSince := s.tx.Get(withheldKey) != nil
 	waiting := Withholding{s.Out.Saved, s.Out.Saved}
 	for position, r := range s.unfolded() { // no reply that waits is folded
-		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt {
+		// A reply from before level 5 may have waited only for the upgrade, which can itself take a restore.
+		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt && (chosenSince || r.Entry != 0 && !r.Entry.Legacy()) {
 			waiting.To = max(waiting.To, r.Seq+1)
 		}
 	}

@@ -3,7 +3,6 @@ package newsroom_test
 import (
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost/internal/rig"
@@ -12,9 +11,6 @@ import (
 
 func TestARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1055", `the codename brings back "on Friday"`) {
-		return
-	}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, _ := tipAndBackUp(t, r, 1)
 	s := sources[0]
