@@ -65,6 +65,9 @@ func (n *Node) checkRoster(identity link.Key, started time.Time) {
 		n.supersession.byRoster.Store(n.isReplacedIn(v, identity))
 	}
 	n.supersession.cutOff.Store(follower.View() == nil)
+	if v := follower.View(); v != nil {
+		n.learnCells(v)
+	}
 }
 
 // isReplacedIn reports that a view lacks this node, and that its cell is served there by strangers alone.

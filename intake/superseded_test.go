@@ -2,6 +2,8 @@ package intake_test
 
 import (
 	"bytes"
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,4 +56,27 @@ func TestANodeLearnsThatTheRosterHasGivenItsCellToAnother(t *testing.T) {
 	}
 	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), roster, 0o644))
 	testnet.Eventually(t, "it to be taken back", func() bool { return s.Nodes[0].Superseded() == "" })
+}
+
+func TestANodeThatIsCutFromTheAuthoritiesLearnsOfANewCell(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{Authorities: 1}, intake.Config{})
+	linked, cut := context.WithCancel(t.Context())
+	defer cut()
+	authority := s.Net.Network.Authorities[0].Address
+	s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == authority && linked.Err() != nil {
+			return nil, linked.Err()
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && address == authority {
+			context.AfterFunc(linked, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	s.Start()
+	cut()
+	s.AddCell()
+	s.StartNodes([]int{1})
+	testnet.Eventually(t, "the first cell to count the second", func() bool { return len(s.Nodes[0].Cells()) == 2 })
 }

@@ -123,15 +123,15 @@ func TestInstallExcusesOnlyAGuestThatWaitsForTheRoster(t *testing.T) {
 	const noView = "it has yet to get a view of the mix network"
 	for _, c := range []struct {
 		before, why string
-		succeeds    bool
-	}{{"touch stanza.toml", noView, true}, {"touch stanza.toml", "its certificate has run out", false}, {"", noView, false}} {
+		exit        string
+	}{{"touch stanza.toml", noView, "3"}, {"touch stanza.toml", "its certificate has run out", "1"}, {"", noView, "1"}} {
 		dir := t.TempDir()
 		script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
 		fault := `case "$*" in *"cluster status"*) echo serves no source, since ` + c.why + `; exit 1; esac`
 		must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(fault), 0o600)))
 		shell(t, dir, pretendMachines+c.before)
 		said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh`, dir).CombinedOutput()
-		if (err == nil) != c.succeeds || !strings.Contains(string(said), "serves no source") {
+		if err == nil || err.Error() != "exit status "+c.exit || !strings.Contains(string(said), "serves no source") {
 			t.Errorf("with %+v it gives %v:\n%s", c, err, said)
 		}
 	}

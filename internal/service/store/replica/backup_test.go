@@ -184,3 +184,23 @@ func TestARestoreGivesUpOnANodeThatFallsSilent(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestARestoreGivesUpOnANodeThatAnswersAndGetsNoFurther(t *testing.T) {
+	t.Parallel()
+	cfg := create(t, 1)[0]
+	s := must.Get(newReplica(cfg))(t)
+	s.standing.Store(&report{Address: cfg.Address})
+	close(s.inspected)
+	must.Succeed(t, s.listen())
+	defer s.Close()
+	restoreStream.Serve(s.cfg.Methods, func(ctx context.Context, _ io.Writer, body io.Reader) error {
+		io.Copy(io.Discard, body)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	admin := adminOf(t, cfg)
+	admin.backupSilence = time.Second / 2
+	if err := admin.Restore(patient(t), strings.NewReader("backup")); !strings.Contains(fmt.Sprint(err), "may yet finish") {
+		t.Errorf("it gives %v", err)
+	}
+}

@@ -46,9 +46,15 @@ func (a *Admin) Restore(ctx context.Context, backup io.Reader) error {
 		return err
 	}
 	err := when.WhileAnswering(ctx, a.backupSilence, ping, func(ctx context.Context) error {
-		body, err := a.peers.Open(ctx, first, restoreStream, backup)
+		// A node whose disk hangs still answers. What it has left to do after the last byte takes longer than any read.
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		patience := 10 * a.backupSilence
+		alarm := time.AfterFunc(patience, func() { cancel(errStuck) })
+		defer alarm.Stop()
+		body, err := a.peers.Open(ctx, first, restoreStream, io.TeeReader(backup, postponer{alarm, patience}))
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		return body.Close()
 	})
@@ -59,6 +65,19 @@ func (a *Admin) Restore(ctx context.Context, backup io.Reader) error {
 		return fmt.Errorf("restoring on %s: %w", first, err)
 	}
 	return nil
+}
+
+var errStuck = errors.New("it answers but gets no further, as when its disk hangs. It may yet finish: see `wick cluster status`")
+
+// A postponer puts an alarm off whenever it is written to.
+type postponer struct {
+	alarm *time.Timer
+	by    time.Duration
+}
+
+func (p postponer) Write(b []byte) (int, error) {
+	p.alarm.Reset(p.by)
+	return len(b), nil
 }
 
 // CheckPeersEmpty fails if another node of cfg's cluster is running, and has data. A restore beside it could only go back in time.
