@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
 )
 
 const (

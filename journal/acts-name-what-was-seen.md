@@ -20,4 +20,4 @@ In a sealed newsroom the editors' program checks a widening, since it hands out 
 
 **The cost.** A conversation that writes without pause is hard to mark as spam from a row. Its own page follows it closely, and once it is spam a purge takes it whatever it writes.
 
-**What is left.** *All that match* lists again at the press, up to the time at which its page was drawn. A note does not move a conversation in that order, so under Spam a note from between the drawing and the press is taken as seen. One from after the press is not.
+***All that match*** lists again at the press, up to the time at which its page was drawn. A note does not move a conversation in that order, so it spares all that editors have written in, even under Spam.

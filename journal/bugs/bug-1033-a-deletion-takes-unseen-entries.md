@@ -13,3 +13,5 @@ Three reproductions of other bugs deleted with no version: `removed-key-keeps-de
 **The test.** `TestNoActDestroysOrShowsWhatItsMakerHasNotSeen`, `TestAVersionFromBeforeARestoreNamesNoEntryFromAfterIt` and `TestTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen`.
 
 **The cost.** A script must read before it deletes, and again after its own reply.
+
+**The remainder.** *All that match* lists again at the press, and a note does not move a row. So under Spam it deleted a note that came after the page was drawn. It now spares whatever an editor has written in there too, as it did elsewhere: `TestAllThatMatchDeletesNoNoteUnderSpam`. Such a row must be ticked, or purged. Holding the note's time against the page's would have rested on clocks, and read each conversation.

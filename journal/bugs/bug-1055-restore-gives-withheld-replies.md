@@ -11,3 +11,5 @@
 **Test.** `TestARestoreGivesBackNoReplyOfAWithheldHistory`.
 
 **Cost.** Such a reply that was truly unread must be written again, unless its session outlasts the restore.
+
+**The rest.** A return now withholds the replies that waited at the backup whenever the history is withheld, however early that was chosen. `TestARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup` has lost its mark. A reply from before level 5 still goes, since an upgrade may itself be a restore, and is documented to deliver it. A memo for each reply that is read would be exact, but would show the bucket's provider when such a source is there.

@@ -15,3 +15,7 @@
 **Option that lost.** A lease, under which a desk stops unless it can show that it is the live one. Then a bucket or authorities that are down would shut editors out.
 
 **What is left.** It looks every 5 s, and a desk that reaches neither the archive nor a gateway cannot learn.
+
+**Narrowed.** A desk that reaches no majority of authorities, no gateway and not its archive now answers 503: `TestADeskThatCouldNotLearnOfItsReplacementServesNoEditor`. It takes all three, so no one outage shuts editors out. The cost is that editors beside a desk whose uplink is down cannot read.
+
+The 10 s stay. So does a desk with a folder or no archive that reaches no gateway: it sees just what it would if the mix network were down, and the restore shares nothing with it.

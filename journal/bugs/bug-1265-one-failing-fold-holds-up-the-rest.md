@@ -6,6 +6,6 @@
 
 **The cause.** `keepFolding` ends its round at the first failure and doubles its pause, since it blames the archive. The failed conversation is due again at once, so every round can end so.
 
-**Not mended.** 1264 removed the one known trigger. Each conversation needs a pause of its own, and only the archive's failure should end a round.
+**The fix.** Only the archive's failure ends a round. A conversation that fails otherwise rests for ten seconds by itself.
 
-**The test.** None.
+**The test.** `TestAFoldThatAlwaysFailsEndsNoRound`.

@@ -13,3 +13,5 @@
 **The test.** `TestWhatAnEarlierDeskShowedFilesButDestroysNothing`, and the marked `TestADeskThatAwaitsItsUpgradeCanReadAVersion`.
 
 **The cost.** None.
+
+**With level 6** it was looked at again, and left. A version without its counts cannot guard a deletion, so until the upgrade was finished every deletion would either be refused or destroy unseen tips (1033). The earlier desk reads a version strictly, so there is no place to hide them. Its refusal is the safe side, and ends with its restart.

@@ -12,4 +12,4 @@
 
 **Cost.** While cells differ in release, a purge clears only those of its own desk's, and a survey fails.
 
-**What is left.** A desk that still runs the earlier release purges by its own rule, whichever release's command asks it.
+**The rest.** The command now asks at `/api/purge/2`, which an earlier desk lacks, and says to upgrade that first: `TestAnOperatorAsksNoEarlierDeskToPurge`. [Level 6](../level-six.md) ends the time in which there is such a desk.

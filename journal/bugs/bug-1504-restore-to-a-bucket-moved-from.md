@@ -6,6 +6,8 @@
 
 **Cause.** The old bucket keeps its mark, and has no gap.
 
-**Fix.** None: it is open. If the bucket takes no writes, it and the backup are byte for byte what they would be had nobody moved, so the restore would have to be told. Writing a gap there would help only where `--read-only` was not needed.
+**Fix.** In part. `move --read-only` tries to leave a gap in the old one, and says whether it could. Running it again once the bucket takes writes, as it must for any restore, leaves the gap. If nobody does, the bucket and the backup are byte for byte what they would be had nobody moved, so no restore can tell.
 
-**Test.** `TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole`, marked.
+**Test.** `TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop`, and for the rest the marked `TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole`.
+
+**Cost.** An operator who goes back to the old one needs a new backup.

@@ -6,4 +6,10 @@
 
 **Cause.** `LatestRestriction` heeds an unreadable part for ever. By reading, so does `Deletions.Unread`.
 
-**Fix.** Open, and not yet tried. It has no marked test.
+**Fix.** The live cell knows the last restriction, which outranks the one that cannot be read. Its leader puts that in the empty part's place: when it starts, when the upgrade is finished, and hourly. From [level 6](../level-six.md) no desk can go back. Passing over empty parts at the restore would have opened a conversation whose restriction nobody knows.
+
+**Test.** `TestAnEmptyMemoOfARestrictionIsMendedByTheCellThatKnowsBetter`.
+
+**Cost.** A few reads of the archive each hour, for each conversation that was ever restricted.
+
+**What is left.** A deletion's empty memo still closes the conversation in any backup that has it. Nobody knows what that deletion took.

@@ -4,4 +4,8 @@
 
 **Cause.** By reading, an earlier owner leaves no memo, and `awaitMemo` takes "no chore" for "recorded". That is absence taken for agreement.
 
-**Fix.** Open, and not yet tried. It has no marked test. The call needs a new name, which an earlier owner does not serve.
+**Fix.** A document's deletion and both kinds of restriction are asked under names that an earlier owner does not serve. The old names are still served, for desks that await their upgrade.
+
+**Test.** `TestNoOwnerIsAskedToTakeAwayUnderANameThatLeavesNoMemo`.
+
+**Cost.** Those acts get a 503 until the conversation's owner is upgraded. An earlier desk that is asked itself confirms as it always did.

@@ -16,3 +16,5 @@ A list of cells in the mark would have taken a new version of that, which earlie
 **The cost.** Two more small reads a minute. A cell that is newer than the backup from which an emptied bucket is filled refuses that, until `take-over` is run on it.
 
 **What is left.** An archive that was first marked before this fix, or by hand, has no `marked-by/0`, and is taken as before. Nothing says which cells have used it.
+
+**Mended.** Every cell signs the archive that it uses, so one that has had an archive now refuses any that a desk has marked and that has no trace of it, with or without `marked-by/0`. The same test has that case. A mark that was put by hand still says to go on without, until the first desk replaces it. Each other cell may then need `take-over`.

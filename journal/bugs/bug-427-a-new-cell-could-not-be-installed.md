@@ -11,3 +11,5 @@
 **Cost.** A guest's script cannot tell the roster from a firewall, so it names both, and exits 0.
 
 **Found by** a tester of the fix for 221, on the real programs.
+
+**Since then** it exits with 3 in that case, so 0 always means that every desk serves. The same test demands the very codes.

@@ -20,3 +20,5 @@ After a restore in earnest, such an upload is finished only after `take-over`.
 **Attacked** on the real programs, with three desks restored in earnest from a backup that had whole documents waiting, and no `take-over`. After a revocation `/healthz` failed, as the cost says, but those documents could be opened, new ones arrived, and a backup was whole. `take-over` cleared it within 10 s.
 With no revocation it held parts back too, which is 643. One run of the record with a restore kept every promise. The test fails without the fix.
 By reading, a segment of history cannot be spoilt so, since its number depends on its key. That reading found 644.
+
+**The limit is gone.** A cluster without the tenancy no longer looks and then writes. It puts no such part at all, and those bytes wait in its spool for `take-over`. The test is `TestARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut`. A write on condition of absence was the other way, but not every store has one, and it would still let a rehearsal's part stand in a backup's folder.

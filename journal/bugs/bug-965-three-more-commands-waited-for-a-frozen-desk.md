@@ -13,3 +13,5 @@
 **Attacked.** On the real programs, a purge gave up on a frozen desk after 60 s. A desk with no majority answered `/healthz` in 20 s, and so is not taken for a frozen one. But a purge there waited on: see [921](bug-921-a-purge-waited-for-a-majority-in-silence.md). A restore was only read.
 
 **Found by** the developer who fixed 960, by reading. A tester of that fix showed it on the real programs.
+
+**A disk that hangs.** A restore now gives up when the node has neither taken a byte nor finished for ten times that patience: `TestARestoreGivesUpOnANodeThatAnswersAndGetsNoFurther`. A backup whose own disk hangs still keeps its folder, since it may yet write there.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/peer"

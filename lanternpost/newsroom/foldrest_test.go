@@ -1,0 +1,23 @@
+package newsroom
+
+import (
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/conversation"
+)
+
+func TestAFoldThatAlwaysFailsEndsNoRound(t *testing.T) {
+	t.Parallel()
+	r, _ := startArchivingRoom(t)
+	callGather.serve(r.Newsroom, func(*step, none) (g conversation.Gathering, _ error) { return g, lanternpost.ErrFull })
+	box := boxOf(r.tip(lanternpost.Secret{}))
+	b := backlog{waiting: map[wick.SessionID]*pending{box: {}}}
+	if err := r.foldPending(box, b.waiting[box]); err != nil {
+		t.Errorf("it ends the round, with %v", err)
+	}
+	if p := b.waiting[box]; !p.rests.After(p.due) {
+		t.Error("it is due again at once")
+	}
+}
