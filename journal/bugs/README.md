@@ -607,6 +607,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1424](bug-1424-salvage-loses-the-ratchet.md): after a salvage had lost the ratchets, a restore undid a voiding.
 - [1441](bug-1441-a-document-comes-whole-unseen.md): a deletion takes a document that came whole after its maker looked.
 - [1442](bug-1442-readers-that-never-were.md): a reading names readers that a conversation never had.
+- [1452](bug-1452-a-cell-added-unheard.md): a desk that was cut from the authorities never heard of a new cell.
+- [1457](bug-1457-a-restriction-confirmed-with-no-memo.md): a sealed restriction or a hand-over was confirmed with no memo.
 - [1461](bug-1461-a-cut-end-is-confirmed.md): `wick-connect` succeeds though a restart cut the end of an upload.
 - [1501](bug-1501-a-replayed-deletion-took-a-new-tip.md): a deletion that was made again took a new tip.
 - [1502](bug-1502-an-undone-deletion-struck-again.md): a deletion that was undone struck at the next restore.
@@ -632,6 +634,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
 - [K8](bug-K8-a-lost-session-ended-well.md): a session that the service had lost ended in good order.
+- [K11](bug-K11-a-sound-disk-told-of-no-loss.md): the salvage of a sound disk that was behind told of no loss.
 - [K18](bug-K18-search-misses-while-catching-up.md): a new editor's search missed a note.
 - [K19](bug-K19-connected-before-the-last-reply.md): a return says that it is connected before its last reply has come.
 - [K20](bug-K20-new-conversation-keeps-old-readers.md): a conversation that was begun again kept the old one's readers.
@@ -648,6 +651,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K34](bug-K34-searches-are-incomplete-with-no-fault.md): two searches call themselves incomplete with no fault.
 - [K36](bug-K36-a-voided-conversation-is-taken-for-a-copy.md): a voided conversation from before level 5 is taken for a copy.
 - [K37](bug-K37-a-converted-reply-shows-twice.md): with no history, a reply shows twice after the conversion.
+- [K39](bug-K39-retiring-the-wrong-cell.md): the root retired a cell that still served.
 - [K43](bug-K43-a-gateways-clock-was-blamed-on-the-source.md): a gateway's wrong clock was blamed on the source.
 - [K47](bug-K47-unsigned-restriction.md): a restriction from before sealing did not bind its source.
 - [K49](bug-K49-removed-account-kept-its-key.md): an account that was removed at a desk kept its key in the list.
@@ -657,6 +661,9 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K66](bug-K66-an-earlier-backup-undoes-a-choice.md): a backup from before level 5 undoes a later choice.
 - [K78](bug-K78-a-withheld-revocation.md): two gateways can hide a revocation for a day.
 - [K81](bug-K81-a-liar-evicts-while-another-is-down.md): one lying authority can evict any node while another is down.
+- [K85](bug-K85-a-lost-burst.md): after a lost burst, a reply could take over twenty round trips.
+- [K86](bug-K86-a-burst-takes-the-whole-stock.md): a burst or an outage took every block that the intake could have asked with.
+- [K89](bug-K89-the-grace-period.md): a quiet source waits up to 31 s before it hurries a refill.
 - [K94](bug-K94-a-desk-that-swallows-its-share.md): a desk that the last layer could not reach swallowed its share of the packets.
 - [K95](bug-K95-a-silent-gateway.md): a silent gateway stayed in use, and paused uploads.
 - [K110](bug-K110-no-charter-while-an-authority-is-down.md): a service waited while one authority was down and two differed.

@@ -1,13 +1,12 @@
-# K29: a declined document showed only on the device that sent it
+# K29: a declined document shows only on the device that sent it
 
 **Found by** reading the manual against the promises.
 
-**How it showed.** After a return elsewhere, nothing was missing.
+**How it shows.** After a return elsewhere, nothing is missing.
 
-**Cause.** An offer was declined with a receipt, and nothing was filed.
+**Cause.** An offer is declined with a receipt, and nothing is filed.
 
-**Fix.** It is filed as one that an editor deleted while it came: an ID and a verdict, with no name, size or hash. No format changes.
+**Test.** `TestEveryDeviceMissesADocumentThatWasDeclined`, marked.
 
-**Test.** `TestEveryDeviceMissesADocumentThatWasDeclined`.
-
-**Cost.** Editors see an entry for it. Once a conversation has 1,024 documents that were deleted, cancelled or declined, no more refusals are filed, so that spam cannot fill the spool. Earlier refusals left nothing to repair from.
+**Tried, and undone.** Filing it as one that an editor had deleted while it came, which changes no format. The test then passed. But both ends called it deleted, though nobody had deleted it, and it counted as news in spam.
+Record 10112 failed on that, for P24. It takes a state of its own, with no name and not deleted, which a sealed source's earlier program would take for a forgery. So it needs a new version of the tip line.

@@ -135,7 +135,7 @@ func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 	if err := callDelete.tell(ctx, n, box, about(ctx, n, id, conversation.Deletion{Grounds: Grounds{Arrived: new(0)}})); err != ErrChanged {
 		t.Errorf("a deletion of what was shown as empty gives %v", err)
 	}
-	if h := must.Get(n.savedHead(ctx, box))(t); h.Arrived != 2 || h.Shredded != 1 || h.Over {
+	if h := must.Get(n.savedHead(ctx, box))(t); h.Arrived != 1 || h.Over {
 		t.Errorf("%d have arrived, and it is over: %t", h.Arrived, h.Over)
 	}
 }

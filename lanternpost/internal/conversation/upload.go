@@ -126,7 +126,7 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 	f := e.File
 	cut, freed := s.cutOff(e.Refers)
 	if s.Spam || s.Stored-freed+max(f.Size, minStored) > maxStored {
-		return s.decline(st.ID, e)
+		return s.receipt(st.ID, stateOf(e.ID, format.Fate{Verdict: format.Declined}))
 	}
 	if freed > 0 {
 		s.shred(&cut, 0)
@@ -150,36 +150,14 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 	default:
 		d.Text = bytes.Clone(e.Body)
 	}
-	s.fileDocument(&d)
+	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: e.Format}})[0].Position
+	s.preview(e.Format, []byte(d.Document.Name))
+	s.saveDocument(&d)
+	s.index(&d)
 	s.Uploads = append(s.Uploads, Upload{
 		Stream: st.ID, Position: d.Position, Size: f.Size, Left: f.Size, Archived: d.Parts.Archived, Revocations: s.status.Revocations,
 	})
 	return nil
-}
-
-// decline refuses an offer. Within a bound it files that, with nothing of the document, so that the source's other devices miss it too.
-func (s *Step) decline(stream wick.StreamID, e format.Entry) error {
-	const mostFiled = 1024
-	if s.Shredded >= mostFiled {
-		return s.receipt(stream, stateOf(e.ID, format.Fate{Verdict: format.Declined}))
-	}
-	d := Document{
-		Entry: lanternpost.Entry{
-			Kind: lanternpost.Upload, Seq: int(e.Number),
-			Document: &lanternpost.Document{Verdict: lanternpost.Declined, Deleted: true},
-		},
-		Header: Header{e.ID, e.Refers, e.Format},
-	}
-	s.Shredded++
-	s.fileDocument(&d)
-	return s.receipt(stream, d.state())
-}
-
-func (s *Step) fileDocument(d *Document) {
-	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: d.Header.Format}})[0].Position
-	s.preview(d.Header.Format, []byte(d.Document.Name))
-	s.saveDocument(d)
-	s.index(d)
 }
 
 // cutOff returns an earlier sending that can never be whole, and so never be read, and the room that shredding it would free.

@@ -3,6 +3,7 @@ package source
 import (
 	"testing"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -15,6 +16,9 @@ func (s sender) elsewhere() sender {
 
 func TestEveryDeviceMissesADocumentThatWasDeclined(t *testing.T) {
 	t.Parallel()
+	if known.Bug(t, "K29", "the other device misses nothing") {
+		return
+	}
 	s := newSender(t, newsroom.Config{})
 	s.spam(true)
 	s.upload(10)
