@@ -157,6 +157,20 @@ func TestKeysCountAgainstTheBudget(t *testing.T) {
 	must.Succeed(t, chat.WaitSaved(ctx))
 }
 
+func TestAFullSpoolTakesTheAnswerToOneReadOfAnUpload(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
+	session := must.Get(s.Dial(s.Source()))(t)
+	own, _ := startUpload(t, session, 300_000)
+	testservice.AwaitStored(t, own)
+	session.Close() // so that no acknowledgement makes room
+	fillSpool(t, s.Nodes[0])
+	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+	if room := served.Session().Status().Streams[0].Room; room < 32<<10 || room > 64<<10 {
+		t.Errorf("there is room for an answer of %d bytes", room)
+	}
+}
+
 func TestUploadsThatStandStillShow(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})

@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	// witnessTimeout is how long a starting node waits for the relays. One that has stopped leaves the view within it.
-	witnessTimeout = 3 * time.Second
+	// witnessTimeout is the longest that a starting node waits for the relays and the spool, however starved it is.
+	witnessTimeout = 15 * time.Second
 	// unlistedFor is the longest that a starting node keeps out of the view, so that sources hear of it and of its shelf together.
-	unlistedFor = 2 * witnessTimeout
+	unlistedFor = witnessTimeout + 3*time.Second
+	// Until it has a view it keeps out only for viewlessFor, since a silent node might never be sent one.
+	viewlessFor = 6 * time.Second
 )
 
 var (
@@ -69,7 +71,11 @@ func (n *Node) opensShelf() func() bool {
 		if since.IsZero() {
 			since = time.Now()
 		}
-		return n.shelfName.Load() == nil && time.Since(since) < unlistedFor
+		limit := unlistedFor
+		if n.port.View() == nil {
+			limit = viewlessFor
+		}
+		return n.shelfName.Load() == nil && time.Since(since) < limit
 	}
 }
 

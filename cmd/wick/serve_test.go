@@ -12,6 +12,24 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 )
 
+func TestAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	session := must.Get(s.Dial(s.Source()))(t)
+	own := must.Get(session.OpenStream(ctx, wick.Bulk))(t)
+	must.Get(own.Write([]byte("a request")))(t)
+	testservice.AwaitStored(t, own)
+	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+	must.Succeed(t, served.Session().End(ctx))
+
+	resetWhenAbandoned(ctx, served, 50*time.Millisecond)
+
+	if _, err := served.Read(make([]byte, 1)); !errors.Is(err, wick.ErrReset) {
+		t.Errorf("a read gives %v", err)
+	}
+}
+
 func TestADeadClientsConnectionIsReset(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)

@@ -15,3 +15,11 @@
 `TestOneReturnEndsOneSession` once lost the same lottery, at a load of 85. The detector is what makes it close: a hash takes 85 ns without it, and 670 with. So the tests no longer watch SHA-256's own package, which brings that to 300.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
+
+## What was left: a slow node with only a silent session to give up
+
+**Fix.** Every 5 s a node counts the sessions that would make way for their silence, and its tally's flag covers those too.
+
+**Test.** `TestANodeTellsTheOthersOfASilentSessionThatWouldMakeWay`.
+
+**Cost.** One look at each session in 5 s.

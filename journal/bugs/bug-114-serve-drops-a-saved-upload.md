@@ -19,3 +19,13 @@ While more wait behind them nothing is held up. Otherwise the next bytes can wai
 Plain HTTP ends with 0, before and after: `TestAnEndAfterOrdinaryRequestsSucceeds`. A server that closes early was [151](bug-151-a-server-that-closed-early.md).
 
 **Found by** the outside review of 2100203, where it looked at the protocol.
+
+## What was left: a server that never reads kept its connection
+
+**Fix.** Once the session is over, `serve` resets a connection whose server has taken nothing for ten times `--patience`.
+
+**Test.** `TestAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver`.
+
+**Cost.** A server that would have read on after ten minutes loses the rest. Its source's `End` had failed for those bytes.
+
+**Not mended.** A program of one's own that neither reads nor closes a reset stream still keeps its session. Those bytes may have been acknowledged, so a deadline would bring [620](bug-620-an-ended-session-dropped-given-up-streams.md) back.

@@ -13,6 +13,9 @@ import (
 // shortAnswer is ample for a receipt, and small beside a session's own state.
 const shortAnswer = 1 << 10
 
+// However full the spool is, the answer to an upload may take one part in answerShare of what that still holds there.
+const answerShare = 8
+
 // A Tx collects one step, and shows the session as it would be after it. Nothing happens to the
 // session until commit, which cannot fail.
 type Tx struct {
@@ -116,7 +119,7 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 		status.Room = min(status.Room, tx.answerRoom(id, status))
 	default: // each stream has a little of its own, so that one that is not read stops no other
 		own := max(tx.ownRoom(), shortAnswer) - int64(status.Written-status.Acked)
-		status.Room = int(min(int64(status.Room), max(tx.sharedRoom(), own, 0)))
+		status.Room = int(min(int64(status.Room), max(tx.sharedRoom(), own, int64(tx.answerRoom(id, status)))))
 	}
 	return status, true
 }
@@ -143,12 +146,13 @@ func (tx *Tx) sharedRoom() int64 {
 
 // answerRoom returns what may be written to a bulk stream while the spool is full. One that the other end
 // opened always has room for a short answer, such as the receipt that finishes an upload and so frees its
-// bytes.
+// bytes. A service that answers as it reads needs more, or it could not empty the spool.
 func (tx *Tx) answerRoom(id stream.ID, status stream.Status) int {
 	if tx.Local(id) {
 		return 0
 	}
-	return max(shortAnswer-int(status.Written-status.Acked), 0)
+	room := max(shortAnswer, int(status.Received-status.Released)/answerShare)
+	return max(room-int(status.Written-status.Acked), 0)
 }
 
 // change notes a stream's new status, and the operation that will bring it about.

@@ -15,6 +15,8 @@ const (
 	// until it has gone for mostRest without withdrawing.
 	leastRest = 10 * time.Second
 	mostRest  = 10 * time.Minute
+	// Once its trouble has been gone for one part in mendedShare of its rest, it is better off than a node that has it now.
+	mendedShare = 4
 
 	// resignAfter is shorter than slowAfter, since a slow leader slows every commit, and the lead costs little to move.
 	resignAfter = 2 * TickEvery
@@ -56,6 +58,7 @@ type Vitals struct {
 	Hears    []string      // the nodes that it knows to be running
 	Farthest time.Duration `json:",omitempty"` // see distance
 	Wait     time.Duration `json:",omitempty"` // of late: see leastBehind
+	Mended   Set           `json:",omitempty"` // of its Troubles: see mendedShare
 	TooSlow  bool          `json:",omitempty"` // see [Machine.TooSlow]
 }
 
@@ -74,6 +77,7 @@ type Machine struct {
 
 	worse   [kinds]spell // another node is spared a trouble of that kind
 	resting [kinds]int   // ticks for which that kind still counts against the node
+	clear   [kinds]int   // ticks since it last had that kind
 	rest    time.Duration
 	served  int  // ticks since any did
 	out     bool // it was withdrawn at the last tick
@@ -112,7 +116,12 @@ func (m *Machine) Tick(signs Signs) {
 
 // weigh makes one kind of trouble count against the node, from when it has long been worse off for it until it has rested.
 func (m *Machine) weigh(kind Kind) {
-	worse := m.current.has(kind) && m.peers.anyRunning(func(theirs Set) bool {
+	m.clear[kind]++
+	if m.current.has(kind) {
+		m.clear[kind] = 0
+	}
+	worse := m.current.has(kind) && slices.ContainsFunc(m.peers.vitals(), func(v Vitals) bool {
+		theirs := v.Troubles &^ v.Mended
 		return !theirs.has(kind) && theirs>>kind < m.current>>kind
 	})
 	m.worse[kind].tick(worse, traits[kind].patience)
@@ -147,13 +156,23 @@ func (m *Machine) held() (held Set) {
 	return held
 }
 
+// mended returns those of them that the node has long been clear of.
+func (m *Machine) mended() (mended Set) {
+	for kind := range kinds {
+		if m.resting[kind] > 0 && m.clear[kind] >= ticks(m.rest/mendedShare) {
+			mended |= kind.set()
+		}
+	}
+	return mended
+}
+
 func (m *Machine) own() Set { return m.current | m.held() }
 
 // Vitals returns what to tell the other nodes.
 func (m *Machine) Vitals() Vitals {
 	return Vitals{
 		Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest,
-		Wait: m.delay.lately, TooSlow: m.Withdrawn() && m.delay.slower.on,
+		Wait: m.delay.lately, Mended: m.mended(), TooSlow: m.Withdrawn() && m.delay.slower.on,
 	}
 }
 
@@ -167,8 +186,13 @@ func (m *Machine) TooSlow(address string) bool {
 // Withdrawn reports whether the node is to have no shards. That is never so of the one that is best off.
 func (m *Machine) Withdrawn() bool { return m.out && m.worseOff() }
 
+// worseOff goes by the troubles that are not mended, and between equals by all.
 func (m *Machine) worseOff() bool {
-	return m.held() != 0 && m.peers.anyRunning(func(theirs Set) bool { return theirs.burden() < m.own().burden() })
+	own := m.own().burden()
+	return m.held() != 0 && slices.ContainsFunc(m.peers.vitals(), func(v Vitals) bool {
+		theirs := v.Troubles.burden()
+		return cmp.Or(cmp.Compare(theirs&^v.Mended, own&^m.mended()), cmp.Compare(theirs, own)) < 0
+	})
 }
 
 // Behind reports whether load would explain why this node saves nothing for a while: it waits for processors or lags in applying the log, and is not cut off.

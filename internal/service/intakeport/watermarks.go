@@ -5,10 +5,18 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/sphinx"
+)
+
+const (
+	// silenceLimit is how long a starting node waits for the next relay to answer. One that has stopped leaves the view within it.
+	// It is counted in looks, so a node that is itself held up blames no relay for the time that it lost.
+	silenceLimit = 3 * time.Second
+	lookEvery    = serverTick / 2
 )
 
 // records are what the relays of the first layer have handed back.
@@ -28,10 +36,15 @@ func (s *Server) Recorded(relay sphinx.NodeID, r watermark.Record) {
 }
 
 // AwaitWatermarks returns all that the first layer remembers of this node's cell, as of some time since the Server began to run.
-// It needs a view. It fails if a relay's record is incomplete, or if one that the view lists has not answered when ctx ends.
-func (s *Server) AwaitWatermarks(ctx context.Context) (marks []watermark.Mark, err error) {
-	for {
-		all, silent := s.records.of(s.View().Nodes(0))
+// It needs a view. It fails if a relay's record is incomplete, or if one that the view lists is silent for silenceLimit, or until ctx ends.
+func (s *Server) AwaitWatermarks(ctx context.Context) ([]watermark.Mark, error) {
+	return s.records.await(ctx, func() []sphinx.Ref { return s.View().Nodes(0) })
+}
+
+func (r *records) await(ctx context.Context, relays func() []sphinx.Ref) (marks []watermark.Mark, err error) {
+	answered := 0
+	for silence := time.Duration(0); ; silence += lookEvery {
+		all, silent := r.of(relays())
 		if slices.ContainsFunc(all, func(r watermark.Record) bool { return !r.Complete }) {
 			return nil, errIncomplete
 		}
@@ -41,10 +54,14 @@ func (s *Server) AwaitWatermarks(ctx context.Context) (marks []watermark.Mark, e
 			}
 			return marks, nil
 		}
-		if ctx.Err() != nil {
+		if len(all) > answered {
+			answered = len(all)
+			silence = 0
+		}
+		if ctx.Err() != nil || silence >= silenceLimit {
 			return nil, fmt.Errorf("the relays %v of the first layer have not answered", silent)
 		}
-		when.Sleep(ctx, serverTick/2)
+		when.Sleep(ctx, lookEvery)
 	}
 }
 

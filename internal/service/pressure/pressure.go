@@ -124,6 +124,7 @@ func (m *Machine) Measure(now time.Time, measured Measurement) {
 	m.grants.pool = m.strain.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
 	m.grants.serve(nil)
 	m.watchOpenings(now)
+	m.countSilent(now)
 }
 
 // Enter begins the account of a session that has just been given a seat.

@@ -155,6 +155,19 @@ func TestAPaidReturnIsNotRefusedWhileAnyNodeHasAWeakerSession(t *testing.T) {
 	}
 }
 
+func TestANodeTellsTheOthersOfASilentSessionThatWouldMakeWay(t *testing.T) {
+	for standing, yields := range map[Standing]bool{Known: true, Firm: false} {
+		w := newWorld(Config{Seats: 1, Memory: 512 << 20})
+		w.seat(new(visitor), standing, w.now)
+		for _, silence := range []time.Duration{SilentAfter / 2, SilentAfter} {
+			w.m.Measure(w.now.Add(silence), w.spool)
+			if got := w.m.HasWeak(1); got != (yields && silence == SilentAfter) {
+				t.Errorf("with standing %d, after %v of silence, a seat is to be had: %v", standing, silence, got)
+			}
+		}
+	}
+}
+
 func TestAPaidReturnKeepsItsPlaceUntilAWeakerSessionHasMadeWay(t *testing.T) {
 	w := newWorld(Config{Seats: 1, Memory: 512 << 20})
 	w.seat(new(visitor), Unwanted, w.now)

@@ -19,6 +19,11 @@ const (
 	// It is long because, when the whole cluster stalls, nobody takes the shards
 	// over, and to drop and reload them all would only add to the load.
 	giveUpAfter = 30 * time.Second
+	// A try that is given up loses its answer, and the whole window is sent again. So it gets slowerBy times as long as
+	// the last one took, and the time of syncsPerTry syncs, up to mostPatience.
+	slowerBy     = 3
+	syncsPerTry  = 16
+	mostPatience = 8 * time.Second
 )
 
 var (
@@ -41,6 +46,7 @@ type window struct {
 	backlog  bool            // that group was full
 	sentAt   time.Time
 	patience time.Duration // see [replica.Replica.Try]
+	took     time.Duration // the last try that was answered
 	tries    sync.WaitGroup
 }
 
@@ -48,6 +54,7 @@ type window struct {
 type answer struct {
 	fence    replica.Count
 	patience time.Duration
+	took     time.Duration
 	err      error
 }
 
@@ -115,20 +122,30 @@ func (w *window) send(ctx context.Context) {
 	answered := make(chan answer, 1)
 	w.answers = append(w.answers, answered)
 	w.sentAt = time.Now()
-	a := answer{patience: w.patience}
+	a := answer{patience: w.nextPatience()}
 	w.tries.Go(func() {
+		began := time.Now()
 		a.patience, a.err = t.store.replica.Try(ctx, a.patience, func(ctx context.Context) (err error) {
 			a.fence, err = t.store.replica.WriteIf(ctx, t.fence(), g.version, g.ops)
 			return err
 		})
+		a.took = time.Since(began)
 		answered <- a
 	})
+}
+
+func (w *window) nextPatience() time.Duration {
+	earned := max(slowerBy*w.took, syncsPerTry*w.tenure.store.replica.SyncTime())
+	return max(w.patience, min(earned, mostPatience))
 }
 
 // settle takes an answer to the oldest group.
 func (w *window) settle(a answer) error {
 	g := w.groups[0]
 	w.patience = a.patience
+	if a.err == nil {
+		w.took = a.took
+	}
 	switch {
 	case a.err == nil && a.fence.Writes == 0:
 		return errFenced
@@ -137,10 +154,16 @@ func (w *window) settle(a answer) error {
 		w.groups = slices.Delete(w.groups, 0, 1)
 		w.answers = w.answers[1:]
 		w.saved <- g.commits
-	case time.Since(g.formed) > giveUpAfter && !w.tenure.store.Behind():
+	case time.Since(g.formed) > giveUpAfter && !w.tenure.store.Behind() && !w.tenure.store.applying():
 		return errNoMajority
 	default:
 		w.answers = nil
 	}
 	return nil
+}
+
+// applying reports that a majority has saved writes which this node has yet to apply. A large group may be one, and take long.
+func (s *Store) applying() bool {
+	committed, applied := s.replica.LogIndexes()
+	return applied < committed
 }

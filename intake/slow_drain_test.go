@@ -11,7 +11,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -19,9 +18,6 @@ import (
 
 func TestASpoolFullOfUploadsDrainsWhileTheyAreAnswered(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1246", "the spool has not drained") {
-		return
-	}
 	const uploads = 4
 	const size = 3 << 20
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})

@@ -3,14 +3,9 @@ package health
 import (
 	"testing"
 	"time"
-
-	"example.org/wick/internal/rigs/known"
 )
 
 func TestASickNodeWithdrawsThoughTheOthersRestFromTheSameTrouble(t *testing.T) {
-	if known.Bug(t, "1123", "the sick node has given its shards to one that is well") {
-		return
-	}
 	eachWorld(t, func(w *world, sick, _ *node) {
 		for range 2 { // the second time doubles their rest
 			w.pass(leastRest + 2*time.Second)
