@@ -11,6 +11,8 @@ The guard must wait, since A and B may have committed something while C was cut 
 | A promise that runs out | It would bound the cost below, but a paused machine would then break it. The guard rests on no clock. |
 | **Pledges, in memory** | Chosen. |
 
+[cell-waits.md](cell-waits.md) has the rules that were changed later.
+
 C asks B to drop all of A's messages. B does, commits a write, and answers. No write can now commit without C, so while C runs, B may start on its word, from a disk of any age. An empty or damaged one will not do, since a new member needs a majority to add it. A stays a member, and catches up from the log.
 With five nodes, the witness asks both of the others.
 

@@ -69,4 +69,6 @@ The source's tests once hung in a sync. The test of 1069 had lost its mark, and 
 
 **No single run of the whole suite has passed in this form.** The latest, at bfb9d507, failed the last two tests above and one whose memo had changed its form. The first is now marked, and the others then passed by themselves. The suite takes over 45 minutes on this host.
 Nobody else has yet read those three changes.
-That run also failed the store's `TestReplacingANode` and `TestCommitsAreSavedOnceAndInOrderWhileTheLeadMoves`. Other runs shared the machine, and each took five times as long as it then did alone, when both passed. The cause is not proved, and nothing was changed.
+That run also failed the store's `TestReplacingANode` and `TestCommitsAreSavedOnceAndInOrderWhileTheLeadMoves`. Other runs shared the machine, and each took five times as long as it then did alone, when both passed. What they printed was not kept.
+Twelve copies on one processor fail both. The second mostly fails at its last `Swap`, whose outcome may rightly be unknown while the lead moves, so it now makes that write again.
+The first runs out of time in the removal or the joining. With three copies on a processor it passed 48 runs of 48, and 51 of 51 on 34c37f7a, so its cause is not proved.

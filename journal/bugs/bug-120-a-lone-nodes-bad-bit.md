@@ -25,3 +25,6 @@ Nor was one that grew to three nodes and shrank again, twice, and started with i
 The redoing was also given 25 rounds of random writes, with nested conditions, counts, one key several times in a write, and prefixes that end in `0xff`. Each round was read with the sum from before it. The 20 that had no compaction were done again, and none was called damaged.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
+
+**The first sum** is now saved before the node serves, and no longer a second later (`TestALoneNodeHasItsSumBeforeItsFirstWrite`).
+A sum that is gone is still not called damage. A spool that an earlier release left in its first second has none, nor may a node whose cell has just shrunk to it alone, and both must open.

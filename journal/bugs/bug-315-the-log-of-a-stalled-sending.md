@@ -12,3 +12,5 @@ That covers a frozen process, a hung disk, a learner and a slow link alike.
 **Cost.** A follower cannot catch up for as long as more than that bound is written during each sending.
 
 **Found by** the outside review of 2100203, where it looked at the store.
+
+**`status`** now says how many writes such a follower lacks, and that its disk or link is too slow if that keeps growing (`TestANodeThatIsFarBehindIsToldHowFarAndWhy`). It still cannot catch up.

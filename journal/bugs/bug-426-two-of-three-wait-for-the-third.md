@@ -28,3 +28,5 @@ With that mended, seeds 30012, 30005 and 30006 passed (one run each).
 
 **Attacked,** by a second reader, who ran no seed. The earlier operator was wrong, since it ignored what the status asked. This one starts only the node that the failed command names, and only on the words of a cold start's wait.
 The command must still succeed within its limit, and the node must still serve. It does excuse a wait for an invited node that never ran, which is this bug, and is in the README.
+
+**`status`** now adds what to do about the node that is waited for. A node with no leader names each that it lacks, and whether to start it or to mend its link or its disk (`TestANodeWithNoLeaderSaysWhomItLacksAndWhatToDo`).

@@ -48,3 +48,5 @@ a young disk with no database, which etcd would build again from the log; and on
 
 **What is left is a limit, in the manual.** A copy over earlier data, or of a node that was killed in the second after it began a new file of its log, can pause where it is just what an older disk would be.
 An older disk must start unattended. The manual now says to copy beside the folder and rename, which has no such moment. No command was built for those two steps.
+
+Before it advises a salvage, `status` now says to copy again any disk under which a node ran (`TestDecide`).

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -116,7 +117,16 @@ func TestCommitsAreSavedOnceAndInOrderWhileTheLeadMoves(t *testing.T) {
 	if confirmed < 0 { // a starved machine may cost a node its shards
 		confirmed = len(outcomes)
 	}
-	must.Succeed(t, nodes[1].Swap(ctx, Change{Key: "k-end"}, 0))
+	eventually(t, "the end to be marked", func() bool {
+		err := nodes[1].Swap(ctx, Change{Key: "k-end"}, 0)
+		if errors.Is(err, replica.ErrUnknown) { // the lead may still be moving
+			return false
+		}
+		if !errors.Is(err, replica.ErrConflict) { // with an earlier try
+			must.Succeed(t, err)
+		}
+		return true
+	})
 	seen := 0
 	for e, err := range nodes[1].Watch(ctx, "k", from) {
 		must.Succeed(t, err)

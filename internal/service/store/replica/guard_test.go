@@ -65,6 +65,7 @@ func TestDecide(t *testing.T) {
 		"three open side by side":    {[]report{disk(3, 2, 7), opening(disk(1, 2, 9)), opening(disk(2, 2, 8))}, "bar {2 9}"},
 		"an empty disk never starts": {[]report{empty("a"), disk(2, 2, 8), running(disk(3, 2, 7))}, "admit this node"},
 		"two empty disks":            {[]report{disk(1, 2, 9), empty("b"), empty("c")}, "salvage"},
+		"or unfinished copies":       {[]report{disk(1, 2, 9), empty("b"), empty("c")}, "copy that again"},
 		"three":                      {[]report{empty("a"), empty("b"), empty("c")}, "only if there never was one"},
 
 		"a disk from before it grew": {[]report{peering(alone(disk(1, 2, 9)), "b", "c"), empty("b")}, "c to answer"},
@@ -178,5 +179,15 @@ func TestOnlyDisksInDoubtListenLong(t *testing.T) {
 		if got := listenFor(9, c.reports); got != c.want {
 			t.Errorf("%s: %v", name, got)
 		}
+	}
+}
+
+func TestANodeThatIsFarBehindIsToldHowFarAndWhy(t *testing.T) {
+	behind := report{Running: true, Commit: 5, Waiting: catchingUp}
+	if got := shortOfServing(behind, report{Commit: 90005}); !strings.Contains(got, "lacks 90000 writes") || !strings.Contains(got, "too slow") {
+		t.Error(got)
+	}
+	if got := shortOfServing(behind, report{Commit: 6}); got != catchingUp {
+		t.Errorf("one that has nearly caught up waits for %q", got)
 	}
 }
