@@ -136,6 +136,8 @@ To take it for a follower would not do, since its report may lack entries that i
 - **Presence.** A sign of life now names the voters that its sender does not hear, and says whether its disk is sick. The old list of the missed would not do, since a node that hears nobody misses nobody.
   A disk is sick once no trial sync has taken under a second for three. Half a second was the first choice, but a node that slow may still vote, and to shun it has the cost above.
 - **A new term.** etcd has no call for it. The leader gives raft the message that it would send to an heir, with a later term, and so steps down and stands at once. It admits nobody unless a write of a later term has then been applied.
+  That brought a bug, which `TestANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool` met once. The call for votes can overtake the old term's last entries. A follower answers those with a bare term, which raft took for an empty log, so it began to send the whole spool.
+  Such an answer is now dropped unless its term is news (`TestALeaderThatStoodAgainDoesNotTakeALateAnswerForAnEmptyLog`).
 - **Two releases.** An earlier node is present if it is heard, and is asked its one question in both rounds. The witness then writes too, to learn of its own removal. No level of the spool is needed.
   Until all are upgraded, the earlier nodes keep their stalls, and an earlier witness keeps 1305. Three mixed nodes lose no write in the model; four and five were not searched.
 - **Cost.** One small sync a second on each node of a cell, and one more call in a gathering. Neither was measured.

@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store/storetest"
 )
@@ -207,5 +210,28 @@ func TestANodeWithNoLeaderSaysWhomItLacksAndWhatToDo(t *testing.T) {
 	eventually(t, "both to be named", func() bool {
 		waiting := must.Get(nodes[0].ownReport())(t).Waiting
 		return strings.Contains(waiting, "start "+nodes[1].cfg.Address) && strings.Contains(waiting, "mend the disk of "+nodes[2].cfg.Address)
+	})
+}
+
+// A leader's call for votes can overtake its last entries, which a follower then answers with a bare term.
+func TestALeaderThatStoodAgainDoesNotTakeALateAnswerForAnEmptyLog(t *testing.T) {
+	t.Parallel()
+	c := startWired(t, 3)
+	leader := c.nodes[0]
+	follower := uint64(c.nodes[2].etcd.MemberID())
+	crash(c.nodes[2]) // so that it gives no other answer
+	eventually(t, "a late answer in a new term", func() bool {
+		c.giveLead(t, leader)
+		as, err := leader.admitVoter(patient(t), follower, tryFor)
+		if err != nil {
+			return false
+		}
+		late := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &follower, Term: &as.Floor.Term}
+		must.Succeed(t, leader.voter.Step(patient(t), late))
+		progress, leads := leader.voter.Status().Progress[follower]
+		if leads && (progress.State != tracker.StateProbe || progress.Next == 1) {
+			t.Error("it sends the follower everything from the start:", &progress)
+		}
+		return leads
 	})
 }
