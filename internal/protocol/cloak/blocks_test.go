@@ -301,6 +301,22 @@ func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
 	}
 }
 
+func TestTimeInWhichTheSourceDidNotRunRetiresNoCredential(t *testing.T) {
+	for phase := range 200 {
+		p := newPair(8)
+		p.take(p.issue(3))
+		p.wait(time.Duration(phase) * time.Second)
+		p.stock.Pick()
+		p.report()
+		p.wait(time.Second)
+		p.now = p.now.Add(2 * linger)
+		p.wait(10 * time.Second)
+		if p.open(0) != nil {
+			t.Fatalf("a block spent after %d s lost its credential while its reply waited to be read", phase)
+		}
+	}
+}
+
 // One old live block holds the credentials' window still, and at limits.MaxSpan the source can issue
 // no more until that block expires.
 func TestOneOldBlockDoesNotStopTheSupply(t *testing.T) {

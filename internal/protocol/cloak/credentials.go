@@ -19,6 +19,8 @@ const (
 	blocksPerSecret = 256
 	// linger is how long a credential outlives the news that its block has gone.
 	linger = limits.LongestWay
+	// A source that does nothing for longer than longestRest is held up, and its replies may be waiting to be read.
+	longestRest = linger / 2
 )
 
 // credentials open replies. A block's keys are derived from its number, so all that is kept of
@@ -34,6 +36,7 @@ type credentials struct {
 	retiring *supply.Snapshot // what it says is gone loses its credential at retireAt
 	expiring supply.Number    // and so do all the blocks below this
 	retireAt time.Time
+	ranAt    time.Time // retire, last
 }
 
 // An expiry is when the keys expire on the paths of all the blocks below a number.
@@ -125,6 +128,10 @@ func (c *credentials) addWord() {
 // and past is a time that the authorities say has passed. The source's own time of day has no say
 // in it: were that ahead, live credentials would be erased.
 func (c *credentials) retire(now time.Time, latest *supply.Snapshot, past time.Time) {
+	if heldUp := now.Sub(c.ranAt) - longestRest; heldUp > 0 && c.retiring != nil {
+		c.retireAt = c.retireAt.Add(heldUp)
+	}
+	c.ranAt = now
 	if now.Before(c.retireAt) {
 		return
 	}
