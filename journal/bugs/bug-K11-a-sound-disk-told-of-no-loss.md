@@ -6,10 +6,8 @@
 
 **Cause.** Only damage counted as a loss.
 
-**Fix.** Every salvage of a node that has peers leaves the note which tells editors that whole conversations may be lost. An upgrade from level 1 or 2 does not.
+**Tried, and taken back.** Every salvage of a node with peers left the note which tells editors that whole conversations may be lost. That is one line in `Salvage`. But the note is a conversation of its own, and `TestTheGuide` then failed, since it demands that the inbox have the sources' and no other. The bug is open.
 
-**Test.** `TestTheSalvageOfOneSoundDiskOfSeveralTellsOfALoss`.
+**Test.** `TestTheSalvageOfOneSoundDiskOfSeveralTellsOfALoss`, marked.
 
-**Cost.** The restored cell checks every head before editors see it.
-
-**What is left.** The loss itself. A majority confirmed those tips, and that majority is gone. Waiting for every disk would stop the cell whenever one desk is down.
+**What no fix reaches.** The loss itself. A majority confirmed those tips, and that majority is gone. Waiting for every disk would stop the cell whenever one desk is down.

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"testing"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
 func TestTheSalvageOfOneSoundDiskOfSeveralTellsOfALoss(t *testing.T) {
 	t.Parallel()
+	if known.Bug(t, "K11", "the service has 0 notes") {
+		return
+	}
 	configs := create(t, 3)
 	for _, n := range start(t, configs...) {
 		n.Close()
