@@ -58,7 +58,7 @@ func (c *Client) Claim(ctx context.Context) error {
 	if err := u.sign(ctx, c.store, !s.found); err != nil {
 		return err
 	}
-	if s.mark.Address == "" && s.tenancy.Era == 0 && u.Noted { // it was emptied, and the operator has marked it by hand
+	if s.markedAnew() {
 		if err := leaveGap(ctx, c.store); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -19,8 +20,21 @@ func leaveGap(ctx context.Context, a Archive) error {
 	return putAndReadBack(ctx, timed{a}, gapsName, rand.Int(), nil)
 }
 
+// markedAnew reports that the archive was emptied, and the operator has marked it by hand. A restore may have reserved it
+// since. At level 2 no mark named anybody, and the note was one byte.
+func (s standing) markedAnew() bool {
+	return s.mark.Address == "" && s.tenancy.Era <= someEra && len(s.note.Value) > 1
+}
+
 // Gaps returns the numbers of the archive's gaps, in order.
 func (c *Client) Gaps(ctx context.Context) ([]int, error) {
+	s, err := c.checkMark(ctx)
+	if err == nil && s.markedAnew() { // its gap is still to be left
+		err = c.Claim(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFailed, err)
+	}
 	numbers, err := c.numbers(ctx, gapsName)
 	slices.Sort(numbers)
 	return numbers, err

@@ -48,7 +48,14 @@ func (n *Newsroom) noteDoubt(ctx context.Context, why string) error {
 	}
 	n.cfg.Log.Warn("this cell was restored, and cannot learn all that was taken away since its backup. So no codename "+
 		"brings back what it had: docs/restore.md says what to do", "why", why)
-	value, _ := json.Marshal(doubt{n.node.Era(), n.clock()}) // it always encodes
+	restore, _, err := n.lastRestore(ctx)
+	if err != nil {
+		return err
+	}
+	if restore.Era != n.node.Era() { // it has yet to be saved
+		restore.Time = n.clock()
+	}
+	value, _ := json.Marshal(doubt{n.node.Era(), restore.Time}) // it always encodes
 	err = n.node.Swap(ctx, intake.Entry{Key: doubtKey, Value: value, Version: e.Version})
 	if raced(err) {
 		return n.noteDoubt(ctx, why)

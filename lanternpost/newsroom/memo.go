@@ -9,6 +9,7 @@ package newsroom
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -75,9 +76,10 @@ func (n *Newsroom) heedMemos(ctx context.Context) error {
 	}
 	heads, err := n.liveHeads(ctx)
 	for box, h := range heads {
-		err = cmp.Or(n.heedForSource(ctx, box, h, listed, read), n.heedRestriction(ctx, box, h.key, read), err)
+		keys, _ := h.key.Lineage(listed) // a list does not fail
+		err = cmp.Or(n.heedForSource(ctx, box, h, listed, read), n.heedRestriction(ctx, box, keys, read), err)
 	}
-	return cmp.Or(err, n.heedShreddings(ctx, heads, names, read))
+	return cmp.Or(err, n.heedShreddings(ctx, heads, names, listed, read))
 }
 
 // A memoHead is as much of a head as memos go by.
@@ -128,8 +130,8 @@ func (n *Newsroom) heedBeforeReturn(ctx context.Context, p conversation.Pointer,
 type memoReader func(conversation.Key) ([][]byte, error)
 
 // of returns the parts of all that an act has left for a conversation's key.
-func (read memoReader) of(key conversation.Key, act conversation.Act) (parts [][]byte, err error) {
-	for _, key := range key.MemoKeys(act) {
+func (read memoReader) of(keys conversation.Lineage, act conversation.Act) (parts [][]byte, err error) {
+	for _, key := range keys.MemoKeys(act) {
 		some, err := read(key)
 		if err != nil {
 			return nil, err
@@ -140,8 +142,8 @@ func (read memoReader) of(key conversation.Key, act conversation.Act) (parts [][
 }
 
 // deletions returns those of a conversation or a document that no earlier restore has settled, and whether there are any.
-func (n *Newsroom) deletions(ctx context.Context, read memoReader, key conversation.Key, act conversation.Act) (ds conversation.Deletions, found bool, err error) {
-	parts, err := read.of(key, act)
+func (n *Newsroom) deletions(ctx context.Context, read memoReader, keys conversation.Lineage, act conversation.Act) (ds conversation.Deletions, found bool, err error) {
+	parts, err := read.of(keys, act)
 	if len(parts) == 0 {
 		return ds, false, err
 	}
@@ -152,12 +154,16 @@ func (n *Newsroom) deletions(ctx context.Context, read memoReader, key conversat
 
 // heedForSource does again those acts that take a conversation from its codename, if they have left a memo.
 func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memoHead, exists func(conversation.Key) (bool, error), read memoReader) error {
-	ds, deleted, err := n.deletions(ctx, read, h.key, conversation.ActDelete)
+	keys, err := h.key.Lineage(exists)
+	if err != nil {
+		return err
+	}
+	ds, deleted, err := n.deletions(ctx, read, keys, conversation.ActDelete)
 	if deleted {
 		err = unlessAbsent(callDeleteAgain.tell(ctx, n, box, ds)) // it may stay, and then its choices count
 	}
 	done := func(act conversation.Act) (found bool) {
-		for _, key := range h.key.MemoKeys(act) {
+		for _, key := range keys.MemoKeys(act) {
 			if err == nil && !found {
 				found, err = exists(key)
 			}
@@ -172,15 +178,19 @@ func (n *Newsroom) heedForSource(ctx context.Context, box wick.SessionID, h memo
 	return err
 }
 
-func (n *Newsroom) heedRestriction(ctx context.Context, box wick.SessionID, key conversation.Key, read memoReader) error {
-	parts, err := read.of(key, conversation.ActRestrict)
+func (n *Newsroom) heedRestriction(ctx context.Context, box wick.SessionID, keys conversation.Lineage, read memoReader) error {
+	parts, err := read.of(keys, conversation.ActRestrict)
 	if len(parts) == 0 {
 		return err
 	}
 	return unlessAbsent(callRestrictAgain.tell(ctx, n, box, conversation.LatestRestriction(parts)))
 }
 
-func (n *Newsroom) heedShreddings(ctx context.Context, heads map[wick.SessionID]memoHead, names map[string]bool, read memoReader) error {
+func (n *Newsroom) heedShreddings(ctx context.Context, heads map[wick.SessionID]memoHead, names map[string]bool, exists func(conversation.Key) (bool, error), read memoReader) error {
+	keysOf := func(box wick.SessionID) conversation.Lineage {
+		keys, _ := heads[box].key.Lineage(exists) // it goes by the names, and so does not fail
+		return keys
+	}
 	type document struct {
 		box      wick.SessionID
 		position int
@@ -189,12 +199,12 @@ func (n *Newsroom) heedShreddings(ctx context.Context, heads map[wick.SessionID]
 	failure := n.readTable(ctx, conversation.DocumentTable, func(r intake.Record) {
 		d, _ := conversation.DecodeDocument(r.Value) // one that cannot be read has no parts
 		listed := func(key conversation.Key) bool { return names[key.MemoName()] }
-		if d.Parts != nil && slices.ContainsFunc(heads[r.Session].key.MemoKeys(conversation.ActShred(&d)), listed) {
+		if d.Parts != nil && slices.ContainsFunc(keysOf(r.Session).MemoKeys(conversation.ActShred(&d)), listed) {
 			acts[document{r.Session, d.Position}] = conversation.ActShred(&d)
 		}
 	})
 	for d, act := range acts {
-		ds, deleted, err := n.deletions(ctx, read, heads[d.box].key, act)
+		ds, deleted, err := n.deletions(ctx, read, keysOf(d.box), act)
 		if deleted {
 			err = unlessAbsent(callShredAgain.tell(ctx, n, d.box, conversation.Shredding{Position: d.position, Deletions: ds}))
 		}
@@ -221,7 +231,7 @@ func (n *Newsroom) repeatMemos(ctx context.Context) error {
 		}
 	}
 	restrictions := n.readTable(ctx, conversation.RestrictionKey, func(r intake.Record) {
-		if r.Key == conversation.RestrictionKey {
+		if r.Key == conversation.RestrictionKey && json.Valid(r.Value) { // an earlier release's sealing cuts it short
 			repeat(r.Session, conversation.ActRestrict, heads[r.Session].key.SealMemo(conversation.ActRestrict, r.Value))
 		}
 	})
@@ -243,7 +253,7 @@ func (n *Newsroom) repeatMemos(ctx context.Context) error {
 func (n *Newsroom) mendRestrictions(ctx context.Context) error {
 	records := map[wick.SessionID][]byte{}
 	err := n.readTable(ctx, conversation.RestrictionKey, func(r intake.Record) {
-		if r.Key == conversation.RestrictionKey {
+		if r.Key == conversation.RestrictionKey && json.Valid(r.Value) {
 			records[r.Session] = slices.Clone(r.Value)
 		}
 	})

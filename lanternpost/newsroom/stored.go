@@ -211,6 +211,11 @@ func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Sto
 	if err := n.refold(ctx, box, &h, f, sealerFor(t, h.Editors)); err != nil {
 		return done, err
 	}
+	if h.Converted && n.HasArchive() { // or a restore would not find the memos that are left under the next key
+		if err := n.archive.Put(ctx, h.Key.MemoKey(conversation.ActRekey).MemoName(), 0, nil); err != nil {
+			return done, err
+		}
+	}
 	if err := callRefolded.tell(ctx, n, box, *f); err != nil {
 		return done, err
 	}

@@ -2,8 +2,10 @@ package newsroom_test
 
 import (
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -23,4 +25,33 @@ func TestARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup(t *tes
 	s.Close()
 	restore()
 	wantNothingBack(t, r, s)
+}
+
+func TestARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	sources, restore := tipAndBackUp(t, r, 1)
+	must.Succeed(t, sources[0].Void(ctx))
+	sources[0].Close()
+	anew := newsroom.Folder(t.TempDir())
+	must.Succeed(t, anew.Put(ctx, "mark", 0, nil))
+	r.SetArchive(0, anew)
+	restore()
+	wantNothingBack(t, r, sources[0])
+
+	later := r.Begin()
+	later.Say("tip")
+	must.Succeed(t, later.WaitSent(ctx))
+	later.Close()
+	testnet.Eventually(t, "it keeps only its day", func() bool {
+		must.Succeed(t, r.Rooms[0].Blur(ctx, time.Now().AddDate(0, 0, 2)))
+		opened := must.Get(r.Rooms[0].Look(ctx, later.ID))(t).Opened
+		return opened.Equal(newsroom.DayOf(opened))
+	})
+	backUpAgain(t, r)()
+	must.Get(comeBack(t, r, later))(t)
+	if must.Get(r.Rooms[0].Look(ctx, later.ID))(t).NoHistory {
+		t.Error("a source who began after that restore has lost its history")
+	}
 }

@@ -43,6 +43,7 @@ func (s *Step) Claimed() {
 	}
 	s.Stage = Live
 	s.notify(format.Welcome{Conversation: s.ID})
+	s.noteBeginning()
 	s.openPage() // for its spare
 }
 

@@ -28,6 +28,8 @@ type Act string
 const (
 	ActDelete   Act = "deletion"
 	ActRestrict Act = "restriction"
+	// ActRekey replaces a key that sealing has itself given. Its memo is empty.
+	ActRekey Act = "rekeying"
 )
 
 // ActChoose is a source's choice.
@@ -41,12 +43,30 @@ func (k Key) MemoKey(a Act) Key {
 	return sha256.Sum256(fmt.Appendf(nil, "lanternpost 1 %s %x", a, k[:]))
 }
 
-// MemoKeys returns those that an act may have had since a head was saved. Sealing what is stored changes the key.
-func (k Key) MemoKeys(a Act) []Key {
+// A Lineage is the keys that a conversation may have had since a head was saved. Sealing what is stored changes the key.
+type Lineage []Key
+
+// Lineage returns that of a head's key. exists reports whether a memo was left.
+func (k Key) Lineage(exists func(Key) (bool, error)) (Lineage, error) {
 	if k == (Key{}) {
-		return nil
+		return nil, nil
 	}
-	return []Key{k.MemoKey(a), k.StoredKey().MemoKey(a), k.StoredKey().StoredKey().MemoKey(a)}
+	keys := Lineage{k, k.StoredKey()}
+	for {
+		next := keys[len(keys)-1].StoredKey()
+		keys = append(keys, next)
+		if replaced, err := exists(next.MemoKey(ActRekey)); !replaced || err != nil {
+			return keys, err
+		}
+	}
+}
+
+// MemoKeys returns those that an act may have had.
+func (l Lineage) MemoKeys(a Act) (keys []Key) {
+	for _, k := range l {
+		keys = append(keys, k.MemoKey(a))
+	}
+	return keys
 }
 
 // leaveMemo owes an act's memo. With no key, the conversation is in no backup that could find it.

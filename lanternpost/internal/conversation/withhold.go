@@ -15,6 +15,8 @@ import (
 
 const (
 	withheldKey = IDTable + "withheld"
+	// begunAfterKey has the time of a restore that came before the conversation, on its first day. Opened will keep only the day.
+	begunAfterKey = IDTable + "since"
 
 	// NoteDoubted and NoteWithheld are for editors, whose programs know them by their words.
 	NoteDoubted = "The newsroom was restored from a backup, and has lost the record of which sources had since voided their codenames or withheld their history. " +
@@ -45,12 +47,26 @@ func (s *Step) Withholdings() (ws Withholdings) {
 // beginWithholding notes that the history is withheld from a later time than the backup's.
 func (s *Step) beginWithholding() { s.tx.Put(withheldKey, marshal(Withholdings{})) }
 
-// WithholdRestored follows [Resume]. doubted is when a restore last found that memos may be lost, or zero.
+// noteBeginning saves what [Step.beganAfter] will need.
+func (s *Step) noteBeginning() {
+	if restored := s.world.Restored; s.Opened.After(restored) && !DayOf(s.Opened).After(restored) {
+		s.tx.Put(begunAfterKey, marshal(restored))
+	}
+}
+
+// beganAfter reports that the conversation is surely later than a restore.
+func (s *Step) beganAfter(restore time.Time) bool {
+	var earlier time.Time
+	noted := json.Unmarshal(s.tx.Get(begunAfterKey), &earlier) == nil
+	return s.Opened.After(restore) || noted && !earlier.Before(restore)
+}
+
+// WithholdRestored follows [Resume]. doubted is the time of the last restore which found that memos may be lost, or zero.
 func (s *Step) WithholdRestored(doubted time.Time) {
 	if s.Restored.IsZero() {
 		return
 	}
-	if !s.NoHistory && !s.Opened.After(doubted) {
+	if !s.NoHistory && !s.beganAfter(doubted) {
 		s.NoHistory = true
 		s.Withheld = true
 		s.note(NoteDoubted)
