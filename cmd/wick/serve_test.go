@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/pressure"
 )
 
 func TestAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver(t *testing.T) {
@@ -44,5 +45,16 @@ func TestADeadClientsConnectionIsReset(t *testing.T) {
 
 	if err := served.WaitSaved(ctx); !errors.Is(err, wick.ErrReset) {
 		t.Errorf("the answer's wait ended with %v", err)
+	}
+}
+
+func TestAQuietClientIsGivenAllOfItsPatience(t *testing.T) {
+	var absent absence
+	asked := time.Now()
+	for waited := time.Duration(0); waited < 2*time.Minute; waited += time.Second {
+		status := wick.Status{Heard: asked.Add(-29 * time.Second), Away: waited >= pressure.AwayAfter}
+		if unanswered := absent.note(asked.Add(waited), status); unanswered >= time.Minute != (waited >= time.Minute) {
+			t.Fatalf("after %v it is called absent for %v", waited, unanswered)
+		}
 	}
 }
