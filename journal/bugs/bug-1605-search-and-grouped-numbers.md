@@ -6,7 +6,7 @@
 
 **Cause.** Each group was sought by itself. Only groups of three are joined in a text. The mark that lengthens a kana belongs to no script, and so sticks to a Latin word.
 
-**Fix.** The groups of a number in thousands must be together, and in order.
+**Fix.** The groups of a number in thousands must be together, and in order, if it was typed with commas or points. The first form did so for spaces too, and the test of this fix found that `Boeing 737 787` then missed a tip with both.
 
 **Test.** `TestANumberIsNotFoundByAPartOfItsGroups`, and the marked `TestATelephoneNumberIsFoundHoweverItIsGrouped`.
 

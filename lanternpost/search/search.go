@@ -139,6 +139,10 @@ func (s *Search) addWords(parts []string) {
 		var plain []string
 		for field := range strings.FieldsSeq(part) {
 			start, some := exactly(field)
+			if inThousands.MatchString(field) {
+				s.Terms = append(s.Terms, start)
+				continue
+			}
 			if !some || !strings.HasSuffix(field, "*") {
 				plain = append(plain, field)
 				continue
@@ -158,19 +162,14 @@ func (s *Search) addWords(parts []string) {
 	}
 }
 
-// inThousands matches a number whose groups mean nothing apart.
-var inThousands = regexp.MustCompile(`^\d{1,3}(-\d{2,3})*-\d{3}$`)
+// inThousands matches a number whose groups mean nothing apart. Those with spaces between may be several numbers.
+var inThousands = regexp.MustCompile(`^\d{1,3}([,.]\d{2,3})*[,.]\d{3}$`)
 
 // addCompound asks that each part be somewhere, unless the whole is. A long number may also be written in fours.
 func (s *Search) addCompound(compound string) {
 	if groups := inFours(compound); groups != nil {
 		t, _ := exactly(compound)
 		t.Wordings[1] = wordingOf(true, groups...)
-		s.Terms = append(s.Terms, t)
-		return
-	}
-	if inThousands.MatchString(compound) {
-		t, _ := exactly(compound)
 		s.Terms = append(s.Terms, t)
 		return
 	}

@@ -51,6 +51,7 @@ func TestANumberIsNotFoundByAPartOfItsGroups(t *testing.T) {
 	t.Parallel()
 	wantFound(t, "5,000,000", "some 5 000 000 euros")
 	wantFound(t, "5,000,000", "5000000")
+	wantFound(t, "Boeing 737 787", "the 787, unlike the Boeing 737")
 	for _, text := range []string{"5,000", "5 of the 2,000"} {
 		if len(Strike(Parse("5,000,000").Terms, text)) == 0 {
 			t.Errorf("it is found in %q", text)
