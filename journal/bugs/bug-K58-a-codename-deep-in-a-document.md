@@ -11,3 +11,5 @@
 **Cost.** A text or an archive is read once more before it goes.
 
 **What is left.** Pictures, PDFs, old Office files, and what lies beyond the budget in a large archive. A PDF's text is mostly numbers of glyphs, which only its fonts explain.
+
+**Attacked.** A tar archive, and a log with colours, were taken for no text. Both are now searched.

@@ -20,8 +20,15 @@ func Passages(r io.ReaderAt, size int64, use func(passage string)) {
 }
 
 func (i *inspector) textFile(r *io.SectionReader, head []byte) {
-	isPDF := bytes.Contains(head, []byte("%PDF-"))
-	if hasAnyPrefix(head, "\xff\xfe", "\xfe\xff") || !isPDF && !bytes.ContainsFunc(head, isControl) {
+	const mostControls = 8 // a log may have a few, and colours besides; random bytes have over a hundred
+	controls := 0
+	for _, b := range head {
+		if isControl(rune(b)) && b != '\x1b' {
+			controls++
+		}
+	}
+	isText := controls <= mostControls && !bytes.Contains(head, []byte("%PDF-"))
+	if isText || hasAnyPrefix(head, "\xff\xfe", "\xfe\xff") || hasAt(head, 257, "ustar") {
 		i.passages(r)
 	}
 }

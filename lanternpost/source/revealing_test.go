@@ -44,6 +44,8 @@ func TestACodenameIsFoundAnywhereInADocumentsText(t *testing.T) {
 		"UTF-16": func(text string) string {
 			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(filler + text))(t)
 		},
+		"a log in colour":    func(text string) string { return "\x1b[1m\a" + filler + text },
+		"tar":                func(text string) string { return strings.Repeat("\x00", 257) + "ustar" + filler + text },
 		"Word":               word,
 		"Word in an archive": func(text string) string { return zipped("notes.docx", word(text)) },
 		"an archive":         func(text string) string { return zipped("a.txt", filler, "b.txt", filler+text) },
