@@ -4,14 +4,15 @@ import (
 	"context"
 	"crypto/ed25519"
 	"iter"
+	"time"
 
 	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
 )
 
-// WatchCard follows a service's [Card] through gateways, and opens no session. Of cfg it reads only the Network, and the way to
-// it. It yields each change, and each new epoch, until ctx ends. It yields nothing until a view has the service's charter.
+// WatchCard follows a service's [Card] through gateways, and opens no session. Of cfg it reads only the Network, the way to it, and
+// OnTrouble. It yields each change, and each new epoch, until ctx ends. It yields nothing until a view has the service's charter.
 func WatchCard(ctx context.Context, address Address, cfg Config) (iter.Seq[Card], error) {
 	network, err := cfg.Network.checked()
 	if err == nil {
@@ -33,9 +34,16 @@ func WatchCard(ctx context.Context, address Address, cfg Config) (iter.Seq[Card]
 		})
 		defer client.Close()
 		known := savedCharters(func(string) []byte { return nil }, address)
+		var told error
 		for {
 			select {
 			case <-moved:
+			case <-time.After(time.Second):
+				if trouble := watchersTrouble(client); trouble != told && cfg.OnTrouble != nil {
+					told = trouble
+					cfg.OnTrouble(trouble)
+				}
+				continue
 			case <-ctx.Done():
 				return
 			}
@@ -46,6 +54,13 @@ func WatchCard(ctx context.Context, address Address, cfg Config) (iter.Seq[Card]
 			}
 		}
 	}, nil
+}
+
+func watchersTrouble(client *port.Client) error {
+	if client.Linked() && client.Current(time.Now()) {
+		return nil
+	}
+	return diagnoseLink(client.Trouble())
 }
 
 // Latest returns the later of two cards of one service, with the later of what its delegate has signed in either. It has c's Began.

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"net/http"
 	"net/url"
@@ -107,10 +106,7 @@ func (r runCmd) open(folder *editor.Folder) (*editor.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	cards := func(ctx context.Context) (iter.Seq[wick.Card], error) {
-		return wick.WatchCard(ctx, address, wick.Config{Network: network, Proxy: s.Proxy})
-	}
-	return editor.New(folder, editor.Config{Address: address, Cards: cards, Desks: desks})
+	return editor.New(folder, editor.Config{Address: address, Desks: desks}.Through(wick.Config{Network: network, Proxy: s.Proxy}))
 }
 
 func desksOf(s editor.Settings) (*remote.Client, error) {

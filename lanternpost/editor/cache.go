@@ -20,8 +20,6 @@ import (
 
 const (
 	saveEvery = time.Second
-	// scrubAfter is how long a deleted conversation may stay in the index's free pages.
-	scrubAfter = 24 * time.Hour
 	// pageItems is how many entries are written together.
 	pageItems = 16
 	// The cache keeps so many conversations, with so many bytes of text, beside those in use.
@@ -198,16 +196,25 @@ func (p *Program) remnant(name string) ([]byte, error) {
 }
 
 // keepSaving fails if the disk does, and the program then stops: memory is ahead of the index by that write.
-func (p *Program) keepSaving(ctx context.Context) (err error) {
-	for ctx.Err() == nil && err == nil {
+// A scrub that fails loses nothing, and is tried again.
+func (p *Program) keepSaving(ctx context.Context) error {
+	warned := false
+	for ctx.Err() == nil {
 		when.Sleep(ctx, saveEvery)
-		err = p.save()
-		if err == nil {
-			err = p.index.Scrub(time.Now().Add(-scrubAfter))
+		if err := p.save(); err != nil {
+			return err
 		}
+		err := p.scrub()
+		if err != nil && !warned {
+			p.cfg.Log.Warn("what was deleted may still be in the index's free space: check this computer's disk", "err", err)
+		}
+		warned = err != nil
 	}
-	return err
+	return nil
 }
+
+// scrub clears all that has been deleted, even by a clock that was ahead.
+func (p *Program) scrub() error { return p.index.Scrub(time.Now().AddDate(100, 0, 0)) }
 
 // saveIfCrowded holds back a fetcher that outruns the disk.
 func (p *Program) saveIfCrowded() error {
@@ -253,7 +260,7 @@ func (p *Program) save() error {
 
 // update returns what the index lacks, which then counts as saved.
 func (c *conversation) update(row *folder.Row) folder.Update {
-	u := folder.Update{Row: row, State: encoded(state{c.thread.State, c.memory}), From: c.saved / pageItems}
+	u := folder.Update{Row: row, State: encoded(state{c.thread.State, c.memory}), From: c.saved / pageItems, Erases: c.erased}
 	if c.saved == len(c.items) {
 		u.From = (len(c.items) + pageItems - 1) / pageItems
 	}
@@ -266,6 +273,7 @@ func (c *conversation) update(row *folder.Row) folder.Update {
 	}
 	c.saved = len(c.items)
 	c.dirty = false
+	c.erased = false
 	return u
 }
 

@@ -42,6 +42,8 @@ type conversation struct {
 	// relist says that the row has changed, and dirty that the disk is behind. saved counts the items that it has as they are.
 	relist, dirty bool
 	saved         int
+	// erased says that the disk still has the name of a document that is deleted.
+	erased bool
 }
 
 // memory is what is kept of a conversation beside its thread's state and its items.
@@ -154,6 +156,7 @@ func (c *conversation) mergeDocuments(documents []lanternpost.Entry) (fits bool)
 func (c *conversation) deleteDocument(position int) {
 	if it := &c.items[position]; !it.deleted() {
 		*it = item{Kind: it.Kind, ID: it.ID}
+		c.erased = true
 		c.touch(position)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/wick/lanternpost"
@@ -24,6 +25,7 @@ const (
 type keyring struct {
 	sealing.Trust
 	sighting
+	trouble  func() error // as in the Config
 	masthead lanternpost.Masthead
 	unusable error // why the masthead or the list cannot be read
 	// current says that the personnel are the list's own, and not those of an earlier one.
@@ -83,7 +85,7 @@ func (p *Program) learn(seen *sighting, edit func(*secrets)) error {
 }
 
 func newKeyring(s *secrets, seen sighting, old *keyring) *keyring {
-	k := &keyring{sighting: seen, teams: map[sealing.KeyID]*sealing.Keys{}, people: map[sealing.Fingerprint]sealing.Person{}}
+	k := &keyring{sighting: seen, trouble: old.trouble, teams: map[sealing.KeyID]*sealing.Keys{}, people: map[sealing.Fingerprint]sealing.Person{}}
 	k.Address = s.Address
 	k.Began = seen.epoch
 	k.Personnel = parsePersonnel(s.Verified.Personnel)
@@ -127,11 +129,24 @@ func parsePersonnel(b []byte) *sealing.Personnel {
 	return personnel
 }
 
+// whyNoView names the cause, such as a wrong clock, if that is known.
+func (k *keyring) whyNoView() error {
+	if k.trouble == nil {
+		return errNoView
+	}
+	if cause := k.trouble(); cause != nil {
+		return unavailable(noView + local(cause).Error())
+	}
+	return errNoView
+}
+
+func lacksView(err error) bool { return err != nil && strings.HasPrefix(err.Error(), noView) }
+
 // checkSealed fails unless this run's view says that the newsroom seals.
 func (k *keyring) checkSealed() error {
 	switch {
 	case k.seen.IsZero():
-		return errNoView
+		return k.whyNoView()
 	case k.unusable != nil:
 		return worded(http.StatusConflict, k.unusable)
 	case k.masthead.Sealing == nil:
@@ -157,7 +172,7 @@ func (k *keyring) checkReader(me sealing.Identity) error {
 	case len(k.teams) == 0:
 		return errNoTeamKey
 	case time.Since(k.seen) > viewLasts:
-		return errNoView
+		return k.whyNoView()
 	}
 	return nil
 }
@@ -167,7 +182,7 @@ func (p *Program) reader(ctx context.Context) (k *keyring, err error) {
 	eventually(ctx, viewWait, func() bool {
 		k = p.keyring.Load()
 		err = k.checkReader(p.me.Identity())
-		return err != errNoView && err != errNoTeamKey
+		return !lacksView(err) && err != errNoTeamKey
 	})
 	return k, err
 }
@@ -175,7 +190,7 @@ func (p *Program) reader(ctx context.Context) (k *keyring, err error) {
 // Masthead returns the view's, and never a desk's.
 func (p *Program) Masthead(ctx context.Context) (lanternpost.Masthead, error) {
 	if !eventually(ctx, viewWait, func() bool { return !p.keyring.Load().seen.IsZero() }) {
-		return lanternpost.Masthead{}, errNoView
+		return lanternpost.Masthead{}, p.keyring.Load().whyNoView()
 	}
 	k := p.keyring.Load()
 	return k.masthead, worded(http.StatusConflict, k.unusable)

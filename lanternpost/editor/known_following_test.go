@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/remote"
@@ -30,9 +29,6 @@ func (c slowConn) Read(p []byte) (int, error) {
 
 func TestAProgramCatchesUpOverASlowLink(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1121", "the program has not caught up") {
-		return
-	}
 	mara := inCells(t, 1).enrolling()
 	mara.stop()
 	s := mara.tip(0, slices.Repeat([]string{strings.Repeat(".", lanternpost.MaxText)}, 5_000_000/lanternpost.MaxText)...)
@@ -53,9 +49,6 @@ func TestAProgramCatchesUpOverASlowLink(t *testing.T) {
 
 func TestAnEditorIsToldOfAWrongClock(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1095", "nothing is said of the clock") {
-		return
-	}
 	mara := inCells(t, 1).enrolling()
 	mara.stop()
 	wrong := time.Now().Add(2 * time.Hour)

@@ -11,10 +11,12 @@ import (
 func conflict(text string) error    { return screens.Refusal(http.StatusConflict, text) }
 func unavailable(text string) error { return screens.Refusal(http.StatusServiceUnavailable, text) }
 
+const noView = "This program has no word from the network's gateways, which tell it whom to trust. "
+
 var (
 	errBusy        = unavailable("An earlier request is still waiting for a desk. It is safe to try again.")
 	errSilent      = unavailable("The cell that has this conversation did not answer. It is safe to try again; if this goes on, tell your operator.")
-	errNoView      = unavailable("This program has no word from the network's gateways, which tell it whom to trust. Check your connection and your network file, and try again.")
+	errNoView      = unavailable(noView + "Check your connection and your network file, and try again.")
 	errUnsealed    = conflict("This newsroom does not seal its messages yet. Until it does, read and answer them on the desk's own pages.")
 	errNoList      = conflict("The newsroom has published no key list. The administrator who has the enrolment key must sign in through their program, and look under Keys.")
 	errExpired     = conflict("The key list has expired, so only the safe can open new tips, and nobody can answer. The administrator who has the enrolment key renews it by signing in through their program.")

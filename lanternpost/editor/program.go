@@ -50,9 +50,23 @@ type Config struct {
 	Address wick.Address
 	// Cards follows the newsroom's card, and must not come from a desk: see [wick.WatchCard].
 	Cards func(context.Context) (iter.Seq[wick.Card], error)
-	Desks Desks
+	// Trouble, if set, returns why no card comes, or nil: see [wick.Config.OnTrouble].
+	Trouble func() error
+	Desks   Desks
 	// Log is never told a text. If it is nil, slog's default is used.
 	Log *slog.Logger
+}
+
+// Through returns the config with the Cards and the Trouble of a network's gateways.
+func (cfg Config) Through(network wick.Config) Config {
+	var trouble atomic.Pointer[error]
+	trouble.Store(new(error))
+	network.OnTrouble = func(err error) { trouble.Store(&err) }
+	cfg.Trouble = func() error { return *trouble.Load() }
+	cfg.Cards = func(ctx context.Context) (iter.Seq[wick.Card], error) {
+		return wick.WatchCard(ctx, cfg.Address, network)
+	}
+	return cfg
 }
 
 // A Program is a [screens.Store]. It answers only while [Program.Run] runs.
@@ -91,7 +105,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 	p := &Program{cfg: cfg, desks: cfg.Desks, folder: f, me: f.secrets().Seed.Keys(), index: index, revising: newTurn(), keysDue: newSignal()}
 	p.cache.init()
 	p.backlog.init()
-	p.keyring.Store(new(keyring))
+	p.keyring.Store(&keyring{trouble: cfg.Trouble})
 	return p, nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"iter"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -250,11 +249,9 @@ func (w *world) laptop(editor string) *laptop {
 
 func (l *laptop) start() {
 	t := l.t
-	cards := func(ctx context.Context) (iter.Seq[wick.Card], error) {
-		return wick.WatchCard(ctx, l.Address, wick.Config{Network: l.Network, Proxy: wick.NoProxy})
-	}
+	cfg := Config{Address: l.Address, Desks: l.desks, Log: slog.New(slog.DiscardHandler)}
 	l.folder = must.Get(Unlock(l.dir, folderPassphrase))(t)
-	l.program = must.Get(New(l.folder, Config{Address: l.Address, Cards: cards, Desks: l.desks, Log: slog.New(slog.DiscardHandler)}))(t)
+	l.program = must.Get(New(l.folder, cfg.Through(wick.Config{Network: l.Network, Proxy: wick.NoProxy})))(t)
 	server := must.Get(l.program.Listen(0))(t)
 	l.api = server.API()
 	l.pages = server.Pages()

@@ -113,9 +113,12 @@ func (t tail) Close() error {
 
 // ask makes one request of one desk.
 func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request []byte) (value A, _ io.ReadCloser, err error) {
-	ctx, cancel := within(ctx, m.limit, slack)
+	ctx, watchdog, cancel := watched(ctx, m.limit)
 	response, err := c.post(ctx, strings.TrimSuffix(desk, "/")+Path+edition+m.name, request)
 	if err != nil {
+		if context.Cause(ctx) == errStalled || ctx.Err() == context.DeadlineExceeded {
+			err = errStalled
+		}
 		cancel()
 		return value, nil, err
 	}
@@ -124,7 +127,8 @@ func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request [
 		cancel()
 	}}
 	if response.StatusCode == http.StatusOK {
-		value, rest.Reader, err = readAnswer[A](response.Body)
+		watchdog.body = response.Body
+		value, rest.Reader, err = readAnswer[A](watchdog)
 	} else {
 		err = fmt.Errorf("%s gave the status %d", desk, response.StatusCode)
 	}

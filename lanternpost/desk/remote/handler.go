@@ -78,7 +78,7 @@ func unanswered[Q any](fn func(context.Context, Q) error) func(context.Context, 
 
 func (m method[Q, A]) serve(h handler, fn func(context.Context, Q) (A, error)) {
 	h.HandleFunc(Path+edition+m.name, func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := within(r.Context(), m.limit, 0)
+		ctx, cancel := within(r.Context(), m.limit)
 		defer cancel()
 		var q Q
 		var a A
@@ -90,12 +90,12 @@ func (m method[Q, A]) serve(h handler, fn func(context.Context, Q) (A, error)) {
 	})
 }
 
-// within returns a context that ends a little after a limit, if there is one.
-func within(ctx context.Context, limit, little time.Duration) (context.Context, context.CancelFunc) {
+// within returns a context that ends after a limit, if there is one.
+func within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	if limit == 0 {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeout(ctx, limit+little)
+	return context.WithTimeout(ctx, limit)
 }
 
 // admit reads a call's argument, but no more of a stranger's than a sign-in takes.

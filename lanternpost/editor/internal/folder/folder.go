@@ -92,7 +92,7 @@ func Unlock(dir, passphrase string, keys any) (*Folder, error) {
 	if _, err := os.Stat(filepath.Join(dir, keysFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no editor's folder at %s: make one with `lanternpost-editor init`, or name yours with --dir", dir)
 	}
-	lock, err := openBolt(filepath.Join(dir, lockFile))
+	lock, err := openLock(filepath.Join(dir, lockFile))
 	if err != nil {
 		return nil, err
 	}
@@ -172,16 +172,30 @@ func guarded(use func() error) (err error) {
 	return use()
 }
 
+// openLock begins the file again if a full disk has cut it short. It holds nothing.
+func openLock(path string) (*bbolt.DB, error) {
+	const firstPages = 4
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 && info.Size() < int64(firstPages*os.Getpagesize()) {
+		os.Truncate(path, 0) // if this fails, opening says why
+	}
+	return openBolt(path)
+}
+
 func openBolt(path string) (db *bbolt.DB, err error) {
+	info, err := os.Stat(path)
+	fresh := errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0
 	err = guarded(func() error {
 		db, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockWait, FreelistType: bbolt.FreelistMapType})
 		return err
 	})
-	if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
-		return nil, ErrDamaged
-	}
-	if errors.Is(err, bolterrors.ErrTimeout) {
+	switch {
+	case err == nil:
+	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, ErrInUse
+	case fresh: // bbolt begins an empty file again, but not a part of one
+		os.Truncate(path, 0)
+	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), strings.Contains(err.Error(), "file size too small"):
+		return nil, ErrDamaged
 	}
 	return db, err
 }

@@ -62,17 +62,17 @@ type Index struct {
 	cipher  cipher.AEAD
 	nameKey [32]byte
 
-	writing sync.Mutex
+	writing sync.Mutex // held for a batch, or a scrub
 	failure error
 
-	file sync.RWMutex // held for writing only to replace db
+	file sync.RWMutex // held for writing only to wait for all readers
 	db   *bbolt.DB
 }
 
 // OpenIndex opens the folder's index or makes it, and reads all its rows.
 func (f *Folder) OpenIndex(key [32]byte) (*Index, error) {
 	x := &Index{rows: newRows(), path: filepath.Join(f.dir, indexFile), cipher: newCipher(keyed(key, "values")), nameKey: keyed(key, "names")}
-	durable.Remove(x.copyPath()) // a crash may have left one
+	durable.Remove(x.path + ".new") // an earlier release scrubbed by copying, and a crash may have left the copy
 	var err error
 	x.db, err = openBolt(x.path)
 	if err != nil {
@@ -237,6 +237,8 @@ type Update struct {
 	State []byte
 	From  int
 	Pages []Page
+	// Erases says that it replaces something which must not stay in the file.
+	Erases bool
 }
 
 // A Page is some entries, which must not be empty, and the texts by which they are found.
@@ -289,6 +291,9 @@ func (x *Index) write(b Batch) error {
 		for _, r := range records {
 			err = errors.Join(err, put(tx, r))
 		}
+		if len(b.Deleted) > 0 || slices.ContainsFunc(b.Updates, func(u Update) bool { return u.Erases }) {
+			err = errors.Join(err, x.noteDeletion(tx))
+		}
 		return errors.Join(err, x.delete(tx, b.Deleted))
 	})
 }
@@ -314,45 +319,13 @@ func (x *Index) delete(tx *bbolt.Tx, rows []*Row) (err error) {
 		key := slotKey(r.slot)
 		err = errors.Join(err, cut(tx, r.slot, 0), tx.Bucket([]byte(rowTable)).Delete(key), tx.Bucket([]byte(stateTable)).Delete(key))
 	}
-	if len(rows) > 0 && tx.Bucket([]byte(noteTable)).Get(deletionKey) == nil {
-		now := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Unix()))
-		err = errors.Join(err, put(tx, x.encrypt(noteTable, deletionKey, now)))
-	}
 	return err
 }
 
-func (x *Index) copyPath() string { return x.path + ".new" }
-
-// Scrub replaces the file with a copy, if something was deleted before a time. Until then the file's free pages may still have it.
-func (x *Index) Scrub(before time.Time) error {
-	since, err := x.getOne(noteTable, deletionKey)
-	if since == nil || int64(binary.BigEndian.Uint64(since)) > before.Unix() {
-		return err
+func (x *Index) noteDeletion(tx *bbolt.Tx) error {
+	if tx.Bucket([]byte(noteTable)).Get(deletionKey) != nil {
+		return nil
 	}
-	x.file.Lock()
-	defer x.file.Unlock()
-	defer durable.Remove(x.copyPath())
-	if err := x.writeCopy(); err != nil {
-		return err
-	}
-	err = errors.Join(x.db.Close(), durable.Rename(x.copyPath(), x.path)) // Windows replaces no file that is open
-	db, openErr := openBolt(x.path)
-	if openErr == nil {
-		x.db = db
-	}
-	return errors.Join(err, openErr, durable.SyncDir(filepath.Dir(x.path)))
-}
-
-func (x *Index) writeCopy() error {
-	const bytesPerCommit = 32 << 20
-	fresh, err := openBolt(x.copyPath())
-	if err != nil {
-		return err
-	}
-	forgetDeletion := func(tx *bbolt.Tx) error { return tx.Bucket([]byte(noteTable)).Delete(deletionKey) }
-	err = guarded(func() error { return bbolt.Compact(fresh, x.db, bytesPerCommit) })
-	if err == nil {
-		err = fresh.Update(forgetDeletion)
-	}
-	return errors.Join(err, fresh.Close())
+	now := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Unix()))
+	return put(tx, x.encrypt(noteTable, deletionKey, now))
 }

@@ -1,14 +1,15 @@
 package editor
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
@@ -16,9 +17,6 @@ import (
 
 func TestAProgramRunsOnIfItCannotCopyItsIndex(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1122", "the program ends") {
-		return
-	}
 	dir := t.TempDir()
 	must.Succeed(t, Create(dir, folderPassphrase))
 	synctest.Test(t, func(t *testing.T) {
@@ -33,7 +31,7 @@ func TestAProgramRunsOnIfItCannotCopyItsIndex(t *testing.T) {
 		}
 		// A folder in the copy's place stands in for a disk that has room for the index alone.
 		must.Succeed(t, os.MkdirAll(filepath.Join(dir, "index.new", "taken"), 0o700))
-		time.Sleep(scrubAfter + time.Hour)
+		time.Sleep(25 * time.Hour)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*saveEvery)
 		defer cancel()
 		if err := p.keepSaving(ctx); err != nil {
@@ -44,9 +42,6 @@ func TestAProgramRunsOnIfItCannotCopyItsIndex(t *testing.T) {
 
 func TestAFolderOpensAfterItsFirstStartMetAFullDisk(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1125", "the folder stays unusable") {
-		return
-	}
 	dir := t.TempDir()
 	must.Succeed(t, Create(dir, folderPassphrase))
 	must.Get(Unlock(dir, folderPassphrase))(t).Close()
@@ -57,4 +52,29 @@ func TestAFolderOpensAfterItsFirstStartMetAFullDisk(t *testing.T) {
 		t.Fatalf("the folder stays unusable: %v", err)
 	}
 	f.Close()
+}
+
+func TestADeletedConversationLeavesTheFileAtOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must.Succeed(t, Create(dir, folderPassphrase))
+	synctest.Test(t, func(t *testing.T) {
+		f := must.Get(Unlock(dir, folderPassphrase))(t)
+		defer f.Close()
+		p := must.Get(New(f, Config{}))(t)
+		defer p.Close()
+		id := lanternpost.ID{1}
+		const size = 500_000
+		for _, log := range []filing.Log{{Summary: filing.Summary{ID: id, Labels: []string{strings.Repeat("x", size)}}}, {Gone: true}} {
+			must.Get(p.file(t.Context(), 1, filing.From{ID: id}, log))(t)
+			must.Succeed(t, p.save())
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), saveEvery/2)
+		defer cancel()
+		must.Succeed(t, p.keepSaving(ctx))
+		file := must.Get(os.ReadFile(filepath.Join(dir, "index")))(t)
+		if left := len(file) - bytes.Count(file, []byte{0}); left > size/100 {
+			t.Errorf("the file has %d bytes that are not zero", left)
+		}
+	})
 }
