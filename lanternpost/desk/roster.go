@@ -7,15 +7,12 @@ package desk
 
 import (
 	"context"
-	"crypto/rand"
 	"maps"
 
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/newsroom"
 )
-
-const tagLength = 12
 
 // ID names the person for good. The first holder of a name has the name itself.
 func (a account) ID() string {
@@ -34,7 +31,7 @@ func (a account) Suspended() bool { return a.held() && a.Hash == nil }
 // successor returns who sets up the name's account next: the same person in the same role, unless that one was removed.
 func (a account) successor() account {
 	if a.Removed {
-		return account{Name: a.Name, Tag: rand.Text()[:tagLength], Removals: a.Removals, Settled: a.Settled}
+		return account{Name: a.Name, Tag: screens.NewTag(a.Removals), Removals: a.Removals, Settled: a.Settled}
 	}
 	return a.withoutSecrets()
 }

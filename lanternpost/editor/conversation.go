@@ -37,6 +37,8 @@ type conversation struct {
 	sent map[int]sealing.Sealed
 	// fetched is the number of the latest fetch that has been filed.
 	fetched uint64
+	// awaited counts the items for whose keys a page has waited.
+	awaited int
 	// arranged is nil after any change to the items.
 	arranged *arrangement
 	// relist says that the row has changed, and dirty that the disk is behind. saved counts the items that it has as they are.

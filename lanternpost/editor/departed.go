@@ -59,12 +59,10 @@ func (p *Program) removeDeparted(ctx context.Context) error {
 }
 
 // wasRemoved is false for an account that a desk merely lacks, as it may after a restore.
-// Only a name's first holder is known to come before any other.
 func wasRemoved(roster screens.Roster, account string) bool {
-	name := screens.NameOf(account)
-	holder, known := roster[name]
+	holder, known := roster[screens.NameOf(account)]
 	if holder.ID == account {
 		return holder.Removed
 	}
-	return known && account == name
+	return known && screens.HeldBefore(account, holder.ID)
 }

@@ -35,6 +35,7 @@ func (p *Program) keepKeys(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { p.watchAccounts(ctx) }) // apart, so that a slow roster holds no list back
+	wg.Go(func() { p.keepRenewing(ctx) })
 	for ctx.Err() == nil {
 		pause := keysEvery
 		if p.asEditor(ctx, p.tendKeys) != nil {
@@ -113,6 +114,7 @@ func (s *secrets) announce(list *sealing.List, personnel *sealing.Personnel, me 
 		return
 	}
 	s.News = slices.DeleteFunc(slices.Clone(s.News), func(n news) bool { return time.Since(n.Day) > newsLasts })
+	s.retract(earlier, list, personnel)
 	known := map[sealing.Identity]bool{}
 	for _, editor := range parsePersonnel(s.Verified.Personnel).Editors {
 		known[editor.Identity] = true
@@ -126,7 +128,27 @@ func (s *secrets) announce(list *sealing.List, personnel *sealing.Personnel, me 
 		for _, editor := range present(list, personnel) {
 			them := editor.Identity.Fingerprint()
 			if earlier.Member(me, team.Number) && list.Member(them, team.Number) && !earlier.Member(them, team.Number) {
-				s.tell(fmt.Sprintf("A key of %s has joined %s, and can read what is sent there.", editor.Name, describeTeam(team)))
+				s.tell(joined(editor, team))
+			}
+		}
+	}
+}
+
+func joined(editor sealing.Person, team sealing.Team) string {
+	return fmt.Sprintf("A key of %s has joined %s, and can read what is sent there.", editor.Name, describeTeam(team))
+}
+
+// retract rewords the news of the keys that have left a team since an earlier list.
+func (s *secrets) retract(earlier, list *sealing.List, personnel *sealing.Personnel) {
+	for _, team := range earlier.Teams {
+		for _, editor := range present(earlier, personnel) {
+			if them := editor.Identity.Fingerprint(); !earlier.Member(them, team.Number) || list.Member(them, team.Number) {
+				continue
+			}
+			for i := range s.News {
+				if s.News[i].Text == joined(editor, team) {
+					s.News[i].Text = fmt.Sprintf("A key of %s joined %s, and has left since. It could read what was sent there.", editor.Name, describeTeam(team))
+				}
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -15,9 +14,6 @@ import (
 
 func TestASecondHoldersKeyGoesThoughAThirdHasTheName(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1523", "the removed editor's key stays") {
-		return
-	}
 	mara := inCells(t, 1).enrolling()
 	remove := screens.AccountChange{Do: "remove", Of: "lena"}
 	mara.laptop("lena").join()

@@ -19,11 +19,15 @@ func (p *Program) Look(ctx context.Context, l screens.Looking) (*screens.Convers
 		return nil, err
 	}
 	for range 3 { // an honest desk's answers differ only across a restore
+		k := p.keyring.Load()
 		shown, err := p.look(ctx, l)
+		l.Wait = false
+		if err == nil && p.awaitKeys(ctx, k, shown) {
+			shown, err = p.look(ctx, l)
+		}
 		if err != errDisagrees {
 			return shown, err
 		}
-		l.Wait = false
 	}
 	return nil, errDisagrees
 }

@@ -42,6 +42,7 @@ type Desks interface {
 	screens.Accounts
 	screens.Conversations
 	filing.Vault
+	filing.Renewer
 }
 
 // Config says where a newsroom is.

@@ -174,9 +174,12 @@ func (r *recovery) recover(c requested) {
 	case theirs && admitted:
 	case theirs && slices.ContainsFunc(named[1:], func(e sealing.Person) bool { return thread.Admits(&r.Trust, e.Identity) }):
 		line += "; only to read, until a colleague who has it shares the past with them"
-	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0):
+	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0 && r.allFormer(thread.Audience.Named)):
 		line += "; the new key takes the place of the old one" + keeping(named[1:])
 		messages = append(messages, audienceMessage(named))
+		if !r.handOver {
+			messages[0].Text = sealing.ReplacementText(r.editor.Identity)
+		}
 	case theirs && !r.handOver:
 		line += "; only to read, unless you add --hand-over"
 	case r.handOver:
@@ -202,6 +205,11 @@ func (r *recovery) recover(c requested) {
 	}
 	r.answer.Conversations = append(r.answer.Conversations, answered{c.ID, append(all.Messages, own.Messages...)})
 	r.report.Given = append(r.report.Given, line)
+}
+
+// allFormer reports that none of some keys can ever read again. So all who judge a replacement of those agree, whenever they do.
+func (r *recovery) allFormer(named []sealing.Identity) bool {
+	return !slices.ContainsFunc(named, func(editor sealing.Identity) bool { return r.List.Member(editor.Fingerprint(), 0) })
 }
 
 // keeping tells whoever runs the safe of the colleagues who stay named, under keys that they have lost.

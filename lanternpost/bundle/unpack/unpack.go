@@ -126,7 +126,7 @@ func (o *opener) open(r *io.SectionReader, name string) error {
 		}
 		r = io.NewSectionReader(&readAhead{whole: io.NewSectionReader(plain, 0, size), next: -1}, 0, size)
 	}
-	entries, err := listExport(r)
+	entries, err := listExport(r, name)
 	switch {
 	case err != nil:
 		return err
@@ -149,9 +149,12 @@ func (o *opener) explain(err error) error {
 	return fmt.Errorf("it could not be unsealed, and may be damaged or cut short: %w", err)
 }
 
+// documentName is how a desk begins the name of a source's document. No source chooses that, and no export's name begins so.
+var documentName = regexp.MustCompile(`^[0-9a-f]{16}-\d+-`)
+
 // listExport returns nothing for any other file, such as a source's own archive of a chat.
-func listExport(r *io.SectionReader) ([]*zip.File, error) {
-	if !hasAt(r, 0, "PK\x03\x04") || !hasAt(r, exportOffset, exportStart) {
+func listExport(r *io.SectionReader, name string) ([]*zip.File, error) {
+	if documentName.MatchString(name) || !hasAt(r, 0, "PK\x03\x04") || !hasAt(r, exportOffset, exportStart) {
 		return nil, nil
 	}
 	listing := &metered{r, maxListing}

@@ -233,3 +233,13 @@ func TestAPathThatIsLongerThanTheSystemTakesIsOpened(t *testing.T) {
 		t.Errorf("it gives %d files, and %.200v", report.Files, err)
 	}
 }
+
+func TestASourcesDocumentIsNoExportWhateverItHolds(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "0123456789abcdef-3-amber-owl-0123.zip.age")
+	must.Succeed(t, os.WriteFile(file, seal(t, key, export(t, zip.Store, nil)), 0o600))
+	out := filepath.Join(t.TempDir(), "out")
+	must.Get(Open(t.Context(), file, out, Options{[]age.Identity{key}, room}))(t)
+	if made := must.Get(os.ReadDir(out))(t); len(made) != 1 || made[0].Name() != "0123456789abcdef-3-amber-owl-0123.zip" {
+		t.Errorf("the folder has %v", made)
+	}
+}

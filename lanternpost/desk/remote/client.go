@@ -15,6 +15,7 @@ var _ interface {
 	screens.Accounts
 	screens.Conversations
 	filing.Vault
+	filing.Renewer
 } = (*Client)(nil)
 
 func (c *Client) Who(ctx context.Context) (screens.Person, error) {
@@ -115,6 +116,10 @@ func (c *Client) ChangesNow(ctx context.Context, cursor string) (filing.Changes,
 
 func (c *Client) PublishList(ctx context.Context, signed, personnel []byte) error {
 	return publishList.do(ctx, c, publication{signed, personnel})
+}
+
+func (c *Client) RenewList(ctx context.Context, signed []byte) error {
+	return renewList.do(ctx, c, signed)
 }
 
 func (c *Client) Look(ctx context.Context, l screens.Looking) (*screens.Conversation, error) {

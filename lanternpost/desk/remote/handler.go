@@ -24,7 +24,7 @@ type handler struct {
 	store screens.Store
 }
 
-// Handler serves a store and a vault below [Path]. Each request's context must have its [screens.Caller].
+// Handler serves a store and a vault, which may be a [filing.Renewer], below [Path]. Each request's context must have its [screens.Caller].
 func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	h := handler{http.NewServeMux(), store}
 	signIn.serve(h, store.SignIn)
@@ -56,6 +56,9 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	keyStore.serve(h, unasked(vault.KeyStore))
 	addToKeyStore.serve(h, unanswered(vault.AddToKeyStore))
 	publishList.serve(h, unanswered(func(ctx context.Context, p publication) error { return vault.PublishList(ctx, p.Signed, p.Personnel) }))
+	if renewer, renews := vault.(filing.Renewer); renews {
+		renewList.serve(h, unanswered(renewer.RenewList))
+	}
 	changes.serve(h, vault.Changes)
 	changesNow.serve(h, vault.ChangesNow)
 	logs.serve(h, func(ctx context.Context, wanted []filing.From) ([]log, error) {

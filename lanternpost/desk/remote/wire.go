@@ -86,6 +86,7 @@ var (
 	keyStore      = repeatable[none, filing.KeyStore]("KeyStore")
 	addToKeyStore = repeatable[filing.KeyStore, none]("AddToKeyStore")
 	publishList   = repeatable[publication, none]("PublishList")
+	renewList     = method[[]byte, none]{name: "RenewList", open: true, repeatable: true, limit: screens.Patience}
 	logs          = repeatable[[]filing.From, []log]("Logs")
 	changesNow    = repeatable[string, filing.Changes]("ChangesNow")
 	// A program always has one of these open, so its short limit finds a desk that hangs.

@@ -87,6 +87,7 @@ func (s *Step) noteSealed(e format.Entry) {
 	case s.fromBeforeSealing() || salvaged:
 		s.addTeam(0) // the editors who had it keep it
 	case s.Restricted(): // that does not bind the team that the source has now chosen, and might keep all of it out
+		s.keepEarlierNotes()
 		s.setRestriction(nil)
 		s.outdate()
 	}
@@ -143,6 +144,7 @@ func (s *Step) noteAudience(position int, editors *[]string) {
 	run := s.open.Runs[len(s.open.Runs)-1]
 	if editors != nil {
 		s.narrowTo(format.Team(run.Texts[0]))
+		s.releaseEarlierNotes(format.Team(run.Texts[0]))
 		s.setRestriction(*editors)
 		s.outdate()
 	}

@@ -126,10 +126,10 @@ func (s *Step) keysToSeal(after string) (keys []string) {
 // sealRecord returns a record as it is to be, or nil if it stays as it is.
 func (s *Step) sealRecord(key string, sealer Sealer) (stored []byte, waiting bool, err error) {
 	switch {
-	case key == sentKey, key == documentsKey, key == editorsKey, key == audiencesKey:
-		return nil, false, nil
-	case strings.HasPrefix(key, IDTable):
+	case isMarksKey(key):
 		return s.blankMarks(s.tx.Get(key)), false, nil
+	case strings.HasPrefix(key, IDTable):
+		return nil, false, nil
 	case strings.HasPrefix(key, DocumentTable):
 		return sealName(s.tx.Get(key), sealer)
 	case key == OpenKey:
@@ -142,6 +142,12 @@ func (s *Step) sealRecord(key string, sealer Sealer) (stored []byte, waiting boo
 		waiting, err = p.seal(sealer, s.firstWaiting())
 	}
 	return p.Encode(), waiting, err
+}
+
+// isMarksKey reports whether [marksKey] could have made a key.
+func isMarksKey(key string) bool {
+	number, inTable := strings.CutPrefix(key, IDTable)
+	return inTable && strings.Trim(number, "0123456789abcdef") == ""
 }
 
 // firstWaiting returns the number of the first reply that may still be sent.
