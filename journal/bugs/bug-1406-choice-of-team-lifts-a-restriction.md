@@ -1,4 +1,4 @@
-# 1406: a source's choice of team lifts a restriction
+# 1406: a source's choice of team opened notes that had been restricted
 
 **Found by** the third outside test of the clients.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The desk clears the restriction, so that the team gets its tip. The note is sealed to all editors.
 
-**Fix.** Open, and none was built. The desk needs to keep the entries from before the choice to their own readers, in every log, page and export.
+**Fix.** The same step keeps a record of who had the conversation, and of its length. Every log, page and export gives any other editor a body that no key opens, in the place of each earlier note. If one of those who had the notes is in the team, and sets the readers again, that gives the notes too.
 
-**Test.** The marked `TestAChosenTeamIsNotShownNotesThatWereKeptFromIt`.
+**Test.** `TestAChosenTeamIsNotShownNotesThatWereKeptFromIt`.
 
-**Cost.** None yet.
+**Cost.** If none of those editors is in the team, nobody is given the notes until one joins it, nor can the team take them to the safe. A node of an earlier release still gives them out. Restrictions that it has lifted left no record, and cannot be mended.
 
-**What lost.** Refusing the choice, as for 1202: any editor could then take a new source away from the journalist whom it means to choose.
+**What lost.** Refusing the choice, as for 1202: any editor could then take a new source away from the journalist whom it means to choose. Hiding the notes in the editors' program: anyone could ask the desk directly.

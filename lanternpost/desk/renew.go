@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net/http"
-	"time"
 
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/readers"
@@ -66,17 +65,4 @@ func (k keyList) renewedBy(text []byte) bool {
 	same.Expires = next.Expires
 	want, err := same.Marshal()
 	return err == nil && bytes.Equal(want, text)
-}
-
-// listWarning is how long before a key list's end the operator's monitor is told. Editors are told a week earlier.
-const listWarning = 7 * 24 * time.Hour
-
-// listTroubles says if the key list is about to end, or has.
-func (d *Desk) listTroubles() []string {
-	list, err := sealing.ParseList(d.node.Card().Delegated)
-	if err != nil || !d.room.Sealed() || list.Expires.Sub(d.now()) > listWarning {
-		return nil
-	}
-	return []string{"the key list lasts until " + list.Expires.Format(time.DateOnly) +
-		", after which nobody can answer: the administrator who has the enrolment key must start their program, and sign in"}
 }

@@ -44,10 +44,6 @@ func TestNothingIsClosedForWantOfKeysThatAreDue(t *testing.T) {
 	if seal := shown.Items[1].Seal; seal != sealing.Verified {
 		t.Errorf("a reply under a key that is on its way shows as %v", seal)
 	}
-	desks.late.Store(false)
-
-	mara.restrict(s, "mara", "omar")
-	omar.reads(s, "tip", "under the new key")
 }
 
 func TestTheNewsOfAKeyEndsWithItsRemoval(t *testing.T) {
@@ -84,15 +80,9 @@ func TestAListIsRenewedWithNoSignInUnlessAnAccountHasGone(t *testing.T) {
 	must.Succeed(t, p.revising.take(t.Context()))
 	must.Succeed(t, p.learn(nil, func(s *secrets) { s.Own = old }))
 	must.Succeed(t, w.Rooms[0].PublishList(t.Context(), old.Signed, old.Personnel))
-	monitor := &laptop{world: w, api: w.url}
-	warned := func() bool {
-		_, answer, _ := monitor.try("GET", "/healthz", nil)
-		return strings.Contains(string(answer), "the key list lasts until")
-	}
-	w.awaits("the monitor is told", warned)
 	p.revising.give()
-	w.until("<nil> true false", func() string {
-		return fmt.Sprint(p.renewSignedOut(t.Context()), p.keyring.Load().published > old.Serial, warned())
+	w.until("<nil> true", func() string {
+		return fmt.Sprint(p.renewSignedOut(t.Context()), p.keyring.Load().published > old.Serial)
 	})
 
 	changed := mara.nextList(func(list *sealing.List) { list.Editors = list.Editors[:1] })
