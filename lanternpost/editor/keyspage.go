@@ -165,6 +165,19 @@ func (p *Program) routeKeys(s *screens.Screens) {
 	}
 }
 
+type filledForm struct {
+	Verb string
+	order
+}
+
+// formFor returns a form as it was sent, if the request is a refused one of its own.
+func formFor(r *http.Request, verb string) filledForm {
+	if r.PathValue("verb") != verb {
+		return filledForm{verb, order{Earlier: true}}
+	}
+	return filledForm{verb, orderOf(r.PostForm)}
+}
+
 func (p *Program) showKeys(r *http.Request, cause error) (string, template.HTML, error) {
 	keys, err := p.Keys(r.Context())
 	if err != nil {
@@ -173,9 +186,10 @@ func (p *Program) showKeys(r *http.Request, cause error) (string, template.HTML,
 	var page strings.Builder
 	err = keysPage.Execute(&page, struct {
 		Keys
-		Done bool
-		Seen map[uint16]seenKey
-	}{keys, r.Form.Has("done"), keys.seen})
+		Done         bool
+		Seen         map[uint16]seenKey
+		Enrol, Share filledForm
+	}{keys, r.Form.Has("done"), keys.seen, formFor(r, "enrol"), formFor(r, "share")})
 	return "Keys", template.HTML(page.String()), cmp.Or(cause, err)
 }
 
