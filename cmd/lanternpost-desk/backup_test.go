@@ -37,6 +37,7 @@ var left struct {
 	sync.Once
 	key, empty, full, emptied []byte
 	archive                   fstest.MapFS // has a document, a segment of a conversation that is packed, and a bundle
+	deletions                 fstest.MapFS // has the memos of deleting the document, and the conversation
 }
 
 func runNewsroom(t *testing.T) {
@@ -75,9 +76,17 @@ func runNewsroom(t *testing.T) {
 		left.archive[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
 	}
 
-	must.Succeed(t, room.Delete(ctx, must.Get(room.Find(ctx, lanternpost.Secret{}.ID()))(t)))
+	id := must.Get(room.Find(ctx, lanternpost.Secret{}.ID()))(t)
+	must.Succeed(t, errors.Join(room.DeleteDocument(ctx, id, 0), room.Delete(ctx, id)))
 	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Version: must.Get(room.Node().Get(ctx, "audit-bundle/1"))(t).Version}))
 	left.emptied = backUp()
+	left.deletions = fstest.MapFS{}
+	testnet.Eventually(t, "both deletions have their memos", func() bool {
+		for _, path := range must.Get(fs.Glob(os.DirFS(folder), "*/[A-Z2-7]*-memo/[0-9]*"))(t) {
+			left.deletions[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
+		}
+		return len(left.deletions) == 2
+	})
 }
 
 // layFolders makes a desk's file for a folder that has a part, old.toml, and one for an empty folder, new.toml.

@@ -64,7 +64,8 @@ func printSurvey(out io.Writer, slices []desk.Leavings) error {
 Idle sessions began no conversation. Nothing was sent in empty ones. No editor has opened the unread.
 "purge --since TIME" deletes the idle, the empty and the spam, and with --unread the unread too.
 It never deletes what is kept: all that an editor has read, labelled, assigned or written in,
-and all that was sent to a team. To clear a flood there, have its members mark that as spam first.
+all that was sent to a team, and all that came back from a backup. To clear a flood among those,
+have editors mark it as spam first.
 `)
 	return err
 }
@@ -89,6 +90,9 @@ func (c purgeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Ended %d idle sessions, and deleted %d conversations.\n", purged.Sessions, purged.Conversations)
+	if purged.Spared > 0 {
+		fmt.Printf("Left %d that came back from a backup, since editors may have taken them up after it was made. Have editors mark the flood as spam, and purge again.\n", purged.Spared)
+	}
 	return nil
 }
 

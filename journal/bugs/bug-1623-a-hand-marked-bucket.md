@@ -10,4 +10,6 @@
 
 **Test.** `TestARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack`.
 
+**The same mistake** was in `take-over`. Run before any desk had seen the mark, it wrote a tenancy, and so nobody left the gap. It now leaves that itself: `TestTakingOverAnArchiveThatWasMarkedByHandLeavesAGap`.
+
 **Cost.** One more look at the mark every 5 s, by the leader.

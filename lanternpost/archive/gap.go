@@ -23,8 +23,11 @@ func leaveGap(ctx context.Context, a Archive) error {
 // markedAnew reports that the archive was emptied, and the operator has marked it by hand. A restore may have reserved it
 // since. At level 2 no mark named anybody, and the note was one byte.
 func (s standing) markedAnew() bool {
-	return s.mark.Address == "" && s.tenancy.Era <= someEra && len(s.note.Value) > 1
+	return s.unclaimed() && len(s.note.Value) > 1
 }
+
+// unclaimed reports that neither the mark nor the tenancy names anybody.
+func (s standing) unclaimed() bool { return s.mark.Address == "" && s.tenancy.Era <= someEra }
 
 // Gaps returns the numbers of the archive's gaps, in order.
 func (c *Client) Gaps(ctx context.Context) ([]int, error) {

@@ -76,7 +76,11 @@ func TakeOver(ctx context.Context, a Archive, dir string) error {
 		return cmp.Or(err, ErrNotStarted)
 	}
 	u.Noted = false
-	if _, err := u.check(ctx, a, true); err != nil {
+	s, err := u.check(ctx, a, true)
+	if err == nil && s.unclaimed() { // the tenancy will hide that from the desks
+		err = leaveGap(ctx, a)
+	}
+	if err != nil {
 		return err
 	}
 	if err := writeMark(ctx, a, tenancyName(u.Cell), tenancy{u.Era}); err != nil {

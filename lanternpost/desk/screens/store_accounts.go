@@ -162,6 +162,8 @@ type Purge struct {
 type Purged struct {
 	Sessions      int `json:"sessions"` // that had no conversation
 	Conversations int `json:"conversations"`
+	// Spared counts those that it left only because they came back from a backup.
+	Spared int `json:"spared,omitempty"`
 }
 
 // Has reports whether a time is in the window.

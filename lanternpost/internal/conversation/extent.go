@@ -147,7 +147,7 @@ func (s *Step) ShredAgain(sh Shredding) error {
 // keepDespite tells editors of a deletion that is not made again, once for each restore. If nobody knows what it took,
 // only [Salvaged] is let in.
 func (s *Step) keepDespite(ds Deletions) {
-	era := marshal(s.Era)
+	era := marshalPadded(s.Era)
 	if slices.Equal(s.tx.Get(sparedKey), era) {
 		return
 	}

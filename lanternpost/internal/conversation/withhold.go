@@ -45,12 +45,12 @@ func (s *Step) Withholdings() (ws Withholdings) {
 }
 
 // beginWithholding notes that the history is withheld from a later time than the backup's.
-func (s *Step) beginWithholding() { s.tx.Put(withheldKey, marshal(Withholdings{})) }
+func (s *Step) beginWithholding() { s.tx.Put(withheldKey, marshalPadded(Withholdings{})) }
 
 // noteBeginning saves what [Step.beganAfter] will need.
 func (s *Step) noteBeginning() {
 	if restored := s.world.Restored; s.Opened.After(restored) && !DayOf(s.Opened).After(restored) {
-		s.tx.Put(begunAfterKey, marshal(restored))
+		s.tx.Put(begunAfterKey, marshalPadded(restored))
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 		}
 	}
 	if waiting.To > waiting.From {
-		s.tx.Put(withheldKey, marshal(append(s.Withholdings(), waiting)))
+		s.tx.Put(withheldKey, marshalPadded(append(s.Withholdings(), waiting)))
 		s.Out.Saved = waiting.To
 		s.Fresh = waiting.To
 		s.note(fmt.Sprintf(NoteWithheld, waiting.To-waiting.From))
