@@ -162,7 +162,7 @@ func TestACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
 	statusSays(t, file, false, "Cell 1: none of its nodes")
 
 	root := s.Configs[0].Key
-	must.Succeed(t, (&keyCells{Root: root, Retire: []wick.Cell{1}}).Run(t.Context()))
+	must.Succeed(t, (&keyCells{Root: root, Retire: []wick.Cell{1}}).Run())
 	for range 2 {
 		s.Stop(0)
 		s.StartNodes([]int{0})
@@ -171,7 +171,7 @@ func TestACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
 		}
 	}
 	statusSays(t, file, true)
-	wantError(t, (&keyCells{Root: root, Add: []wick.Cell{1}}).Run(t.Context()), "never used again")
+	wantError(t, (&keyCells{Root: root, Add: []wick.Cell{1}}).Run(), "never used again")
 }
 
 func TestABackupNeverDestroysTheOnlyCopyOfARetiredCell(t *testing.T) {
@@ -192,7 +192,7 @@ func TestABackupNeverDestroysTheOnlyCopyOfARetiredCell(t *testing.T) {
 				statusSays(t, file, true, "Cell 1: retired")
 			}
 			s.Stop(1)
-			must.Succeed(t, (&keyCells{Root: s.Configs[0].Key, Retire: []wick.Cell{1}}).Run(t.Context()))
+			must.Succeed(t, (&keyCells{Root: s.Configs[0].Key, Retire: []wick.Cell{1}}).Run())
 			s.Stop(0)
 			s.StartNodes([]int{0})
 			statusSays(t, file, true, "Cell 1: retired")
@@ -324,15 +324,4 @@ func TestStatusFailsWhileTheServiceIsPaused(t *testing.T) {
 	if printCells(io.Discard, []cellStatus{{nodes: []replica.NodeStatus{node}}}) == nil {
 		t.Error("status succeeds while nobody is served")
 	}
-}
-
-func TestTheRootRetiresNoCellThatServes(t *testing.T) {
-	t.Parallel()
-	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
-	must.Get(dialCell(s, 1))(t)
-	dir := t.TempDir()
-	for name, from := range map[string]string{"root.key": s.Configs[0].Key, "network.toml": s.Configs[0].Network} {
-		must.Succeed(t, os.WriteFile(filepath.Join(dir, name), must.Get(os.ReadFile(from))(t), 0o600))
-	}
-	wantError(t, (&keyCells{Root: filepath.Join(dir, "root.key"), Retire: []wick.Cell{1}}).Run(t.Context()), "cell 1 still serves")
 }

@@ -6,10 +6,4 @@
 
 **Cause.** The command looked at nothing but the root's file.
 
-**Fix.** It asks the gateways, as a revocation does, and refuses a cell that has a working node and has not retired itself.
-
-**Test.** `TestTheRootRetiresNoCellThatServes`.
-
-**Cost.** Some seconds if a gateway is silent.
-
-**What is left.** A cell that is down cannot be told from one that is lost, and a root with no network cannot ask. The command says when it could not.
+**Tried, and taken back.** The command asked the gateways, and refused a cell that had a working node and whose admission was not retired. `TestTheGuide` then failed: a cell that had retired itself, and had just been stopped, was refused too. By reading, a view calls a cell retired only once the charter does, so the check must go by each node's own report. The bug is open.
