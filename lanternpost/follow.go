@@ -116,13 +116,13 @@ func (s *step) leave(next device.Route) {
 	s.c.startMove(s.tx.Session())
 }
 
-// Reconnect replaces with a return a session that is over, or whose history is [Status.Unavailable]. It leaves any other alone.
+// Reconnect replaces with a return a session that is over, or whose history is [Status.Unavailable] while no document is on its way. It leaves any other alone.
 // It does not wait: see
 // [Conversation.WaitReady]. What was on its way then goes on by itself, if the newsroom has the same conversation.
 // The rest stays in the history as missing. A reconnection never begins a conversation.
 func (c *Conversation) Reconnect(ctx context.Context) error {
 	return c.replace(ctx, func(s *step) error {
-		lacksHistory := s.Stage == device.Ready && s.Gap != nil && s.Gap.Unavailable
+		lacksHistory := s.Stage == device.Ready && s.Gap != nil && s.Gap.Unavailable && len(s.Uploads) == 0
 		if s.over || s.tx.Status().State == wick.Ending || lacksHistory {
 			s.noteGone()
 			s.Reconnect()

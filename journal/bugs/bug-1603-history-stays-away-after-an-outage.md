@@ -10,6 +10,8 @@
 
 **Test.** `TestAReconnectionFetchesWhatAnOutageLeftOut`.
 
-**Cost.** A document that is under way then starts again.
+**Cost.** It is not offered while a document is on its way.
 
 **What lost.** Returning by itself at each unlocking. That could take the conversation from another device, with nobody having asked.
+
+**Attacked.** At first it ended a session with a document under way, which so had its receipt while the archive was down. It also made 1661 easy to meet.

@@ -138,9 +138,29 @@ func (d *Device) recognise(e Entry, f format.Entry) {
 		d.learn(e, fateOf(f))
 	}
 	if run := d.Census.Run; run > 0 && d.Holed && len(d.Splices) < maxSplices && e.Position < d.Entries-run {
-		d.Splices = append(d.Splices, Splice{d.Entries - run, d.Entries, e.Position})
+		d.splice(d.Entries-run, e.Position)
 	}
 	d.Census.Run = 0
+}
+
+// splice shows the entries from a position on before an older one, but after any that the history has listed before them.
+func (d *Device) splice(from, before int) {
+	inPlace := func(position int) bool {
+		return !slices.ContainsFunc(d.Splices, func(s Splice) bool { return position >= s.From && position < s.To })
+	}
+	earliest := from
+	for position := from - 1; position >= before; position-- {
+		if position != before && !inPlace(position) {
+			continue
+		}
+		if d.Census.Listed.Has(position) {
+			break
+		}
+		earliest = position
+	}
+	if earliest < from {
+		d.Splices = append(d.Splices, Splice{from, d.Entries, earliest})
+	}
 }
 
 // adopt adds an entry that is new to this device.

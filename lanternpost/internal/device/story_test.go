@@ -146,6 +146,17 @@ func TestWhatAGapLeftOutTakesItsPlaceLater(t *testing.T) {
 	k.want("a arrived, b arrived, c arrived, d arrived, e arrived")
 }
 
+// The newsroom has the message after replies that this device has after the message.
+func TestNoReplyGoesBeforeAnEarlierOneWhereEntriesHaveCrossed(t *testing.T) {
+	k := begin(t)
+	k.comeBack(format.Gap{Unavailable: true}, welcome)
+	crossed := format.Entry{ID: k.say("crossed").ID, Kind: format.Message, Body: []byte("crossed")}
+	k.hear(reply(1, "a"))
+	k.say("later")
+	k.comeBack(reply(1, "a"), reply(2, "b"), crossed, welcome)
+	k.want("crossed arrived, a arrived, b arrived, later waiting")
+}
+
 func TestAGapIsToldOfUntilAReturnHasFilledIt(t *testing.T) {
 	k := begin(t)
 	k.comeBack(format.Gap{Unavailable: true}, reply(2, "b"), welcome)
