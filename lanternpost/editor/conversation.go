@@ -288,6 +288,7 @@ func (c *conversation) reopen(k *keyring) {
 		it := &c.items[i]
 		was := it.Verdict
 		if it.Sealed == nil {
+			c.retakeAudience(k, i)
 			continue
 		}
 		if it.Format == lanternpost.SealedBody {

@@ -44,6 +44,10 @@ type requested struct {
 	Entries []sealing.Entry
 	// Removed are the accounts that keep no place among its readers.
 	Removed []string `json:",omitempty"`
+	// Length counts all its entries, sealed or not. That, Keyed and Teams are the desk's word, as in a [filing.Summary].
+	Length *int     `json:",omitempty"`
+	Keyed  bool     `json:",omitempty"`
+	Teams  []uint16 `json:",omitempty"`
 }
 
 type answer struct {
@@ -103,15 +107,15 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 				return nil
 			})
 		}
-		var entries []sealing.Entry
+		asked := requested{ID: row.ID, Removed: removed}
 		if needed && err == nil {
-			entries, err = p.sealedHistory(ctx, row.ID)
-			r.Conversations = append(r.Conversations, requested{row.ID, entries, removed})
+			err = p.sealedHistory(ctx, &asked)
+			r.Conversations = append(r.Conversations, asked)
 		}
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range entries {
+		for _, e := range asked.Entries {
 			size += len(e.Body)
 		}
 	}
@@ -134,28 +138,34 @@ func sealedToTeamOf(t *sealing.Trust, editor sealing.Identity, recipients []seal
 	})
 }
 
-// sealedHistory fetches a conversation's sealed entries, as they travelled.
-func (p *Program) sealedHistory(ctx context.Context, id lanternpost.ID) (entries []sealing.Entry, err error) {
+// sealedHistory fetches a conversation's sealed entries, as they travelled. It fails if the archive keeps any back.
+func (p *Program) sealedHistory(ctx context.Context, c *requested) error {
 	for from := 0; ; {
-		logs, err := p.desks.Logs(ctx, []filing.From{{ID: id, Position: from}})
+		logs, err := p.desks.Logs(ctx, []filing.From{{ID: c.ID, Position: from}})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		log := logs[0]
-		if log.Silent {
-			return nil, errSilent
+		if log.Silent || len(log.Entries) == 0 && from < log.Summary.Entries {
+			return errSilent
 		}
 		if given := log.Summary.Introduction; from == 0 && given.Body != nil {
-			entries = append(entries, sealing.Entry{ID: sealing.EntryID(given.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: given.Body})
+			c.Entries = append(c.Entries, sealing.Entry{ID: sealing.EntryID(given.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: given.Body})
 		}
 		for _, e := range log.Entries {
+			if e.Kind == lanternpost.Unavailable {
+				return unavailable("The safe needs older entries, and the archive does not answer. Try again later.")
+			}
 			if e.Format != lanternpost.Plain {
-				entries = append(entries, e.Travelled())
+				c.Entries = append(c.Entries, e.Travelled())
 			}
 		}
 		from += len(log.Entries)
-		if len(log.Entries) == 0 || from >= log.Summary.Entries {
-			return entries, nil
+		if from >= log.Summary.Entries {
+			c.Length = &from
+			c.Keyed = log.Summary.Keyed
+			c.Teams = log.Summary.Teams
+			return nil
 		}
 	}
 }
@@ -176,14 +186,21 @@ func (p *Program) TakeAnswer(ctx context.Context, file []byte) error {
 		return err
 	}
 	var untold error
+	var overtaken []lanternpost.ID
 	for _, c := range a.Conversations {
-		err := p.submitAll(ctx, screens.Submission{Target: screens.Target{ID: c.ID}, Messages: c.Messages})
-		if screens.Untold(err) {
+		switch err := p.fileAnswered(ctx, c); {
+		case err == errOvertaken:
+			overtaken = append(overtaken, c.ID)
+		case screens.Untold(err):
 			untold = err
-		} else if err != nil && !errors.Is(err, screens.ErrNoPage) {
+		case err != nil && !errors.Is(err, screens.ErrNoPage):
 			return err
 		}
-		p.refresh(ctx, c.ID)
+	}
+	if len(overtaken) > 0 {
+		const named = 20
+		return conflict(fmt.Sprintf("The answer is taken, but for %s whose readers are not those that the safe was shown: %v. If you still cannot write there, make a new request.",
+			screens.Count(len(overtaken), "conversation"), overtaken[:min(len(overtaken), named)]))
 	}
 	return untold
 }

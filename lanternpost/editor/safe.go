@@ -158,6 +158,7 @@ func (r *recovery) member(team uint16) bool {
 func (r *recovery) recover(c requested) {
 	thread := sealing.NewThread(r.me, sealing.Recovery, c.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
 	keys := r.open(thread, c.Entries)
+	doubt := settleTeam(thread, c)
 	named, replaced := renamed(&r.Trust, &thread.State, r.editor, c.Removed)
 	admitted := thread.Admits(&r.Trust, r.editor.Identity)
 	line := fmt.Sprintf("%s (%s)", search.Nickname(cmp.Or(lanternpost.ID(thread.Anchor), c.ID)), c.ID)
@@ -174,6 +175,11 @@ func (r *recovery) recover(c requested) {
 	case theirs && admitted:
 	case theirs && slices.ContainsFunc(named[1:], func(e sealing.Person) bool { return thread.Admits(&r.Trust, e.Identity) }):
 		line += "; only to read, until a colleague who has it shares the past with them"
+	case doubt != "" && (theirs || r.handOver):
+		line += "; only to read, since " + doubt + ": ask again once the source has written"
+		if len(keys.team)+len(keys.own) == 0 {
+			r.report.Given = append(r.report.Given, line)
+		}
 	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0 && r.allFormer(thread.Audience.Named)):
 		line += "; the new key takes the place of the old one" + keeping(named[1:])
 		messages = append(messages, audienceMessage(named))
@@ -190,6 +196,9 @@ func (r *recovery) recover(c requested) {
 		}
 	default:
 		return
+	}
+	if len(messages) > 0 {
+		messages[0].Known = c.Length
 	}
 	all := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: append(messages, shareMessages(keys.team)...)}}
 	own := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: shareMessages(keys.own)}}

@@ -15,7 +15,6 @@ import (
 	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/readers"
-	"example.org/wick/lanternpost/sealing"
 	"example.org/wick/lanternpost/search"
 )
 
@@ -59,13 +58,15 @@ func (c *conversation) admitsTeam(k *keyring, accounts []string) bool {
 	return len(accounts) == 0 || slices.ContainsFunc(accounts, func(account string) bool { return slices.Contains(members[account], c.likelyTeam()) })
 }
 
+var errReadersArchived = unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+
 // checkReadersKnown fails if the entries that say who may read are closed to this program. The thread's team and
 // audience are then only defaults, and nothing may be signed for those.
 func (c *conversation) checkReadersKnown(k *keyring) error {
 	c.adoptTeam()
 	switch {
-	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing()):
-		return unavailable("Who may read this conversation is in older entries, and the archive does not answer. Try again later.")
+	case c.firstHole() >= 0 && (!c.thread.Fixed || c.thread.AudienceMissing() || c.audienceArchived()):
+		return errReadersArchived
 	case c.likelyTeam() != c.thread.Team && k.InDate() && c.shutsOutTeam(k):
 		return errTeamShutOut
 	case c.likelyTeam() != c.thread.Team:
@@ -74,19 +75,6 @@ func (c *conversation) checkReadersKnown(k *keyring) error {
 		return conflict("You cannot open the last change of who may read this conversation. Ask a colleague to share the team's earlier keys before you write, or ask the safe.")
 	}
 	return nil
-}
-
-// audienceClosed reports that an audience entry has a team's key that this program lacks, and that no verified entry follows it.
-func (c *conversation) audienceClosed(k *keyring) bool {
-	for _, it := range slices.Backward(c.items) {
-		switch {
-		case it.Verdict == sealing.Verified:
-			return false
-		case it.Kind == lanternpost.Audience && it.Verdict == sealing.NoKey && len(it.Recipients) == 1 && k.teamKeys[it.Recipients[0]]:
-			return true
-		}
-	}
-	return false
 }
 
 // withTeams returns a desk's roster with the teams that the signed list gives each account.
