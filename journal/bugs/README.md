@@ -476,6 +476,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1092](bug-1092-unread-again-with-101-editors.md): a 101st reader makes a conversation unread again.
 - [1093](bug-1093-a-sources-own-tar.md): an export calls a source's own `NAME.bundle.tar` damaged.
 - [1094](bug-1094-large-clusters.md): `open` takes 84% of a disk with large clusters.
+- [1095](bug-1095-a-wrong-clock-was-called-a-bad-connection.md): an editor with a wrong clock was told to check the connection.
 - [1096](bug-1096-package-versions-went-back.md): a later package often had an earlier version.
 - [1097](bug-1097-escapes-in-names.md): the program's page sends `%22` for a quotation mark.
 - [1098](bug-1098-a-code-in-other-digits.md): a right enrolment code in Persian or Arabic digits raises an alarm.
@@ -491,10 +492,20 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1108](bug-1108-a-disk-with-no-size.md): `open --all-room` refuses a disk that reports no size.
 - [1109](bug-1109-the-published-address.md): the editors' program refuses the address as it is published.
 - [1110](bug-1110-enter-on-a-team-locks.md): Enter on a team's button locked the conversation.
+- [1112](bug-1112-small-faults-of-the-editors-screens.md): several small faults of the editors' screens and manual.
 - [1113](bug-1113-one-silent-site-stops-everything.md): with sites named, one site's silent relays stop everything.
 - [1114](bug-1114-probation-never-ends.md): relays that have recovered never leave probation while the listed ones are silent.
+- [1115](bug-1115-a-broken-link-and-a-restart.md): one broken link and a restart stopped the cell.
+- [1116](bug-1116-a-hung-disk-and-a-restart.md): a hung disk and a restart stopped the cell.
+- [1117](bug-1117-a-pledge-to-a-removed-witness.md): a desk that was down during a removal never rejoined.
+- [1118](bug-1118-the-minute-began-again.md): with one desk long gone, a crash soon after another's restart stopped the cell.
+- [1119](bug-1119-a-dead-learner.md): after a desk had died while it rejoined, no other could be restarted.
 - [1120](bug-1120-purge-while-a-cell-is-down.md): while a cell is down, many deletions stop new tips.
+- [1121](bug-1121-no-catching-up-on-a-slow-link.md): an editor's program never caught up on a slow link.
+- [1122](bug-1122-scrubbing-needed-a-second-index.md): an editor's program ended at every start on a crowded disk.
+- [1123](bug-1123-a-sick-desk-among-resting-ones.md): a sick desk kept its shards while the sound ones rested.
 - [1124](bug-1124-ctrl-c-at-the-passphrase.md): Ctrl-C at the editor's passphrase does nothing.
+- [1125](bug-1125-a-full-disk-at-the-first-start.md): a full disk at an editor's first start left the folder unusable.
 - [1201](bug-1201-a-script-voids-in-an-outage.md): a script's `/void` in a long outage erases waiting replies unread, and exits 0.
 - [1202](bug-1202-earlier-restricted-source-reached-nobody.md): a restricted source from before sealing chose a team, and reached nobody.
 - [1203](bug-1203-earlier-sources-document-open-to-all.md): every editor could fetch a document that an earlier source sent to one team.
@@ -527,6 +538,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1243](bug-1243-an-undelivered-reply-turned-saved.md): a reply that never arrived turned from *failed* to *saved*.
 - [1244](bug-1244-an-error-rested-on-an-unsaved-step.md): an error from `Call` rested on a step that a crash then lost.
 - [1245](bug-1245-attach-took-a-running-session.md): `Attach` gave away a running session's records.
+- [1246](bug-1246-a-full-spool-hardly-drained.md): a spool full of uploads hardly drained if the service answered them.
+- [1247](bug-1247-a-deaf-desk-and-a-restart.md): with one desk behind a firewall, another that restarted was never let back in.
 - [1248](bug-1248-export-of-lost-entries-is-whole.md): an export of lost entries is called whole.
 - [1249](bug-1249-a-readers-records-were-dropped.md): a reader's `Update` succeeded, and its records were dropped.
 - [1250](bug-1250-many-entries-stopped-the-session.md): a step with very many shared entries reset its session's streams.
@@ -561,6 +574,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1302](bug-1302-mending-passed-over-a-retired-cell.md): `restore --archive-only` passed over a stopped cell that the root had retired.
 - [1303](bug-1303-sealing-trusted-an-earlier-mark.md): `seal-stored` trusted an earlier release's word that all was sealed.
 - [1304](bug-1304-backup-has-an-ended-sessions-text.md): after `seal-stored`, a backup had the plain text of an ended session.
+- [1305](bug-1305-pledges-never-held-at-once.md): a witness could vouch for a log that lacked a write.
+- [1306](bug-1306-an-heir-out-of-reach.md): a link that failed one way, and a restart, kept a node out or stopped the cell.
 - [1307](bug-1307-team-numbers-and-wraps.md): a team's number could be used again, and a list published before its wraps.
 - [1308](bug-1308-commands-that-only-printed.md): `seal-stored` and `move` succeeded with work undone.
 - [1311](bug-1311-waiting-document-jams-the-device.md): a waiting document jammed a device that had to ask for the team.
@@ -607,6 +622,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1424](bug-1424-salvage-loses-the-ratchet.md): after a salvage had lost the ratchets, a restore undid a voiding.
 - [1441](bug-1441-a-document-comes-whole-unseen.md): a deletion takes a document that came whole after its maker looked.
 - [1442](bug-1442-readers-that-never-were.md): a reading names readers that a conversation never had.
+- [1451](bug-1451-a-large-step-cost-its-node-its-shards.md): on a starved host, a large step cost its node its shards.
 - [1452](bug-1452-a-cell-added-unheard.md): a desk that was cut from the authorities never heard of a new cell.
 - [1457](bug-1457-a-restriction-confirmed-with-no-memo.md): a sealed restriction or a hand-over was confirmed with no memo.
 - [1461](bug-1461-a-cut-end-is-confirmed.md): `wick-connect` succeeds though a restart cut the end of an upload.
@@ -628,8 +644,21 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1601](bug-1601-a-paste-answers-questions.md): a paste answered the terminal's questions.
 - [1602](bug-1602-a-reconnection-repeats-documents.md): a reconnection sent again what another device had sent.
 - [1603](bug-1603-history-stays-away-after-an-outage.md): history that a return had missed stayed away.
+- [1604](bug-1604-serve-resets-too-soon.md): `wick serve` reset a connection before its patience was up.
 - [1605](bug-1605-search-and-grouped-numbers.md): a search went by how a number is grouped.
 - [1606](bug-1606-a-script-that-erases-exits-0.md): a script that ends with `/erase` exits 0 with a reply unprinted.
+- [1621](bug-1621-sealing-thrice.md): after three runs of `seal-stored`, a restore undid deletions and restrictions.
+- [1622](bug-1622-sealing-cut-records.md): `seal-stored` cut records short.
+- [1623](bug-1623-a-hand-marked-bucket.md): a salvage onto a bucket that was marked by hand took no safe side.
+- [1624](bug-1624-begun-after-a-restore.md): a source who began after a doubted restore lost its history.
+- [1625](bug-1625-undoing-a-deletion.md): the manual's way to undo a deletion deleted again.
+- [1626](bug-1626-purging-again.md): "Purge again" deleted a tip that editors had rescued.
+- [1641](bug-1641-the-safe-was-asked-in-an-outage.md): a request for the safe that was made while the bucket was down broke the conversation.
+- [1642](bug-1642-the-safe-forgot-the-team.md): the safe made a team's conversation all editors', if its only document was deleted.
+- [1643](bug-1643-a-newcomers-restriction-started-no-key.md): a newcomer's confirmed restriction started no new key.
+- [1644](bug-1644-a-second-answer-undid-a-restriction.md): a second answer from the safe undid a later restriction at the desks.
+- [1645](bug-1645-a-newcomer-kept-a-replaced-audience.md): after a recovery, a newcomer's program kept an audience that had been replaced.
+- [1661](bug-1661-replies-out-of-order-after-a-gap.md): after a gap, a return could show replies out of order.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
@@ -655,17 +684,26 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K43](bug-K43-a-gateways-clock-was-blamed-on-the-source.md): a gateway's wrong clock was blamed on the source.
 - [K47](bug-K47-unsigned-restriction.md): a restriction from before sealing did not bind its source.
 - [K49](bug-K49-removed-account-kept-its-key.md): an account that was removed at a desk kept its key in the list.
+- [K51](bug-K51-who-else-can-read-a-chosen-team.md): the safe and the enrolling administrator can read every conversation.
+- [K52](bug-K52-an-invitation-takes-over-an-account.md): an administrator can take over an account.
 - [K53](bug-K53-a-temporary-file-stays-in-the-archive.md): a temporary file stays in the archive's folder.
 - [K54](bug-K54-restore-undoes-deletions.md): a restore undid deletions and restrictions.
+- [K55](bug-K55-deleted-conversations-in-an-index.md): a deleted conversation stayed in an editor's index.
 - [K58](bug-K58-a-codename-deep-in-a-document.md): a codename deep in a file, or in a Word document, went to the newsroom.
+- [K65](bug-K65-a-document-passed-for-an-export.md): a source's document could pass for an export.
 - [K66](bug-K66-an-earlier-backup-undoes-a-choice.md): a backup from before level 5 undoes a later choice.
+- [K74](bug-K74-the-safe-could-be-shown-a-false-audience.md): the safe could be made to take a conversation from its readers.
 - [K78](bug-K78-a-withheld-revocation.md): two gateways can hide a revocation for a day.
 - [K81](bug-K81-a-liar-evicts-while-another-is-down.md): one lying authority can evict any node while another is down.
 - [K85](bug-K85-a-lost-burst.md): after a lost burst, a reply could take over twenty round trips.
 - [K86](bug-K86-a-burst-takes-the-whole-stock.md): a burst or an outage took every block that the intake could have asked with.
+- [K88](bug-K88-a-slow-start-dropped-every-block.md): a restarted cell dropped every block if a relay had not answered in 3 s.
 - [K89](bug-K89-the-grace-period.md): a quiet source waits up to 31 s before it hurries a refill.
+- [K91](bug-K91-the-list-ran-out-with-no-sign-in.md): the key list ran out unless its administrator was signed in.
+- [K92](bug-K92-entries-that-only-the-safe-opens.md): some entries can be opened only at the safe.
 - [K94](bug-K94-a-desk-that-swallows-its-share.md): a desk that the last layer could not reach swallowed its share of the packets.
 - [K95](bug-K95-a-silent-gateway.md): a silent gateway stayed in use, and paused uploads.
+- [K104](bug-K104-live-keys-on-a-starved-host.md): a starved host dropped live keys, and did not recover.
 - [K110](bug-K110-no-charter-while-an-authority-is-down.md): a service waited while one authority was down and two differed.
 - [K114](bug-K114-a-strangers-cell.md): a stranger on the roster gave a service a cell that was always down.
 - [K130](bug-K130-an-authority-and-a-relay.md): one authority and one relay could split the view.
