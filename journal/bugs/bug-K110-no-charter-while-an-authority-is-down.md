@@ -6,11 +6,6 @@
 
 **The cause.** The earlier charter might be a liar's, and the later had no majority.
 
-**The fix.** The view has the charter that it would have if the missing authorities held the latest. The root signed that, so nobody can make one up. With all three opinions nothing changes.
-
-**What it gives a liar.** With the root's help, and while another authority is away, it can show one gateway a card first. It could do so already with a revocation, and that is [530](bug-530-a-liar-while-another-is-away.md).
-A delegate could not, so its charters still need a majority.
-
-**The test.** `TestTheLaterCardStandsWhileAnAuthorityIsDown`. It takes over one case of `TestOneAuthorityUndoesNoCharterWhileAnotherIsDown`, which had asked for the wait.
-
-**The cost.** None was found. Relays and sources of an earlier release still wait.
+**Tried, and undone.** The view had the charter that it would have if the missing authorities held the latest. The wait ended.
+But two readers of that change found what it gave a liar while another authority is away. With the root's help it could show one gateway a card first. And if the other voter had just restarted with no charter, the liar's stood alone, however old.
+That bought availability with safety.

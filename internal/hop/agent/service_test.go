@@ -88,6 +88,7 @@ func TestOneAuthorityUndoesNoCharterWhileAnotherIsDown(t *testing.T) {
 	revocation := benchRoot.Charter(1, 2, nil)
 	for name, held := range map[string][]*charter.Charter{
 		"an old charter": {old, revocation},
+		"an old card":    {old, benchRoot.Charter(0, 2, []byte("sealed"))},
 		"no charter":     {nil, revocation},
 	} {
 		v := b.viewOf(t, held...)
@@ -100,19 +101,6 @@ func TestOneAuthorityUndoesNoCharterWhileAnotherIsDown(t *testing.T) {
 	}
 	if len(b.viewOf(t, old, old).Intakes(stolen.Service)) == 0 {
 		t.Error("two that agree are not enough")
-	}
-}
-
-// The third is down, and one of the others lies or is behind. No source may send under the old card, nor wait for that one.
-func TestTheLaterCardStandsWhileAnAuthorityIsDown(t *testing.T) {
-	b := newBench(t, 2, time.Hour)
-	old := benchRoot.Charter(0, 1, []byte("unsealed"))
-	card := benchRoot.Charter(0, 2, []byte("sealed"))
-	for i, held := range [][]*charter.Charter{{old, card}, {card, old}, {nil, card}} {
-		v := b.viewOf(t, held...)
-		if v.Charter(card.Address).Signed != card.Signed || len(v.Intakes(card.Address)) == 0 {
-			t.Errorf("in case %d the view lacks the later card, or the service", i)
-		}
 	}
 }
 
