@@ -11,3 +11,5 @@
 **Test.** `TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop`, and for the rest the marked `TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole`.
 
 **Cost.** An operator who goes back to the old one needs a new backup.
+
+**Attacked.** Run again after the new file was installed, the command named the live bucket twice, and left the gap there. It now refuses that: `TestAMoveOfAnArchiveToItselfIsNotCalledEnded`. By reading, swapped arguments still do it.

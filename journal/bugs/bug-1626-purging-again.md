@@ -15,3 +15,4 @@
 **Cost.** An operator alone cannot clear a flood that a restore has brought back: editors must first mark it as spam, as by a search.
 
 **Left.** *All that match* spares only the work that the restored spool shows.
+The test of this fix found that any later change, even a label or a restore's own replay of a restriction, passes for a new mark of spam. Telling them apart takes the mark's own time, which is not stored.

@@ -26,3 +26,12 @@ func TestAnArchiveThatAReadOnlyMoveLeftDoesNotPassForWhole(t *testing.T) {
 		t.Error("the old archive has its mark, and no gap")
 	}
 }
+
+// ErrMoved has the caller abandon the old archive.
+func TestAMoveOfAnArchiveToItselfIsNotCalledEnded(t *testing.T) {
+	live := Folder(t.TempDir())
+	must.Succeed(t, live.Put(t.Context(), markName, 0, nil))
+	if _, err := MoveFromReadOnly(t.Context(), live, live); err == nil || err == ErrMoved {
+		t.Errorf("it gives %v", err)
+	}
+}

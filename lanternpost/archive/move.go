@@ -58,7 +58,7 @@ func MoveFromReadOnly(ctx context.Context, to, from Archive, needed ...Part) (co
 		return 0, err
 	}
 	if used, err := readMark(ctx, to, markName, new(mark)); used || err != nil { // a repeat would bring back what has been deleted since
-		return 0, cmp.Or(err, ErrMoved)
+		return 0, cmp.Or(err, checkApart(ctx, to, from), ErrMoved)
 	}
 	c := &copying{last: true}
 	err = c.rest(ctx, to, from, needed, func() error { return nil })
