@@ -5,12 +5,15 @@ package editor
 // The rules of model_test.go, held against a real network, desk, editors' programs and devices.
 
 import (
+	"context"
 	"crypto/rand"
 	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/filing"
@@ -87,8 +90,25 @@ func (s *saga) act(do string) {
 	}
 }
 
+// hearsAfterRestore is hears for a source who reconnects, once, if the restore has ended their session.
+func (s *saga) hearsAfterRestore(source *rig.Source, text string) {
+	var person sync.WaitGroup
+	defer person.Wait()
+	ctx, heard := context.WithCancel(s.t.Context())
+	defer heard()
+	person.Go(func() {
+		if eventually(ctx, time.Minute, func() bool { return source.Session().Err() != nil }) {
+			s.t.Log("the source reconnects:", source.Session().Err())
+			if err := source.Reconnect(s.t.Context()); err != nil {
+				s.t.Error(err)
+			}
+		}
+	})
+	s.hears(source, text)
+}
+
 // check has the source write once it has heard a reader, and tries that with each editor's keys, and at the desk.
-func (s *saga) check() {
+func (s *saga) check(hears func(*rig.Source, string)) {
 	reader, _ := s.draw()
 	reply := object{"id": rand.Text(), "text": rand.Text()}
 	s.until("200", func() string {
@@ -98,7 +118,7 @@ func (s *saga) check() {
 		}
 		return string(answer)
 	})
-	s.hears(s.source, reply["text"].(string))
+	hears(s.source, reply["text"].(string))
 	secret := rand.Text()
 	s.say(s.source, secret)
 	var byKey, atDesk []string
@@ -124,7 +144,11 @@ func TestWhoMayReadAtADesk(t *testing.T) {
 			s.random.Shuffle(len(acts), func(i, j int) { acts[i], acts[j] = acts[j], acts[i] })
 			for _, do := range acts {
 				s.act(do)
-				s.check()
+				if do == "restore" {
+					s.check(s.hearsAfterRestore)
+				} else {
+					s.check(s.hears)
+				}
 			}
 		})
 	}
