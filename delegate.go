@@ -23,32 +23,38 @@ func WatchCard(ctx context.Context, address Address, cfg Config) (iter.Seq[Card]
 	}
 	return func(yield func(Card) bool) {
 		moved := make(chan struct{}, 1)
+		wake := func() {
+			select {
+			case moved <- struct{}{}:
+			default:
+			}
+		}
 		client := port.NewClient(port.ClientConfig{
 			Network: network, Service: address, Dial: cfg.DialContext, Proxied: cfg.proxied, Web: cfg.Web,
-			OnView: func(*directory.View) {
-				select {
-				case moved <- struct{}{}:
-				default:
-				}
-			},
+			OnView: func(*directory.View) { wake() }, OnTrouble: wake,
 		})
 		defer client.Close()
 		known := savedCharters(func(string) []byte { return nil }, address)
 		var told error
+		var seen *directory.View
 		for {
 			select {
 			case <-moved:
 			case <-time.After(time.Second):
-				if trouble := watchersTrouble(client); trouble != told && cfg.OnTrouble != nil {
-					told = trouble
-					cfg.OnTrouble(trouble)
-				}
-				continue
 			case <-ctx.Done():
 				return
 			}
+			if trouble := watchersTrouble(client); trouble != told && cfg.OnTrouble != nil {
+				told = trouble
+				cfg.OnTrouble(trouble)
+			}
+			view := client.View()
+			if view == seen {
+				continue
+			}
+			seen = view
 			was := known
-			known = known.with(client.View())
+			known = known.with(view)
 			if known != was && !yield(known.card().clone()) {
 				return
 			}

@@ -43,6 +43,9 @@ func (c *Client) attachByProxy(ctx context.Context, gateway directory.Peer, dial
 
 func (c *Client) noteTrouble(gateway directory.Peer, err error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.trouble = fmt.Errorf("gateway %s: %w", gateway.Address, err)
+	c.mu.Unlock()
+	if c.cfg.OnTrouble != nil {
+		c.cfg.OnTrouble()
+	}
 }
