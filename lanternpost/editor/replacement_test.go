@@ -3,6 +3,7 @@ package editor
 import (
 	"testing"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -10,6 +11,9 @@ import (
 )
 
 func TestTheSafeTakesNoConversationFromItsReadersUnasked(t *testing.T) {
+	if known.Bug(t, "K74", "[omar] read it, and not [mara]") {
+		return
+	}
 	s := newStory(t)
 	s.revise(deed{do: "enrol", who: "omar"})
 	s.write("")

@@ -180,12 +180,9 @@ func (r *recovery) recover(c requested) {
 		if len(keys.team)+len(keys.own) == 0 {
 			r.report.Given = append(r.report.Given, line)
 		}
-	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0 && r.allFormer(thread.Audience.Named)):
+	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0):
 		line += "; the new key takes the place of the old one" + keeping(named[1:])
 		messages = append(messages, audienceMessage(named))
-		if !r.handOver {
-			messages[0].Text = sealing.ReplacementText(r.editor.Identity)
-		}
 	case theirs && !r.handOver:
 		line += "; only to read, unless you add --hand-over"
 	case r.handOver:
@@ -214,11 +211,6 @@ func (r *recovery) recover(c requested) {
 	}
 	r.answer.Conversations = append(r.answer.Conversations, answered{c.ID, append(all.Messages, own.Messages...)})
 	r.report.Given = append(r.report.Given, line)
-}
-
-// allFormer reports that none of some keys can ever read again. So all who judge a replacement of those agree, whenever they do.
-func (r *recovery) allFormer(named []sealing.Identity) bool {
-	return !slices.ContainsFunc(named, func(editor sealing.Identity) bool { return r.List.Member(editor.Fingerprint(), 0) })
 }
 
 // keeping tells whoever runs the safe of the colleagues who stay named, under keys that they have lost.

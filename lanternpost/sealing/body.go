@@ -196,15 +196,7 @@ func parseAudience(text []byte) (named []Identity) {
 	for editor := range slices.Chunk(text, len(Identity{})) {
 		named = append(named, Identity(editor))
 	}
-	return slices.Compact(named)
-}
-
-// ReplacementText is that of the safe's audience entry which only puts an editor's new key in the place of a lost one. It names
-// the key twice. The safe may have been shown a false audience, so each reader checks that the true one admits nobody.
-func ReplacementText(editor Identity) []byte { return AudienceText([]Identity{editor, editor}) }
-
-func isReplacement(text []byte) bool {
-	return len(text) == 2*len(Identity{}) && len(parseAudience(text)) == 1
+	return named
 }
 
 // Shared is what opens one entry, for someone to whom it was not sealed.

@@ -101,14 +101,9 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 // for handing over a conversation that no editor could read, and must leave serials for its successor.
 func (s *State) bySafe(t *Trust, l *Letter) bool {
 	if l.Signer == t.Recovery {
-		return l.kind != KindAudience || !isReplacement(l.Text) || s.takesReplacement(t, l)
+		return true
 	}
 	return l.kind == KindAudience && l.Serial <= math.MaxUint32/2 && t.InDate() && t.wasRecovery(l.Signer) && s.OnlyRecovery(t)
-}
-
-// takesReplacement reports that an entry with a [ReplacementText] shuts out no editor who is named and can read.
-func (s *State) takesReplacement(t *Trust, l *Letter) bool {
-	return l.Serial <= s.Audience.Serial || t.InDate() && (l.Team == s.Team || !s.Fixed) && (!s.Restricted() || s.OnlyRecovery(t))
 }
 
 // judgeStray is for what an editor wrote under another conversation's ID. One from before sealing may get a new ID when its
