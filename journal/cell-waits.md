@@ -135,6 +135,7 @@ To take it for a follower would not do, since its report may lack entries that i
 
 - **Presence.** A sign of life now names the voters that its sender does not hear, and says whether its disk is sick. The old list of the missed would not do, since a node that hears nobody misses nobody.
   A disk is sick once no trial sync has taken under a second for three. Half a second was the first choice, but a node that slow may still vote, and to shun it has the cost above.
+- **A sick witness** gets a pledge only as the giver's last resort ([1671](bugs/bug-1671-a-pledge-to-a-sick-desk.md)). The model lacks this refusal.
 - **A new term.** etcd has no call for it. The leader gives raft the message that it would send to an heir, with a later term, and so steps down and stands at once. It admits nobody unless a write of a later term has then been applied.
   That brought a bug, which `TestANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool` met once. The call for votes can overtake the old term's last entries. A follower answers those with a bare term, which raft took for an empty log, so it began to send the whole spool.
   Such an answer is now dropped unless its term is news (`TestALeaderThatStoodAgainDoesNotTakeALateAnswerForAnEmptyLog`).

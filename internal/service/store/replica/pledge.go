@@ -52,6 +52,7 @@ const (
 var (
 	errNobodyAbsent = errors.New("the nodes that answer are not a bare majority")
 	errPledgeVoid   = errors.New("the nodes have changed while pledges were gathered")
+	errSickWitness  = errors.New("the disk of the node that asks for pledges hangs or is slow")
 )
 
 type pledgeRequest struct {
@@ -96,19 +97,33 @@ func (p *pledges) filter(m *raftpb.Message, step func() error) error {
 	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	// A witness that dealt with the absent could help them to admit a node, which would not know of its pledge.
-	if t := p.testimony.Load(); t != nil && hasID(t.Absent, m.GetFrom()) {
+	if p.shunsLocked(m.GetFrom()) {
 		return nil
-	}
-	for _, given := range p.given {
-		if hasID(given.absent, m.GetFrom()) {
-			return nil
-		}
 	}
 	if m.GetType() == raftpb.MsgSnap { // which may pass over changes of members
 		p.dropTestimony()
 	}
 	return step()
+}
+
+// shuns reports whether a node's messages are dropped.
+func (p *pledges) shuns(id uint64) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.shunsLocked(id)
+}
+
+func (p *pledges) shunsLocked(id uint64) bool {
+	// A witness that dealt with the absent could help them to admit a node, which would not know of its pledge.
+	if t := p.testimony.Load(); t != nil && hasID(t.Absent, id) {
+		return true
+	}
+	for _, given := range p.given {
+		if hasID(given.absent, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // beginTestimony returns once no message of the absent can reach raft.
@@ -271,6 +286,9 @@ func (s *Replica) pledge(_ context.Context, r pledgeRequest) (receipt, error) {
 	}
 	if s.votersDifferFrom(r.Voters) {
 		return receipt{}, errPledgeVoid
+	}
+	if s.tooSickToWitness(r) {
+		return receipt{}, errSickWitness
 	}
 	return s.pledges.give(r), nil
 }

@@ -45,6 +45,16 @@ func (s *Replica) roll(voters []member) (present, absent []member) {
 	return s.divide(voters, s.linked)
 }
 
+// tooSickToWitness reports whether a pledge would bind this node to a sick disk that is not its last resort:
+// it already does without that one, or is linked to a node that it would have to shun.
+func (s *Replica) tooSickToWitness(r pledgeRequest) bool {
+	if last, _ := s.signs.lastFrom(r.Witness); !last.Sick {
+		return false
+	}
+	witness, known := s.memberAt(r.Witness)
+	return known && s.pledges.shuns(witness.ID) || slices.ContainsFunc(r.Absent, s.linked)
+}
+
 // divide returns the other voters that pass a test, and those that fail it.
 func (s *Replica) divide(voters []member, test func(member) bool) (pass, fail []member) {
 	for _, m := range voters {

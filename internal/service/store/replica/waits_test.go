@@ -118,6 +118,61 @@ func TestANodeRestartsWhileTheDiskOfAnotherHangs(t *testing.T) {
 	expectReturn(t, nodes[1])
 }
 
+// askAndVanish has a sick node ask for pledges against another, and then cuts it off for good.
+func (c *wiredCell) askAndVanish(t *testing.T, sick, against *testNode) {
+	eventually(t, "the sick node to ask", func() bool {
+		_, absent := sick.roll(votersOf(sick.members()))
+		return len(absent) == 1 && absent[0].Address == against.cfg.Address && sick.gatherPledges(patient(t)) != errNobodyAbsent
+	})
+	for _, n := range c.nodes {
+		if n != sick {
+			c.part(n, sick)
+		}
+	}
+}
+
+func TestTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing.T) {
+	t.Parallel()
+	c, configs := createWired(t, 3)
+	for i := range configs {
+		configs[i].AbsentAfter = time.Hour // so that nobody asks before both disks are known to be sick
+	}
+	c.nodes = start(t, configs...)
+	saveTip(t, c.nodes[0])
+	c.giveLead(t, c.nodes[0])
+	sound := c.nodes[0]
+	mended := c.nodes[1]
+	lost := c.nodes[2]
+	mended.timed.mu.Lock()
+	mend := sync.OnceFunc(mended.timed.mu.Unlock)
+	t.Cleanup(mend)
+	hangDisk(t, lost)
+	for _, n := range []*testNode{mended, lost} {
+		eventually(t, "word of a sick disk", func() bool {
+			m, _ := sound.memberAt(n.cfg.Address)
+			return n.diskIsSick() && sound.linked(m) && !sound.isPresent(m)
+		})
+	}
+	c.askAndVanish(t, lost, mended)
+	mend()
+	eventually(t, "a write", func() bool { return sound.testWrite(t.Context(), pledgePatience) == nil })
+	expectTip(t, mended)
+}
+
+func TestANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost(t *testing.T) {
+	t.Parallel()
+	c := startWired(t, 3)
+	sound := c.nodes[0]
+	restarted := c.nodes[1]
+	lost := c.nodes[2]
+	hangDisk(t, lost)
+	awaitWitness(t, sound)
+	restarted.halt()
+	eventually(t, "the stop to be noticed", func() bool { return !sound.hears(member{Address: restarted.cfg.Address}) })
+	c.askAndVanish(t, lost, restarted)
+	expectReturn(t, restarted)
+}
+
 func TestANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
 	t.Parallel()
 	nodes := startWired(t, 5).nodes
