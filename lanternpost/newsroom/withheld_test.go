@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -54,4 +55,31 @@ func TestARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack(t *te
 	if must.Get(r.Rooms[0].Look(ctx, later.ID))(t).NoHistory {
 		t.Error("a source who began after that restore has lost its history")
 	}
+}
+
+func TestAReplyThatTheReturningDeviceHasIsNotCalledFailedAfterARestore(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	sources, _ := tipAndBackUp(t, r, 1)
+	s := sources[0]
+	must.Succeed(t, s.WithholdHistory(ctx))
+	s.Close()
+	reply(t, r.Rooms[0], s.ID, "on Friday")
+	restore := backUpAgain(t, r)
+	s.Resume()
+	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"on Friday"})
+	s.Say("agreed") // so that its session cannot outlast the restore
+	must.Succeed(t, s.WaitSent(ctx))
+	s.Close()
+	restore()
+	s.Resume()
+	testnet.Eventually(t, "the session fails", func() bool { return s.Status(ctx).Err != nil })
+	must.Succeed(t, s.Reconnect(ctx))
+	must.Succeed(t, s.WaitReady(ctx))
+	history := must.Get(r.Rooms[0].History(ctx, s.ID))(t)
+	if len(history) != 2 || history[1].Delivery != wick.DeliverySaved {
+		t.Errorf("editors see %d entries, and the reply as %v", len(history), history[1].Delivery)
+	}
+	wantNothingBack(t, r, s)
 }

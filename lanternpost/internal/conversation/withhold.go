@@ -76,17 +76,38 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 		return
 	}
 	chosenSince := s.tx.Get(withheldKey) != nil
-	waiting := Withholding{s.Out.Saved, s.Out.Saved}
+	ask := s.asked()
+	end := s.Out.Saved
+	onDevice := map[int]bool{}
 	for position, r := range s.unfolded() { // no reply that waits is folded
 		// A reply from before level 5 may have waited only for the upgrade, which can itself take a restore.
 		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt && (chosenSince || r.Entry != 0 && !r.Entry.Legacy()) {
-			waiting.To = max(waiting.To, r.Seq+1)
+			end = max(end, r.Seq+1)
+			onDevice[r.Seq] = includes(ask, r.Entry)
 		}
 	}
-	if waiting.To > waiting.From {
-		s.tx.Put(withheldKey, marshalPadded(append(s.Withholdings(), waiting)))
-		s.Out.Saved = waiting.To
-		s.Fresh = waiting.To
-		s.note(fmt.Sprintf(NoteWithheld, waiting.To-waiting.From))
+	s.passOverReplies(end, onDevice)
+}
+
+// passOverReplies sends none of the waiting replies before a number. Those that the returning device has are saved, and the rest have failed.
+func (s *Step) passOverReplies(end int, onDevice map[int]bool) {
+	ws := s.Withholdings()
+	failed := 0
+	for seq := s.Out.Saved; seq < end; seq++ {
+		if onDevice[seq] {
+			continue
+		}
+		failed++
+		if last := len(ws) - 1; last >= 0 && ws[last].To == seq {
+			ws[last].To++
+		} else {
+			ws = append(ws, Withholding{seq, seq + 1})
+		}
+	}
+	s.Out.Saved = end
+	s.Fresh = end
+	if failed > 0 {
+		s.tx.Put(withheldKey, marshalPadded(ws))
+		s.note(fmt.Sprintf(NoteWithheld, failed))
 	}
 }

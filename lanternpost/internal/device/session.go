@@ -58,7 +58,7 @@ func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
 	return []format.Frame{hello, d.ask()}
 }
 
-// ask lists the source's own entries: all, or else the newest that fit.
+// ask lists the source's own entries: all, or else the newest that fit. Its newest replies get the room that is left.
 func (d *Device) ask() format.Ask {
 	for {
 		var ids []format.EntryID
@@ -69,10 +69,23 @@ func (d *Device) ask() format.Ask {
 		}
 		spans := format.Spans(ids)
 		if len(spans) <= format.MaxSpans {
-			return spans
+			return format.Spans(append(ids, d.newestReplies(min(namedReplies, format.MaxSpans-len(spans)))...))
 		}
 		d.Census.Asked += (d.Entries - d.Census.Asked) / 4
 	}
+}
+
+// namedReplies keeps an ask short, since each reply takes a span.
+const namedReplies = 32
+
+// newestReplies returns the IDs of at most so many. A restore may have forgotten that they were saved.
+func (d *Device) newestReplies(most int) (ids []format.EntryID) {
+	for position := d.Entries - 1; position >= 0 && len(ids) < most; position-- {
+		if e := d.Entry(position); e.Kind == format.Reply && !e.ID.Legacy() {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // MayWrite reports whether entries may go in this session now. A history that is still unopened may change who is to read them.
