@@ -890,7 +890,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 			fetched = max(fetched, e.T)
 		case (o.Op == "send" || o.Op == "upload") && o.Err == "" && o.T < e.T0 && !f.began("shred", e.T, o.Toks[0]) && !f.began("cancel", e.T, o.Toks[0]):
 			shown := states[o.Toks[0]]
-			c.hold(len(shown) > 0, "P24 something that was accepted has left the source's screen", e, o.Toks)
+			c.hold(len(shown) > 0 || f.erasedOnceSettled(o, e.T0), "P24 something that was accepted has left the source's screen", e, o.Toks)
 			c.hold(v.Tone != "ok" || len(shown) == 0 || slices.Contains(shown, saved), "P26 the screen is green, and something has not arrived", e, o.Toks, shown)
 		}
 	}
@@ -906,6 +906,22 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 			c.hold(len(states[a.tok]) > 0, "P42 a return did not bring the whole history back", e, a.tok)
 		}
 	}
+}
+
+// erasedOnceSettled reports that by some time a confirmed voiding had erased the device that accepted an offer, as P143 says it does.
+// P24 asks that it "reaches the newsroom", "or is shown as failed": so the last screen before that must have shown it, and not as waiting.
+func (f *file) erasedOnceSettled(offer *Event, by float64) bool {
+	settled := false
+	for _, e := range f.events {
+		switch {
+		case e.Device != offer.Device || e.T > by:
+		case e.Kind == "view":
+			settled = slices.ContainsFunc(e.View.Items, func(i Item) bool { return i.Tok == offer.Toks[0] && i.State != waiting })
+		case e.Kind == "source" && e.Op == "void" && e.Err == "" && e.T0 >= offer.T:
+			return settled
+		}
+	}
+	return false
 }
 
 // laterHas reports whether the desk had something after a screen, although nobody had sent it again.

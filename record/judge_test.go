@@ -196,3 +196,38 @@ func TestAnEntryThatCannotBeReadStandsForOnlyOneMessage(t *testing.T) {
 		}
 	}
 }
+
+// A codename is voided at 20, and its device shows nothing at 40.
+func TestAVoidingExcusesOnlyTheErasingOfWhatWasSettled(t *testing.T) {
+	const tok = "s00m001q00001"
+	for _, test := range []struct {
+		sent       float64
+		state, err string
+		device     int
+		held       bool
+	}{{10, saved, "", 0, true}, {10, waiting, "", 0, false}, {10, saved, died, 0, false}, {10, saved, "", 1, false}, {30, saved, "", 0, false}} {
+		before := &Event{Kind: "view", Src: "s00", T0: test.sent + 2, T: test.sent + 2, View: &View{Items: []Item{{Tok: tok, State: test.state}}}}
+		void := &Event{Kind: "source", Op: "void", Src: "s00", T0: 20, T: 21, Err: test.err, Device: test.device}
+		c, f := hearing(act("source", "send", test.sent, tok), before, void)
+		c.screen(f, &Event{T0: 40, T: 40, View: new(View)}, nil)
+		if held := len(c.findings) == 0; held != test.held {
+			t.Errorf("%+v gives %v", test, c.findings)
+		}
+	}
+}
+
+func TestOnlyADeliveredReplyIsLeftBehind(t *testing.T) {
+	const tok = "s00r001q00001"
+	p := new(person)
+	empty := &View{NoHistory: true}
+	if p.leftBehind(empty, tok) {
+		t.Error("a reply that no screen has shown counts as delivered")
+	}
+	p.shown.Store(tok, true)
+	if !p.leftBehind(empty, tok) {
+		t.Error("a reply that an earlier device has shown does not count as delivered")
+	}
+	if p.leftBehind(new(View), tok) || p.leftBehind(&View{NoHistory: true, Items: []Item{{Tok: tok}}}, tok) {
+		t.Error("a reply is excused whose receipt the present device could give")
+	}
+}

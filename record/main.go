@@ -354,16 +354,22 @@ func (w *world) drained(p *person) bool {
 	if p.light && !w.twins && !w.restore {
 		return true
 	}
+	type entry struct{ Text, Delivery string }
+	waits := func(e entry) bool {
+		// P13 asks that "all is delivered". This one was, and only its receipt was lost with the disks. One that no screen has shown still waits.
+		delivered := e.Delivery == "failed" && w.restore && p.leftBehind(pr.view.Load(), tokenOf(e.Text))
+		return e.Delivery != "" && e.Delivery != "saved" && !delivered
+	}
 	for _, who := range staff { // the desk must agree that the session runs, and that no reply waits
 		var t struct {
 			Source  string
 			Length  int
-			Entries []struct{ Delivery string }
+			Entries []entry
 		}
 		e := Event{Who: who}
 		path := "/api/conversations/" + p.id.Load().(string)
 		if ask(&e, w.desks[0], "GET", path+"?from=99999", nil, into(&t)) && ask(&e, w.desks[0], "GET", fmt.Sprint(path, "?from=", max(t.Length-100, 0)), nil, into(&t)) {
-			return t.Source != "failed" && !slices.ContainsFunc(t.Entries, func(e struct{ Delivery string }) bool { return e.Delivery != "" && e.Delivery != "saved" })
+			return t.Source != "failed" && !slices.ContainsFunc(t.Entries, waits)
 		}
 		if e.Status != 404 {
 			return false
