@@ -6,7 +6,6 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 | --- | --- | --- |
 | 1278 | One 503 keeps the half-hour's attack from its purge. | |
 | 1279 | The record calls a left device untold too soon. | |
-| 1280 | The record expects a message on a device that a voiding has erased. | |
 | 1281 | The record does not expect a left device to take its conversation back. | |
 | 1282 | The record wants a sealed conversation with only a restriction in the inbox. | |
 | 1283 | The judges blame faults for the end of a denied session. | |

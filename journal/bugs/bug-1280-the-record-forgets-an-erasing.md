@@ -6,6 +6,6 @@
 
 **The cause.** `screen` counts all that the device ever sent.
 
-**Not mended.** The refused work passed over what was sent before a confirmed voiding. It was not taken: the failed record is gone, so nothing here could show that the change is right.
+**Mended** as [1652](bug-1652-the-record-and-an-erased-device.md). Before that, the refused work passed over what was sent before a confirmed voiding. It was not taken: the failed record is gone, so nothing here could show that the change is right.
 
 **The test.** That seed, by timing.
