@@ -27,19 +27,17 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 | K183 | One of five marked tests of clocks, which demanded a right date, now asks only that nothing be deleted early. | |
 | K184 | Waits were widened in tests: a newcomer's from 10 s to 40, the transcript `aid-lost-whole` from 6 s to 14, and a browser's upload from 4.7 MB a minute to 3.5 (093). | |
 | K185 | The bound on the trusted core was raised from 8,500 lines to 9,000 and 9,500, and that on the page's download from 5.0 MB to 5.4 and 5.6, each time to fit. | |
-| K186 | The device's sealed simulation excuses a missing list of readers that a device kept from a deleted conversation, which is K20. | |
 | K187 | The short `crowding` attack tries again in step after a node has shed packets, and so throws away the run that shows the leak by overload. | |
 | K188 | When it is short of processors the lab starts sessions in turn, gives late ones no messages, and slows its editors, so the load eases. | |
 | K189 | The lab's count of blocks for a message was changed to leave the warm-up out, after three runs had missed its limit. | |
-| K190 | The record's `mayLackKeys` excuses an entry that an editor cannot open, and a search that misses it in silence, in any sealed conversation that has ever had a restriction, until the last reading. | |
+| K190 | Until the last reading, the record's `mayLackKeys` excuses any entry that an editor cannot open, if a restriction has ever left that editor out. |
 | K191 | After record 9001 to 9006 had failed, the judge or its players were changed six times, as to let the safe hand over keys and a restriction leave an editor out. | |
 | K192 | The record now allows a source's messages out of order if they waited on a device that came back late, in every shape. | |
 | K193 | Two changes to the record in the eleventh look, for sealed choices in the archive and for light sources that send again, were read by nobody else. | |
-| K194 | Two more runs of the record failed, and "look like the judge's errors". That is not proved. | |
-| K195 | Once any deletion or restore has touched a source, the record no longer judges its replies' order, repeats or gaps, a batch's order, its unread counts, or false alarms of order. | |
-| K196 | One entry that is closed, lost or unavailable excuses any missing saved message in that reading, until the end. | |
+| K195 | Once any deletion or restore has touched a source, the record no longer judges its unread counts, or false alarms of order. The order of replies is judged only among those written since. |
+| K196 | An entry that is closed, lost or unavailable is taken for a missing saved message, whichever it really is, until the end. |
 | K197 | The record excuses a failed session if its source ever began a voiding, met damage, an upgrade or a deletion, or is unanswered on a line with a limit. | |
-| K198 | The record excuses a void codename or a withheld history that comes back when the archive was lost too (318). | |
+| K198 | The record excuses a void codename that opens a session when the archive was lost too, as P44 does (318). |
 | K199 | Before the end, a list or a search that calls itself incomplete is not judged for what it lacks, and any may be 10 s behind. | |
 | K200 | The record lets a removed editor's key open what was offered up to 60 s after the removal, and plain entries pass for 60 s after sealing begins. | |
 | K201 | The record gives a sick desk 45 s to show and a message 30 s more to arrive, and passes over any source that did more than send meanwhile. | |

@@ -11,9 +11,14 @@ Each pass was made on the real programs, by a tester who had written none of the
 | fde0e1c2 | clients and connectors | 2 | 4 | 2 | 1 | 1401 to 1409 |
 | fde0e1c2 | the operator's tools | 2 | 1 | 1 | 0 | 1421 to 1424 |
 | fde0e1c2 | the record, against every promise | 1 | 0 | 2 | 0 | 1441, 1442, and another way to 1351 |
+| 71bab84d | clients and connectors | 0 | 1 | 4 | 1 | 1601 to 1606 |
+| 71bab84d | the operator's tools | 1 | 3 | 3 | 0 | 1621 to 1627 |
+| 71bab84d | the record, against every promise | 0 | 3 | 2 | 0 | 1641 to 1645 |
 
 The earlier record's verdicts were 50 held, several only in part, 27 broken and 70 not tested. Six storms of faults lost nothing that was confirmed.
 The later one's were 79 held, many only in part, 7 broken and 61 not tested; it did not run the scripts of known bugs. Its four storms lost nothing but what restores and deletions take.
+
+At 71bab84d they were 58 held, many only in part, 12 broken and 77 not tested. Thirteen runs under load lost nothing. Seven raised flags, which the tester put down to the harness, the checkers or the manual; nobody else has read that.
 
 ## Tests of the fixes
 
@@ -30,32 +35,55 @@ The later one's were 79 held, many only in part, 7 broken and 61 not tested; it 
 | the editors' program, who may read, and versions | 4 | 3 | 1521 to 1524 |
 | the library, the terminal and `open` | 3 | 3 | 1541 to 1543 |
 | the mends of those finds | 2 | 1 | 1561, 1562 |
+| the source's program, search and the library | 4 | 2 | 1661, and the entries of 1603, 1605 and K58 |
+| the cell's waits | 2 | 1 | 1671, 1672 |
+| level 6, purges, moves and restores | 3 | 2 | 1683, and the entries of 1504 and 1626 |
+| the editors' program and the safe | 6 | 2 | 1681, 1682, and the entries of 1406 and K74 |
+| 1651 | 0 | 0 | |
 
 Many of the regressions showed only with two releases side by side, or on data that the earlier one had stored. No fix had been tried so before it landed. **That belongs in the fix, and not only in its test.**
 
-1321, 1354, 1453, 1454, 1459 and 1561 came with fixes, and stand. The bugs that they replaced were worse.
+1321, 1354, 1453, 1454, 1459, 1561, 1681 and 1683 came with fixes, and stand. The bugs that they replaced were worse. The fixes of K11, K29, K39, K74 and K110 were undone, and their entries say why.
 
 The fixes also took the page's download 19 kB past its bound. The bound was kept, and packages that do little of a browser's work are now compiled without inlining, which saves 112 kB. The page's speed was not measured again.
 
+## Runs of the record and the check
+
+| seed and shape | code | result |
+| --- | --- | --- |
+| 10122 `sealed`, 8141 `cells-upgrade-restore`, 10120 `three`, 10111 `cells-sealed`, 10024 `sealing` | 71bab84d | held |
+| 10112 `sites` | 386afd3f | **Broke P24,** by the fix of K29, which was undone. Not run since. |
+| 10113 `restore` | 386afd3f | **Broke P13 and P24:** 1651, 1652. It held once with their mends, which gave the record two excuses. |
+| 31003 `sealed-restore` | 386afd3f | **The same.** With the mends it **still broke P13:** an enrolment that straddled the disaster later got "No key of kit is known". The cause is not known. |
+| 31004 `chores` | 386afd3f | held |
+| 1 `sealed`, with `STORM=40` | 386afd3f, 93489cdf | held, in three to four minutes |
+| check 24 | before e371b6e5 | held. Seeds 25 and 26 were cut short, and have no verdict. |
+
 ## Not yet done
 
+- **No full-size scenario has run since the cell's rules changed,** nor has all of `make record`, `make check`, `make plants`, `make known-bugs` or `make test-races`. What those fixes cost in speed is not measured.
+- CI runs no shape of the record, and the check is still unsealed. Nobody has shown that the judges fail 34c37f7a on its worst bugs.
+- `TestWhoMayReadAtADesk`, the model with a desk, devices and restores, **fails on seed 0.** It is in `make known-bugs`, unmarked, and stops that. There is no property test of the terminal's lines.
+- No tester ran 1661, 1671, 1123, 1246, 1451, 1305's race, 1523, 1621, 1623, 1624, 642, 236, 507, K65, K88, K91, K104 or K114.
+- Second readers found these less strict: the tests of 1115 to 1119 and 1247, which wait 60 s where the marked ones waited 8; 1406's; the set-up of `TestARestartThatCutsAConnectionWhichHadEndedSparesTheSession`; and `TestTheGuide`, which takes an exit of 3 from a guest.
+- Nobody has tried to refute the arguments for K51, K52, K81, K92, 220, 1602 or 1606.
 - The last tester reached no verdict on 1332 or 1336, and did not run 1334. The last changes for 1045 and 1322 have tests, but no tester ran them.
 - `newsday` at full size and `make demo` were not run on this code.
 - No tester ran 1015, 1018, 1019, 1056, 1110, 1201, 1209, 1262 to 1264 or 1266 to 1269.
 - Most older bugs, and some of the new, have no marked test. [The known issues](../docs/known-issues.md) say which.
-- The seeded model of who may read has no desk, device or restore, and has not been tried with the fixes taken out. There is no property test of the terminal's lines.
 - The table of acts against restores is unsealed only, and has three kinds of restore.
-- **The record and the check have not been run since the fixes for C2 and C5,** which changed their judges. The record may also object to the part that K2's fix shreds, and to a 202.
-- A cell of two releases has since been run only briefly, and showed 1561 and 1562. Those fixes added keys, records and calls with no new level. `finish-upgrade` so says nothing of desks that are still at 34c37f7a.
 - The scripts of 1014 and 1028 ran out of time, with no verdict. Those of 1012 and 1013 pass only when they name a version.
 - No tester ran 1221, 1231, 260, 1044, 1068 to 1072, 1087, 1100, most of 1093 to 1109, 1245, 1249 to 1251, 1352, 1361, 1421, 1422 or 1461.
 - Second readers found these tests less strict than before: the record's P28 (1459) and its `seal-stored`; the check of a waiting reply in `TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation`; 1254's; 1335's; and ten that waited 20 s while marked, and now wait 60.
-- The store is unchanged, so 1305's rule for pledges, which changes a protocol, has yet to land.
 - The causes of 005, 094 and K178 are still not proved.
-- Of the refused work's seeds, record 8141 still fails. 10024 and 10111 have no verdict, and 10112, 10113, 10120 and 10122 were not run. Record 10020 and check 60009 held.
 
 ## Leads that nobody has followed
 
+- A broken link and a very old disk once stopped a cell for 77 s. A cell of two releases once had no witness 70 s after a desk went deaf, so a crash stopped it.
+- With no history, a script's return and `/erase` once printed ten replies that the codename then brought back. A copy of a folder from a backup's time got waiting replies in spite of that choice.
+- A page with over 100 unread entries may count them all as seen. The form for a restriction may drop a colleague whose key was replaced.
+- A memo that is both written and lost after a backup leaves no gap. A restore may void a fresh start that was made on the day of a voiding.
+- An office document inside a tar archive is not searched for the codename.
 - The part that K2's fix frees shows to editors as a deleted document, which nobody deleted.
 - A nearly full disk resets streams. A late promotion can undo a demotion. A pipe may exit with over 256 replies unopened.
 - An isolated cell may serve a team's former member. Versions count `unavailable` entries as seen. Deleting one document takes a version from before it was whole.

@@ -67,7 +67,7 @@ Neither cause is proved, and neither test changed. The networks' tests now have 
 
 The source's tests once hung in a sync. The test of 1069 had lost its mark, and with that its own process, and its disk then took over the syncs of every other test. Such tests have their own process again. Why that sync was never answered is not known.
 
-**No single run of the whole suite has passed in this form.** The latest, at bfb9d507, failed the last two tests above and one whose memo had changed its form. The first is now marked, and the others then passed by themselves. The suite takes over 45 minutes on this host.
+The whole suite passed in this form at 71bab84d, in 39 minutes. The run before, at bfb9d507, failed the last two tests above and one whose memo had changed its form. The first is now marked, and the others then passed by themselves. The suite takes over 45 minutes on this host.
 Nobody else has yet read those three changes.
 That run also failed the store's `TestReplacingANode` and `TestCommitsAreSavedOnceAndInOrderWhileTheLeadMoves`. Other runs shared the machine, and each took five times as long as it then did alone, when both passed. What they printed was not kept.
 Twelve copies on one processor fail both. The second mostly fails at its last `Swap`, whose outcome may rightly be unknown while the lead moves, so it now makes that write again.

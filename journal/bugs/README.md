@@ -653,12 +653,22 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1624](bug-1624-begun-after-a-restore.md): a source who began after a doubted restore lost its history.
 - [1625](bug-1625-undoing-a-deletion.md): the manual's way to undo a deletion deleted again.
 - [1626](bug-1626-purging-again.md): "Purge again" deleted a tip that editors had rescued.
+- [1627](bug-1627-two-releases-lose-a-restriction.md): a cell of two releases confirmed a restriction that a restore undid.
 - [1641](bug-1641-the-safe-was-asked-in-an-outage.md): a request for the safe that was made while the bucket was down broke the conversation.
 - [1642](bug-1642-the-safe-forgot-the-team.md): the safe made a team's conversation all editors', if its only document was deleted.
 - [1643](bug-1643-a-newcomers-restriction-started-no-key.md): a newcomer's confirmed restriction started no new key.
 - [1644](bug-1644-a-second-answer-undid-a-restriction.md): a second answer from the safe undid a later restriction at the desks.
 - [1645](bug-1645-a-newcomer-kept-a-replaced-audience.md): after a recovery, a newcomer's program kept an audience that had been replaced.
+- [1651](bug-1651-a-delivered-reply-called-failed.md): after a restore, a reply that its source had was called failed.
+- [1652](bug-1652-the-record-and-an-erased-device.md): the record looked for messages on a device that a voiding had erased.
 - [1661](bug-1661-replies-out-of-order-after-a-gap.md): after a gap, a return could show replies out of order.
+- [1671](bug-1671-a-pledge-to-a-sick-desk.md): a sick desk took a pledge and died, and the sound two stopped.
+- [1672](bug-1672-a-restart-just-after-a-disk-hangs.md): a clean restart just after another desk's disk hangs stops the cell.
+- [1681](bug-1681-kept-notes-go-with-their-editor.md): notes that are kept from a chosen team are closed for good once their editor leaves.
+- [1682](bug-1682-the-safe-revives-a-lifted-restriction.md): the safe revives a restriction that a choice of team had lifted.
+- [1683](bug-1683-a-lost-memo-is-listed-as-deleted.md): a backup takes a memo that the bucket has lost for deleted.
+- [1701](bug-1701-four-voters-in-two-pairs.md): four voters stop after two broken links and a restart.
+- [1703](bug-1703-a-starved-desk-dials-a-gateway.md): a starved desk connected to a gateway.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
