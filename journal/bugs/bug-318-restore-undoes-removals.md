@@ -53,4 +53,6 @@ A second reader found that one cell's restore had come to excuse a choice in a c
 and with no archive it suspends accounts whichever release made the backup (K68). See [the design](../taken-away.md) and `TestARestoreWithNoArchiveOpensNoHistoryThatItsSourceClosed`.
 A void codename can then still write to its conversation and read new replies, and editors are told so there. An act that was never confirmed, since the archive was down until the disks were lost, is still undone if that archive comes back.
 
-**A first archive at the restore** has no gap, and so passed for whole. A backup that had neither marked an archive nor looked for gaps now puts its cell in doubt, unless it was converted from level 1 or 2: `TestAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory`.
+**A first archive at the restore** has no gap, and so passes for whole: `TestAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory`, marked.
+**Tried, and undone:** doubting any backup that had neither marked an archive nor looked for gaps. Both happen in the background, so a cell that had an archive, and stopped in its first seconds, withheld every history.
+That once failed `TestADocumentThatASalvageLosesWithItsEntryShowsAsLost`. The cell would have to save that it has an archive before it serves.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost/archive"
 )
 
 const (
@@ -63,22 +62,12 @@ func (n *Newsroom) noteDoubt(ctx context.Context, why string) error {
 	return err
 }
 
-// doubtNoArchive notes a doubt if a cell that has just been restored has no archive, or had none at its backup.
-// checked is what that had at checkedKey.
-func (n *Newsroom) doubtNoArchive(ctx context.Context, checked intake.Entry) error {
-	if !n.HasArchive() {
-		return n.noteDoubt(ctx, "it has no folder or bucket to keep memos in")
+// doubtNoArchive notes a doubt if a cell that has just been restored has no archive.
+func (n *Newsroom) doubtNoArchive(ctx context.Context) error {
+	if n.HasArchive() {
+		return nil
 	}
-	marked, err := n.node.Get(ctx, archive.MarkedKey)
-	beforeMarks := string(checked.Value) == eraText(0) // as the conversion from level 1 or 2 leaves it
-	if err != nil || marked.Value != nil || beforeMarks {
-		return err
-	}
-	gaps, err := n.node.Get(ctx, gapsKey) // which shows an archive too, should a salvage have lost the other
-	if err != nil || gaps.Value != nil {
-		return err
-	}
-	return n.noteDoubt(ctx, "it had no folder or bucket to keep memos in when the backup was made")
+	return n.noteDoubt(ctx, "it has no folder or bucket to keep memos in")
 }
 
 // doubtGaps notes a doubt if the cell has just been restored, and the archive has a gap that its backup had not seen.

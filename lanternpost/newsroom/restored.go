@@ -77,7 +77,7 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	last, e, err := n.lastRestore(ctx)
 	unchecked := string(checked.Value) != n.noteText()
 	if err == nil && unchecked && (checked.Value != nil || len(salvages) > 0) && last.Era != n.node.Era() {
-		if err := n.doubtNoArchive(ctx, checked); err != nil {
+		if err := n.doubtNoArchive(ctx); err != nil {
 			return err
 		}
 		if string(checked.Value) == eraText(last.Era) {
