@@ -72,3 +72,6 @@ Nobody else has yet read those three changes.
 That run also failed the store's `TestReplacingANode` and `TestCommitsAreSavedOnceAndInOrderWhileTheLeadMoves`. Other runs shared the machine, and each took five times as long as it then did alone, when both passed. What they printed was not kept.
 Twelve copies on one processor fail both. The second mostly fails at its last `Swap`, whose outcome may rightly be unknown while the lead moves, so it now makes that write again.
 The first runs out of time in the removal or the joining. With three copies on a processor it passed 48 runs of 48, and 51 of 51 on 34c37f7a, so its cause is not proved.
+
+At e8f567e7, in a clean clone on a quiet machine, the suite took 35 minutes, and failed only `TestADocumentThatASalvageLosesWithItsEntryShowsAsLost`. Its log named the cause, [a race in the fix of 318](bugs/bug-318-restore-undoes-removals.md), which was undone.
+The newsroom's tests and the desk's tests of restores then passed. The whole suite was not run again.
