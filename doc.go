@@ -15,9 +15,9 @@
 //
 // A session carries many streams, and each is a [net.Conn]. A stream delivers its bytes exactly
 // once and in order, or the session fails with an error that wraps [ErrFailed]. Bytes are
-// acknowledged only when the receiver has them on disk. The service never learns where the source
-// is. A session outlives its process: a source keeps it in an encrypted folder, and may be away
-// for days.
+// acknowledged only when the receiver has them on disk. The service is never told where the source
+// is; docs/threat-model.md says what a hostile one can infer. A session outlives its process: a
+// source keeps it in an encrypted folder, and may be away for days.
 //
 // # Keeping your place across a crash
 //
