@@ -41,3 +41,29 @@ func TestAPurgeSparesWhatEditorsMayHaveRescuedSinceTheBackup(t *testing.T) {
 	ada.want(200, "GET", unreadAPI, nil, "the proof")
 	ada.want(200, "GET", spamAPI, nil, "more proof")
 }
+
+func TestOnlyAMarkOfSpamGivesUpARestoredTip(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
+	ada := c.program("ada", true)
+	c.backUpArchive(folder)
+	tip := c.Begin()
+	c.tip(tip, "the proof")
+	must.Succeed(t, c.Rooms[0].Change(ctx, tip.ID, newsroom.Change{Spam: new(true)}))
+	restore := c.backUp(0)
+	must.Succeed(t, c.Rooms[0].Change(ctx, tip.ID, newsroom.Change{Spam: new(false), Editors: &[]string{"ada"}}))
+	must.Succeed(t, c.Rooms[0].Change(ctx, tip.ID, newsroom.Change{Editors: &[]string{}}))
+	restore()
+
+	c.tip(c.Begin(), "a later tip")
+	ada.await("/", "a later tip", true)
+	purgeAfter := func(change newsroom.Change, want string) {
+		must.Succeed(t, c.Rooms[0].Change(ctx, tip.ID, change))
+		testnet.Eventually(t, "the change is listed", func() bool { return c.Rooms[0].Catalogue().Card(tip.ID).Filing().Labels.Has(change.Label) })
+		ada.want(200, "POST", "/api/purge", Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}}, want)
+	}
+	purgeAfter(newsroom.Change{Label: "keep"}, `"spared":1`)
+	purgeAfter(newsroom.Change{Label: "junk", Spam: new(true)}, `"conversations":1`)
+}

@@ -14,8 +14,18 @@ import (
 func (h *Head) hasOutgrown(v filing.Version) bool { return v.Mark != 0 && v != h.Version() }
 
 // outdate gives the conversation a version that it has never had.
+//
+// A purge takes spam that has changed since a restore for spam that was marked since: see [filing.Filing.Unjudged].
+// So until it is marked again, its changes are dated within the second before the restore, a nanosecond for each second since.
 func (s *Step) outdate() {
 	now := s.stamp()
+	if s.Spam && !s.Restored.IsZero() && !s.Changed.After(s.Restored) && now.After(s.Restored) {
+		now = s.Restored.Add(now.Sub(s.Restored)/time.Second - time.Second)
+	}
+	s.outdateAt(now)
+}
+
+func (s *Step) outdateAt(now time.Time) {
 	if !now.After(s.Changed) {
 		now = s.Changed.Add(time.Nanosecond)
 	}
@@ -81,7 +91,9 @@ func (s *Step) Change(a Asker, c filing.Change) error {
 	if c.Read != nil {
 		s.markRead(a.Editor, *c.Read)
 	}
-	if !onlyReads(c) { // even if all was so already, since a change to the contrary may be on its way
+	if c.Spam != nil {
+		s.outdateAt(s.stamp())
+	} else if !onlyReads(c) { // even if all was so already, since a change to the contrary may be on its way
 		s.outdate()
 	}
 	if c.Read != nil && *c.Read == 0 {
