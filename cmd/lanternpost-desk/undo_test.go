@@ -42,3 +42,27 @@ func TestAFailedBackupDoesNotHaveARestoreToAnEmptyFolderDeleteAgain(t *testing.T
 		t.Error("a folder that has lost a deletion passes for whole")
 	}
 }
+
+func TestABackupHidesNoLostMemoFromAnEarlierSpool(t *testing.T) {
+	ctx := t.Context()
+	layFolders(t, "old")
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	must.Succeed(t, backUp(t, left.full, ""))
+	must.Succeed(t, os.Link("backup/"+spoolBackup, "backup/monday"))
+	const choice = "CHOICE-memo"
+	must.Succeed(t, archive.Folder("old").Put(ctx, choice, 0, nil))
+	must.Succeed(t, backUp(t, left.emptied, ""))
+	must.Succeed(t, archive.Folder("old").Delete(ctx, choice))
+	must.Succeed(t, backUp(t, left.emptied, ""))
+	restore := func() map[string]bool {
+		must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(ctx))
+		return must.Get(archive.ListNames(ctx, archive.Folder("old")))(t)
+	}
+	if restore()["gaps-memo"] {
+		t.Error("a spool from after the loss is doubted")
+	}
+	must.Succeed(t, os.Rename("backup/monday", "backup/"+spoolBackup))
+	if names := restore(); !names[choice] || !names["gaps-memo"] {
+		t.Errorf("a spool from before the loss is restored with %v", names)
+	}
+}
