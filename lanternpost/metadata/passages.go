@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"archive/tar"
 	"bytes"
 	"io"
 )
@@ -30,6 +31,26 @@ func (i *inspector) textFile(r *io.SectionReader, head []byte) {
 	isText := controls <= mostControls && !bytes.Contains(head, []byte("%PDF-"))
 	if isText || hasAnyPrefix(head, "\xff\xfe", "\xfe\xff") || hasAt(head, 257, "ustar") {
 		i.passages(r)
+	}
+	if hasAt(head, 257, "ustar") {
+		i.packedInTar(r)
+	}
+}
+
+// packedInTar opens the members of a tar archive whose text does not lie in the open.
+func (i *inspector) packedInTar(r *io.SectionReader) {
+	archive := tar.NewReader(io.NewSectionReader(r, 0, r.Size()))
+	for i.spend(costOfCall) {
+		member, _ := archive.Next()
+		if member == nil { // a path that leads out of the archive is an error too, but harmless here
+			return
+		}
+		head, _ := io.ReadAll(io.LimitReader(archive, 4)) // Next meets any failure again
+		if hasAnyPrefix(head, "PK\x03\x04", "\x1f\x8b") {
+			whole := io.NopCloser(io.MultiReader(bytes.NewReader(head), archive))
+			open := func() (io.ReadCloser, error) { return whole, nil }
+			i.unpack(open, func(part []byte) { i.packedFile(member.Name, part) })
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"archive/tar"
 	"archive/zip"
 	"bytes"
 	"compress/gzip"
@@ -49,6 +50,18 @@ func TestACodenameIsFoundAnywhereInADocumentsText(t *testing.T) {
 		"Word":               word,
 		"Word in an archive": func(text string) string { return zipped("notes.docx", word(text)) },
 		"an archive":         func(text string) string { return zipped("a.txt", filler, "b.txt", filler+text) },
+		"Word in a tar.gz": func(text string) string {
+			var b bytes.Buffer
+			z := gzip.NewWriter(&b)
+			archive := tar.NewWriter(z)
+			for _, member := range []string{"", "minutes", word(text)} {
+				must.Succeed(t, archive.WriteHeader(&tar.Header{Name: "notes", Size: int64(len(member))}))
+				io.WriteString(archive, member)
+			}
+			must.Succeed(t, archive.Close())
+			must.Succeed(t, z.Close())
+			return b.String()
+		},
 		"gzip": func(text string) string {
 			var b bytes.Buffer
 			z := gzip.NewWriter(&b)
