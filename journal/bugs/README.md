@@ -670,6 +670,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1701](bug-1701-four-voters-in-two-pairs.md): four voters stop after two broken links and a restart.
 - [1703](bug-1703-a-starved-desk-dials-a-gateway.md): a starved desk connected to a gateway.
 - [1704](bug-1704-a-reply-after-a-restore-follows-a-missing-one.md): after a restore, a reply is marked as following a missing entry.
+- [1841](bug-1841-a-deleted-conversation-restored-with-waiting-replies.md): replies that waited at a backup never went after its restore.
+- [1842](bug-1842-enrolled-after-a-restricted-source-wrote.md): an editor enrolled after a restricted source wrote cannot open those messages.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
