@@ -57,18 +57,26 @@ func (t thread) RestoredBefore(position int) bool {
 func (t thread) Earlier() int { return max(t.From-ThreadSize, 0) }
 func (t thread) Later() int   { return t.From + len(t.Items) }
 
+// skipsUnread reports that an editor has more to read than there are entries from this page on.
+func (t thread) skipsUnread(editor string) bool {
+	return t.From > 0 && t.Unread(editor) > t.Entries-t.From
+}
+
 type conversationPage struct {
 	thread
 	Staff     []Person
 	MessageID string
 	Pick      Pick
+	// Skips says that unread entries come before this page. None is before the position Resume.
+	Skips  bool
+	Resume int
 }
 
 // pickFor counts only what this page shows, or the editor had read before. Nothing records
 // who has read a note or a reply, so later pages that may have one count as unseen.
 func (t thread) pickFor(editor string) Pick {
 	known := t.Summary
-	if unread := t.Unread(editor); t.Later() < t.Entries || t.lacksAnyOfLast(unread, unavailable) {
+	if unread := t.Unread(editor); t.Later() < t.Entries || t.skipsUnread(editor) || t.lacksAnyOfLast(unread, unavailable) {
 		known.Arrived -= unread
 	}
 	if t.Count[lanternpost.Note]+t.Count[lanternpost.FromEditor] > 0 {
@@ -91,6 +99,7 @@ func (s *Screens) conversationPage(v *visit) error {
 		return err
 	}
 	p.Pick = p.pickFor(v.editor.ID)
+	p.Skips, p.Resume = p.skipsUnread(v.editor.ID), p.Read[v.editor.ID]
 	p.Staff = p.Roster.Editors()
 	err = s.markShown(v, p.thread)
 	if errors.Is(err, ErrChanged) { // since it was read just now
@@ -126,7 +135,7 @@ func (s *Screens) markShown(v *visit, t thread) error {
 		return nil
 	}
 	read := t.Later()
-	if t.lacksAnyOfLast(unread, s.withholds) {
+	if t.skipsUnread(v.editor.ID) || t.lacksAnyOfLast(unread, s.withholds) {
 		if t.Seen {
 			return nil
 		}

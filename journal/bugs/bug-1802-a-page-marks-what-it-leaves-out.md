@@ -1,0 +1,17 @@
+# 1802: a page marked as read the messages that it left out
+
+**Found by** the outside test of the clients. 34c37f7a has it too.
+
+**How it showed.** With 131 unread messages, the page showed the last 100, and marked all as read. Its *Delete* then took the 31 that nobody had seen.
+
+**Cause.** A page asked only whether anything unread came after it.
+
+**Fix, in part.** A page with fewer entries from its start on than the editor has unread marks none, and its version counts none. It links to where they begin.
+
+**What is left.** A summary counts the unread, and does not say where the first is. So up to 100 that notes and replies have pushed off the page are still marked.
+
+**What was tried.** On paper: counting the source's own entries on the page. A mark up to a position leaves every later entry unread, notes too, so the next page would never have been enough.
+
+**Tests.** `TestTheLatestPageNeitherMarksNorDeletesTheTipsThatItLeavesOut`. `TestATipThatNotesHavePushedOffThePageStaysUnread` is marked.
+
+**Cost.** An editor who is new to a long conversation must page through it, or mark it as read in the inbox.
