@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pquerna/otp/totp"
@@ -121,6 +122,7 @@ func (c *editorCmd) erase(ctx context.Context, id string) {
 
 // purge deletes every conversation. Then the bucket must let go of all their history and documents, whatever
 // was cut short on the way there. What has the number 0 stays: it is the audit log, or the archive's mark.
+// So do memos, which keep a restore from undoing a deletion (P56, and docs/secrets.md).
 func (c *editorCmd) purge(ctx context.Context) error {
 	var deleting errgroup.Group
 	deleting.SetLimit(editors)
@@ -133,7 +135,9 @@ func (c *editorCmd) purge(ctx context.Context) error {
 	deleting.Wait()
 	var left []string
 	await(ctx, recovery, func() bool {
-		left = slices.DeleteFunc(c.bucketKeys(), func(key string) bool { return partNumber(key) == 0 })
+		left = slices.DeleteFunc(c.bucketKeys(), func(key string) bool {
+			return partNumber(key) == 0 || strings.Contains(key, "-memo/")
+		})
 		return len(left) == 0
 	})
 	if len(left) > 0 {
