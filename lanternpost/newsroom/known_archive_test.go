@@ -1,0 +1,76 @@
+//go:build slowbugs
+
+package newsroom_test
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "K7", "the document is gone") {
+		return
+	}
+	const size = 100_000
+	folder := t.TempDir()
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(folder)})
+	s := r.Begin()
+	content := upload(t, s, size)
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	download(t, r.Rooms[0], s.ID, 0, content)
+	r.Stop(0)
+	for _, path := range files(folder) {
+		if must.Get(os.Stat(path))(t).Size() >= size {
+			must.Succeed(t, os.Remove(path))
+		}
+	}
+	r.Restart(0)
+	_, stored, err := r.Rooms[0].Document(t.Context(), s.ID, 0)
+	if err == nil {
+		_, err = io.ReadAll(stored)
+	}
+	if err != nil {
+		t.Fatalf("the document is gone: %v", err)
+	}
+	download(t, r.Rooms[0], s.ID, 0, content)
+}
+
+func TestAReplyThatWaitedForAWithheldHistoryOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "1459", "the reply has been given up") {
+		return
+	}
+	ctx := testservice.Context(t)
+	folder := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	watch(t, r.Rooms[0])
+	probeOnce(t, r.Rooms[0])
+	s := r.Begin()
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	must.Succeed(t, s.WithholdHistory(ctx))
+	awaitMemos(t, folder, 1)
+	s.Close()
+	reply(t, r.Rooms[0], s.ID, "on Friday")
+	_, restore := tipAndBackUp(t, r, 0)
+	restore()
+	must.Get(comeBack(t, r, s))(t)
+	var delivery wick.Delivery
+	testnet.Eventually(t, "the reply has an outcome", func() bool {
+		delivery = must.Get(r.Rooms[0].History(t.Context(), s.ID))(t)[1].Delivery
+		return delivery == wick.DeliverySaved || delivery == wick.DeliveryFailed
+	})
+	if delivery == wick.DeliveryFailed {
+		t.Error("the reply has been given up")
+	}
+}
