@@ -1,0 +1,87 @@
+//go:build slowbugs
+
+package desk
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestAnInvitationOpensNoRestrictedConversationToAnAdministrator(t *testing.T) {
+	if known.Bug(t, "K52", "the administrator reads the restricted tip") {
+		return
+	}
+	c := openCells(t, 1, 1)
+	ada := c.program("ada", true)
+	page, api := c.tip(c.Begin(), "the minister")
+	c.program("bo", false).want(204, "PATCH", api, map[string]any{"editors": []string{"bo"}})
+	ada.want(404, "GET", page, nil)
+	c.pass(time.Minute)
+	otherBrowser := c.stranger()
+	otherBrowser.do("POST", invitationBy(ada, "bo"), c.joining())
+	if _, text := otherBrowser.do("GET", page, nil); strings.Contains(text, "the minister") {
+		t.Error("the administrator reads the restricted tip")
+	}
+}
+
+func TestAGuesserAtAnEditorsAddressDoesNotLockHerOut(t *testing.T) {
+	if known.Bug(t, "K61", "she gets a 401") {
+		return
+	}
+	c := open(t)
+	c.editor("ada", true)
+	const shared = "127.0.0.1" // from which she has just joined
+	c.pass(time.Minute)
+	for range freeGuesses {
+		c.signInFrom(shared, "ada", "a guess", "guess")
+	}
+	if status := c.signInFrom(shared, "ada", passphrase, c.code()); status != http.StatusOK {
+		t.Errorf("she gets a %d", status)
+	}
+}
+
+func TestARemovalHoldsInACellThatIsCutOff(t *testing.T) {
+	if known.Bug(t, "311", "the removed editor reads a tip") {
+		return
+	}
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	_, api := c.tip(c.BeginIn(1), "the minister")
+	c.at(1)
+	bo.await(api, "the minister", true)
+	c.setCut(true)
+	c.at(0)
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}})
+	bo.want(401, "GET", api, nil)
+	c.at(1)
+	if _, text := bo.do("GET", api, nil); strings.Contains(text, "the minister") {
+		t.Error("the removed editor reads a tip")
+	}
+}
+
+func TestARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore(t *testing.T) {
+	if known.Bug(t, "K68", "the removed editor is signed in again") {
+		return
+	}
+	folder := &overtakenFolder{Folder: newsroom.Folder(t.TempDir())}
+	c := openCellsOn(t, 1, 1, folder)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	restore := c.backUp(0)
+	testnet.Eventually(t, "the cell leaves a memo", func() bool { return c.all[0].updateMemo(t.Context()) == nil })
+	folder.lost.Store(true)
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}})
+	bo.want(401, "GET", "/api/conversations", nil)
+	c.Stop(0)
+	c.SetArchive(0, folder.Folder)
+	restore()
+	bo.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
+}

@@ -1,0 +1,91 @@
+//go:build slowbugs
+
+package newsroom_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// inTheClear reports whether a text can be read in a conversation's records, with the node's keys alone.
+func inTheClear(t *testing.T, r *rig.Rig, s *rig.Source, text string) bool {
+	for record, err := range r.Rooms[0].Node().Records(t.Context(), s.Box(), "") {
+		must.Succeed(t, err)
+		if bytes.Contains(record.Value, []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestASealedDeskCannotReadALabel(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "K48", `the desk can read "cabinet"`) {
+		return
+	}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
+	s := r.Begin()
+	s.Say("the harbour")
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	must.Succeed(t, r.Rooms[0].Change(t.Context(), s.ID, newsroom.Change{Label: "cabinet"}))
+	for _, text := range []string{"the harbour", "cabinet"} {
+		if inTheClear(t, r, s, text) {
+			t.Errorf("the desk can read %q", text)
+		}
+	}
+}
+
+// turnSealingOn also seals what is stored.
+func turnSealingOn(t *testing.T, r *rig.Rig) {
+	r.SealMessages(true).Publish(map[uint16][]string{0: {"ana"}})
+	watch(t, r.Rooms[0])
+	awaitSealable(t, r.Rooms[0])
+	if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Failed != nil || done.Sealed+done.Waiting == 0 {
+		t.Fatalf("sealing has done %+v", done)
+	}
+}
+
+func TestSealingWhatIsStoredReachesAReplyToASourceThatStaysAway(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "K45", `the desk can read "on Friday"`) {
+		return
+	}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	s := r.Begin()
+	s.Say("the harbour")
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	s.Close()
+	reply(t, r.Rooms[0], s.ID, "on Friday")
+	turnSealingOn(t, r)
+	for _, text := range []string{"the harbour", "on Friday"} {
+		if inTheClear(t, r, s, text) {
+			t.Errorf("the desk can read %q", text)
+		}
+	}
+}
+
+func TestSealingWhatIsStoredReachesAPlainDocument(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "K46", "the desk can read the document") {
+		return
+	}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	s := r.Begin()
+	content := upload(t, s, 1000)
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	s.Close()
+	turnSealingOn(t, r)
+	_, stored, err := r.Rooms[0].Document(t.Context(), s.ID, 0)
+	must.Succeed(t, err)
+	if bytes.Equal(must.Get(io.ReadAll(stored))(t), content) {
+		t.Error("the desk can read the document")
+	}
+}
