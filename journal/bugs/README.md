@@ -670,6 +670,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1701](bug-1701-four-voters-in-two-pairs.md): four voters stop after two broken links and a restart.
 - [1703](bug-1703-a-starved-desk-dials-a-gateway.md): a starved desk connected to a gateway.
 - [1704](bug-1704-a-reply-after-a-restore-follows-a-missing-one.md): after a restore, a reply is marked as following a missing entry.
+- [1801](bug-1801-a-codename-in-a-tar.md): a codename in a Word file in a `.tar.gz` was sent.
+- [1802](bug-1802-a-page-marks-what-it-leaves-out.md): a page marked as read the messages that it left out.
 - [1841](bug-1841-a-deleted-conversation-restored-with-waiting-replies.md): replies that waited at a backup never went after its restore.
 - [1842](bug-1842-enrolled-after-a-restricted-source-wrote.md): an editor enrolled after a restricted source wrote cannot open those messages.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
@@ -720,5 +722,6 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K110](bug-K110-no-charter-while-an-authority-is-down.md): a service waited while one authority was down and two differed.
 - [K114](bug-K114-a-strangers-cell.md): a stranger on the roster gave a service a cell that was always down.
 - [K130](bug-K130-an-authority-and-a-relay.md): one authority and one relay could split the view.
+- [K154](bug-K154-documents-promised-what-bugs-break.md): documents promised flatly what open bugs break.
 - [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
 - [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
