@@ -21,7 +21,8 @@ func TestTheLatestPageNeitherMarksNorDeletesTheTipsThatItLeavesOut(t *testing.T)
 		s.Say("junk")
 	}
 	must.Succeed(t, s.WaitSent(t.Context()))
-	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	page := "/c/" + s.ID.String()
+	api := "/api/conversations/" + s.ID.String()
 	deleteIt := func(outcome string) {
 		ada.confirm(ada.want(200, "POST", "/bulk", ada.ticked(page, s.ID, "delete"), "Delete for good"), outcome)
 	}

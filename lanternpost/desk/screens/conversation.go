@@ -99,7 +99,8 @@ func (s *Screens) conversationPage(v *visit) error {
 		return err
 	}
 	p.Pick = p.pickFor(v.editor.ID)
-	p.Skips, p.Resume = p.skipsUnread(v.editor.ID), p.Read[v.editor.ID]
+	p.Skips = p.skipsUnread(v.editor.ID)
+	p.Resume = p.Read[v.editor.ID]
 	p.Staff = p.Roster.Editors()
 	err = s.markShown(v, p.thread)
 	if errors.Is(err, ErrChanged) { // since it was read just now
