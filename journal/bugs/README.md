@@ -625,6 +625,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1451](bug-1451-a-large-step-cost-its-node-its-shards.md): on a starved host, a large step cost its node its shards.
 - [1452](bug-1452-a-cell-added-unheard.md): a desk that was cut from the authorities never heard of a new cell.
 - [1457](bug-1457-a-restriction-confirmed-with-no-memo.md): a sealed restriction or a hand-over was confirmed with no memo.
+- [1458](bug-1458-a-first-restriction-gives-a-newcomer-no-past.md): a first restriction gives a newcomer no keys to earlier entries.
 - [1461](bug-1461-a-cut-end-is-confirmed.md): `wick-connect` succeeds though a restart cut the end of an upload.
 - [1501](bug-1501-a-replayed-deletion-took-a-new-tip.md): a deletion that was made again took a new tip.
 - [1502](bug-1502-an-undone-deletion-struck-again.md): a deletion that was undone struck at the next restore.
@@ -672,8 +673,11 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1704](bug-1704-a-reply-after-a-restore-follows-a-missing-one.md): after a restore, a reply is marked as following a missing entry.
 - [1801](bug-1801-a-codename-in-a-tar.md): a codename in a Word file in a `.tar.gz` was sent.
 - [1802](bug-1802-a-page-marks-what-it-leaves-out.md): a page marked as read the messages that it left out.
+- [1821](bug-1821-a-first-archive-lets-a-restore-undo-deletions.md): a first archive lets a restore undo deletions.
 - [1841](bug-1841-a-deleted-conversation-restored-with-waiting-replies.md): replies that waited at a backup never went after its restore.
 - [1842](bug-1842-enrolled-after-a-restricted-source-wrote.md): an editor enrolled after a restricted source wrote cannot open those messages.
+- [1843](bug-1843-a-return-did-not-end-the-first-device.md): a return did not end the conversation on the first device.
+- [1845](bug-1845-a-new-laptop-does-not-apply-again.md): a new laptop does not apply again after a restore.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.

@@ -9,3 +9,5 @@
 **Why the fix stands.** The notes are still stored, and a later fix can open them. What 1406 showed could not be taken back.
 
 **Open.** No fix has been tried, and it has no marked test.
+
+**On paper.** The signature covers the recipients, so a desk cannot strip the team's wrap, and it cannot verify the safe's signature. Each way that was seen needs a change of protocol, or a new kind of hand-over. None was built.
