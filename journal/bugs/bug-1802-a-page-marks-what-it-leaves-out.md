@@ -8,7 +8,7 @@
 
 **Fix, in part.** A page with fewer entries from its start on than the editor has unread marks none, and its version counts none. It links to where they begin.
 
-**What is left.** A summary counts the unread, and does not say where the first is. So up to 100 that notes and replies have pushed off the page are still marked.
+**What is left.** A summary counts the unread, and does not say where the first is. So up to 100 that notes and replies have pushed off the page are still marked. The outside test of this fix showed that twice, with 30 tips and 110 notes.
 
 **What was tried.** On paper: counting the source's own entries on the page. A mark up to a position leaves every later entry unread, notes too, so the next page would never have been enough.
 

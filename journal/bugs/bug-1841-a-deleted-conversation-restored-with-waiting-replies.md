@@ -19,6 +19,8 @@ At the end both sources are connected. The desk has all seven replies, and shows
 and replies that waited for such a source are not sent. s03 never chose it. P13 follows: `drained` waits for a failed reply that no screen has shown.
 The events are from the record. That they are 1459 is inferred from their match with its description; nothing was reproduced.
 
+The record has an excuse for 1459, which did not apply here. Why is not known.
+
 **A wrong guess.** That a return which was killed during the upgrade had lost the codename. The deletions explain both answers of "unknown".
 
 **Fix.** None. Sending the replies could show them to a codename whose owner has withheld the history.

@@ -9,12 +9,11 @@ ann opened all. So did cy at 335.7, after the run's closing shares and answers f
 
 **Cause.** Most likely the product: the source sealed to the readers who had keys, and enrolling with the past did not share
 this restricted conversation with an editor who was already on its list. The times fit on both sides,
-but the enrolling code was not traced, and nothing was reproduced.
+but nothing was reproduced. By reading, `shareConversations` skips a conversation with no audience entry, and a restriction from before sealing leaves none.
 
 The judge's `mayLackKeys` excuses only an editor who was once off the list or lost a laptop, and cy was neither.
-If a separate share is meant to be needed here, the load lacks that step.
 
-**Fix.** None. A colleague who can open the entries has to share them.
+**Fix.** None. *Share the past* uses the same function, so it may take the safe to open them.
 
 **Test.** None but that run. A small one would restrict a conversation to two editors, turn sealing on with one enrolled,
 let the source write, enrol the other with the past, and have her read.

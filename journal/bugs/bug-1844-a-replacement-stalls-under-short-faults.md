@@ -1,0 +1,12 @@
+# 1844: a replacement stalled under short faults
+
+**Found by** the check, seed 42053: changes of members under faults.
+
+**How it showed.** The newcomer did not serve within two minutes, while a crash, cut or pause struck one of the three every few seconds. All three then waited, and went on unaided about 15 s after the last fault.
+
+The judge also called 127 saved entries missing, with 122 flags on messages and 30 on documents. The run had been given up, and had no calm.
+Three of those entries were traced, and editors' later readings list all three. **The rest were not traced,** so a loss is not ruled out.
+
+**Cause.** Not known. A guess: two voters must both be up and past their waits before they can admit the third, and each fault starts a wait again. It was not tried on 34c37f7a.
+
+**Fix.** None was tried. **Test.** None but that run.
