@@ -69,7 +69,7 @@ The fixes also took the page's download 19 kB past its bound. The bound was kept
 | 41031 `sealing` | the same | **Broke P103:** 1842. |
 | 41042 `cells-upgrade` | the same | **Broke P42:** 1843. |
 | 41001 `sealed`, 41002 `cells-sealed`, 41003 `upgrade-sealing`, 41004 `hostile`, 41011 `sealed-restore`, 41012 `sick`, 41013 `cells-chores`, 41022 `salvage`, 41023 `chores`, 41032 `upgrade`, 41033 `lone-upgrade`, 41041 `upgrade-restore`, 41043 | the same | held |
-| check 42001 to 42060 | the same | 25 held, and **35 failed:** the bucket still had memos after all was deleted. Memos are meant to stay, so the judge was mended, and a second reader agreed. They were not run again, and whether only memos were left is not shown. **42053 also stalled, and called saved entries missing:** 1844. |
+| check 42001 to 42060 | the same | 25 held, and **35 failed:** the bucket still had memos after all was deleted. Memos are meant to stay, so the judge was mended, and a second reader agreed. With it 42002 held; the others were not run again. **42053 also stalled:** 1844. |
 
 ## The last check
 
@@ -77,6 +77,7 @@ This was made at cf7d0b57, before the fixes of 1626, 1683, 1801 and 1802.
 
 - **The 136 reproductions of the first tests** ran once each, and 116 passed. Seven showed their bugs: 151, K2, K3, K6 with K9, K24, K27 and K29. K2 and most of K3 had been called mended.
   Thirteen have no verdict. Those of 1012, 1013, 1015, 1067, 1071 and 1088 name no version. Those of 1002, 1014, 1028, 1048 and 1070 ran out of time or draws on crowded processors. Those of 1006 and 1061 met a refusal, which may be the fix.
+  Run alone on the last fixes, those of 1002 and 1070 passed.
 - **An upgrade from 34c37f7a under load,** sealed and unsealed, lost, repeated and reordered none of 1,229 messages. Data, folders and backups of 085e5acd and 34c37f7a opened whole, but the sealed backup has no verdict. Of 2100203, only the conversations were tried, and opened whole.
 - **34c37f7a's examples** pass unchanged, and `make demo` starts and serves its links.
 - **`make test`** failed `TestShortForms/flood` on three shared processors, for no known cause. At e91e55cf, on 32, it failed `TestRuns/sites_and_leaders`: 1703.
