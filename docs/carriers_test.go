@@ -10,7 +10,7 @@ import (
 
 // opensSomething matches the ways to a socket, a name server, a file or another program.
 var opensSomething = regexp.MustCompile(`^(net\.(Dial|Listen(|[A-Z]\w*)$|Lookup|\w*Resolver|File)|tls\.(Dial|Listen)|http\.(Client|Default|Get|Head$|Post|Transport)|` +
-	`netproxy\.(Dial$|Direct|From)|(unix|syscall)\.(Socket|Connect|Open|SYS_(SOCKET|CONNECT|OPEN))|os\.[^E]|exec\.|slog\.|log\.)`)
+	`netio\.|netproxy\.(Dial$|Direct|From)|(unix|syscall)\.(Socket|Connect|Open|SYS_(SOCKET|CONNECT|OPEN))|os\.[^E]|exec\.|slog\.|log\.)`)
 
 func TestWhatCarriesASourcesBytesOpensNothing(t *testing.T) {
 	rows := regexp.MustCompile("(?m)^\\| (`.*?) \\|").FindAllStringSubmatch(section(t, "What carries it"), 3)

@@ -16,6 +16,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/certfile"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/cli"
 	"example.org/wick/internal/command/garbage"
 	"example.org/wick/lanternpost/archive"
@@ -111,7 +112,7 @@ func (c runCmd) Run(ctx context.Context) error {
 }
 
 func (c config) listen(certificate *certfile.Files) (net.Listener, error) {
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := netio.Listen("tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("%w: stop what is using it, or change listen", err)
 	}

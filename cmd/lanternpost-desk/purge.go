@@ -13,6 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/theme"
 )
@@ -103,7 +104,7 @@ func reachDesk(path string) (desk.Operator, error) {
 		return desk.Operator{}, err
 	}
 	transport := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, network, cfg.Listen)
+		return netio.Dial(ctx, network, cfg.Listen)
 	}}
 	if cfg.Certificate != "" {
 		own, err := tls.LoadX509KeyPair(cfg.Certificate, cfg.CertificateKey)

@@ -11,10 +11,13 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // BucketConfig says where an S3-compatible bucket is.
@@ -32,6 +35,9 @@ type Bucket struct {
 	versions *versionWatch
 }
 
+// connectTimeout is that of minio's own dialer.
+const connectTimeout = 30 * time.Second
+
 // NewBucket returns the archive in a bucket, without contacting it: a store
 // that is down must delay uploads, not keep the newsroom from starting.
 func NewBucket(cfg BucketConfig) (*Bucket, error) {
@@ -44,6 +50,7 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = netio.DialWithin(connectTimeout)
 	versions := &versionWatch{next: onlyTheStore{transport}}
 	client, err := minio.New(u.Host, &minio.Options{
 		Creds:     credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, ""),

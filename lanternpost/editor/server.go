@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/lanternpost/desk/screens"
 )
 
@@ -28,7 +29,7 @@ type Server struct {
 
 // Listen opens a port. Zero picks a free one.
 func (p *Program) Listen(port uint16) (*Server, error) {
-	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	listener, err := netio.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 	if err != nil {
 		return nil, fmt.Errorf("%w: choose another port, or leave --port out", err)
 	}

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // implicitTLSPort begins with TLS (RFC 8314). On any other, STARTTLS follows the greeting.
@@ -63,7 +65,7 @@ func (m Mail) Check(ctx context.Context) error {
 // converse connects, signs in, and runs fn.
 func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
 	host, port, _ := net.SplitHostPort(m.Server) // if it is malformed, the dial says so
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.Server)
+	conn, err := netio.Dial(ctx, "tcp", m.Server)
 	if err != nil {
 		return fmt.Errorf("the mail server cannot be reached (%w): check server, and that this machine may connect to it", err)
 	}

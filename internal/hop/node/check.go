@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"net"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // CheckAddresses fails if the node could not listen where its file says, and on its program's other addresses too.
@@ -19,7 +21,7 @@ func (c Config) CheckAddresses(others ...string) error {
 	ports := make([]string, len(addresses))
 	for i, address := range addresses {
 		host, port, _ := net.SplitHostPort(address)
-		ln, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+		ln, err := netio.Listen("tcp", net.JoinHostPort(host, "0"))
 		if err != nil {
 			return fmt.Errorf("this machine cannot listen on %s: give one of its own addresses, or 0.0.0.0 (%w)", address, err)
 		}

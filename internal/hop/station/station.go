@@ -50,7 +50,7 @@ type Station struct {
 	node    *node.Node
 	role    Role
 	agent   *agent.Agent
-	poller  *poller.Poller
+	poller  poller.Loop
 	workers sync.WaitGroup
 	linked  atomic.Int64 // outlinks that are up
 	reached atomic.Int64 // inlinks
@@ -129,16 +129,11 @@ func (s *Station) Reached() int { return int(s.reached.Load()) }
 
 // Run serves until ctx ends. Packets still held are then lost, as on any crash.
 func (s *Station) Run(ctx context.Context) (err error) {
-	s.poller, err = poller.New()
+	s.poller, err = poller.NewLoop(s.Tick())
 	if err != nil {
 		return err
 	}
 	defer s.poller.Close()
-	ticker, err := poller.NewTicker(s.Tick())
-	if err != nil {
-		return err
-	}
-	defer ticker.Close()
 	ln, err := s.node.Listen(s.node.Config.Listen)
 	if err != nil {
 		return err
@@ -167,7 +162,7 @@ func (s *Station) Run(ctx context.Context) (err error) {
 			lobby.Serve(ctx, s.node.Endpoint, s.admitAny, func(c *link.Conn) { s.accept(ctx, c) }, listeners...)
 		})
 	})
-	for ; s.view == nil && ctx.Err() == nil; ticker.Wait() {
+	for ; s.view == nil && ctx.Err() == nil; s.poller.Wait() {
 		if err := s.follow(ctx); err != nil {
 			return err
 		}
@@ -190,7 +185,7 @@ func (s *Station) Run(ctx context.Context) (err error) {
 		}
 		rested := !more && s.role.Rest != nil && s.role.Rest(ctx)
 		if !rested {
-			ticker.Wait()
+			s.poller.Wait()
 		}
 	}
 	return nil

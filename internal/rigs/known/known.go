@@ -11,17 +11,16 @@
 package known
 
 import (
-	"flag"
-	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"example.org/wick/internal/rigs/apart"
 )
 
 // inside names the test for which this process was started.
-const inside = "WICK_KNOWN_BUG"
+const inside apart.Reason = "WICK_KNOWN_BUG"
 
 // messageStart is what the testing package puts before each message, its own report of a data race included.
 var messageStart = regexp.MustCompile(`(?m)^ +\S+\.go:\d+: `)
@@ -30,7 +29,7 @@ var messageStart = regexp.MustCompile(`(?m)^ +\S+\.go:\d+: `)
 // It reports whether the test has been run and judged, and so should return.
 func Bug(t *testing.T, bug, failure string) (judged bool) {
 	t.Helper()
-	if os.Getenv(inside) == t.Name() {
+	if inside.Inside(t) {
 		return false
 	}
 	if passes(t, bug, failure) {
@@ -42,7 +41,7 @@ func Bug(t *testing.T, bug, failure string) (judged bool) {
 // Sometimes is Bug for a test that shows its bug only on some runs.
 func Sometimes(t *testing.T, bug, failure string) (judged bool) {
 	t.Helper()
-	if os.Getenv(inside) == t.Name() {
+	if inside.Inside(t) {
 		return false
 	}
 	if passes(t, bug, failure) {
@@ -54,19 +53,13 @@ func Sometimes(t *testing.T, bug, failure string) (judged bool) {
 // passes runs the test in another process, and ends it if it fails in any way but the expected one.
 func passes(t *testing.T, bug, failure string) bool {
 	t.Helper()
-	var levels []string
-	for level := range strings.SplitSeq(t.Name(), "/") {
-		levels = append(levels, "^"+regexp.QuoteMeta(level)+"$")
-	}
-	limit := flag.Lookup("test.timeout").Value.String()
-	again := exec.Command(os.Args[0], "-test.v", "-test.timeout", limit, "-test.run", strings.Join(levels, "/"))
-	again.Env = append(os.Environ(), inside+"="+t.Name())
+	again := inside.Command(t)
 	output, err := again.CombinedOutput()
 	said := string(output)
 	switch {
-	case err == nil && strings.Contains(said, "--- PASS: "+t.Name()+" "):
+	case err == nil && apart.Verdict(t, said, "PASS"):
 		return true
-	case err == nil && strings.Contains(said, "--- SKIP: "+t.Name()+" "):
+	case err == nil && apart.Verdict(t, said, "SKIP"):
 		t.Skipf("the test of known bug %s cannot run here:\n%s", bug, said)
 	case again.ProcessState.ExitCode() != 1 || !saysOnly(said, failure): // a panic or a timeout exits with 2
 		t.Fatalf("the test of known bug %s should fail with %q alone, but: %v\n%s", bug, failure, err, said)

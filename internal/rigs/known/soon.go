@@ -9,7 +9,7 @@ import (
 // Once the mark is off, it waits long enough for a busy machine.
 func Soon(ok func() bool) bool {
 	patience := 2 * time.Minute
-	if os.Getenv(inside) != "" {
+	if os.Getenv(string(inside)) != "" {
 		patience = 5 * time.Second
 	}
 	for deadline := time.Now().Add(patience); !ok(); time.Sleep(20 * time.Millisecond) {

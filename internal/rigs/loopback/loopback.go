@@ -4,9 +4,10 @@ package loopback
 
 import (
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // reservedPort is held on each host that is in use, here and by lanternpost/browsertest/loopback.js.
@@ -23,7 +24,7 @@ func Address() string {
 	for {
 		address := fmt.Sprint(ownHost(), ":", reservedPort+portsGiven.Add(1))
 		// Something may listen on that port of every host.
-		if l, err := net.Listen("tcp", address); err == nil {
+		if l, err := netio.Listen("tcp", address); err == nil {
 			l.Close()
 			return address
 		}

@@ -1,23 +1,18 @@
 package slowdisk
 
 import (
-	"os"
-	"os/exec"
-	"strings"
 	"testing"
+
+	"example.org/wick/internal/rigs/apart"
 )
 
 // Apart runs a test in a process of its own, and reports that it has, so that the test should return.
 // A Disk takes over every sync of its process for good, which other tests' stores must not depend on.
 func Apart(t *testing.T) (done bool) {
-	const inside = "WICK_SLOWDISK_TEST"
-	if os.Getenv(inside) == t.Name() {
+	const reason apart.Reason = "WICK_SLOWDISK_TEST"
+	if reason.Inside(t) {
 		return false
 	}
-	again := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
-	again.Env = append(os.Environ(), inside+"="+t.Name())
-	if said, err := again.CombinedOutput(); err != nil || !strings.Contains(string(said), "--- PASS: "+t.Name()) {
-		t.Errorf("%v:\n%s", err, said)
-	}
+	apart.Run(t, reason.Command(t))
 	return true
 }

@@ -6,13 +6,14 @@ import (
 	"sync"
 	"testing"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/hop/lobby"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
 )
 
 // Listen returns a listener on a free port.
-func Listen(t testing.TB) net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0"))(t) }
+func Listen(t testing.TB) net.Listener { return must.Get(netio.Listen("tcp", "127.0.0.1:0"))(t) }
 
 // Serve starts a node that admits anyone on ln, and returns its address, its key and the links that it accepts.
 func Serve(t testing.TB, ln net.Listener) (string, link.Key, <-chan *link.Conn) {

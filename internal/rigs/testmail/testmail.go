@@ -7,7 +7,6 @@ import (
 	"encoding/pem"
 	"io"
 	"log"
-	"net"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/emersion/go-sasl"
 	"github.com/emersion/go-smtp"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -42,7 +42,7 @@ type Server struct {
 func Start(t testing.TB) *Server {
 	lender := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1
 	lender.Close()
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	listener := must.Get(netio.Listen("tcp", "127.0.0.1:0"))(t)
 	s := &Server{Address: listener.Addr().String(), CA: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw})}
 	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return &session{server: s}, nil }))
 	server.TLSConfig = &tls.Config{Certificates: lender.TLS.Certificates}

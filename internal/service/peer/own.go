@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"slices"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // ListenAddress returns where a node listens, given the address at which its peers reach it. That is
@@ -31,11 +33,11 @@ func DialFrom(own string) Dial {
 	local := ListenAddress(own) // to dial no host is to dial this machine
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == own && local != own {
-			conn, err := new(net.Dialer).DialContext(ctx, network, local)
+			conn, err := netio.Dial(ctx, network, local)
 			if err == nil {
 				return conn, nil
 			}
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 }

@@ -3,6 +3,8 @@ package rig
 import (
 	"context"
 	"net"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // ResumeOffline resumes a source whose network is down until the returned function is called.
@@ -13,7 +15,7 @@ func (s *Source) ResumeOffline() (connect func()) {
 		case <-online:
 		case <-ctx.Done():
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	s.Resume()
 	return func() { close(online) }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/base/netio"
 )
 
 // patience bounds every wait, only so that a hang is reported as one.
@@ -67,12 +69,12 @@ func (l cutListener) Accept() (net.Conn, error) {
 
 // Dial is for a node's Config.
 func (c *Cutter) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := netio.Dial(ctx, network, address)
 	return cutConn{conn, c}, err
 }
 
 // Listen is for a node's Config.
 func (c *Cutter) Listen(network, address string) (net.Listener, error) {
-	l, err := net.Listen(network, address)
+	l, err := netio.Listen(network, address)
 	return cutListener{l, c}, err
 }
