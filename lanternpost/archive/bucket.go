@@ -70,8 +70,9 @@ func (b *Bucket) Put(ctx context.Context, name string, n int, part []byte) error
 	if int64(len(stored)) > maxStored(name) {
 		return fmt.Errorf("%s/%d has %d bytes, which is more than would be read back", name, n, len(stored))
 	}
+	// One request takes 5 GiB, and unlike an upload in parts it leaves nothing behind if it fails.
 	_, err := b.client.PutObject(ctx, b.name, name+"/"+strconv.Itoa(n), bytes.NewReader(stored), int64(len(stored)),
-		minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true})
+		minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true})
 	return err
 }
 

@@ -54,6 +54,8 @@ type Store struct {
 	loaded  atomic.Bool // latest has been read from the cell
 
 	membership atomic.Pointer[membership]
+
+	unarchived atomic.Pointer[error] // why this node's last try to bring the archive's copy up to date failed
 }
 
 // A snapshot is the cell's copy at one time. It is never changed.
@@ -217,7 +219,14 @@ func (s *Store) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { s.asLeader(ctx, fetchEvery, s.fetch) })
-	wg.Go(func() { s.asLeader(ctx, archiveEvery, s.syncArchive) })
+	wg.Go(func() { s.asLeader(ctx, archiveEvery, s.keepArchived) })
+	wg.Go(func() {
+		for ; ctx.Err() == nil; when.Sleep(ctx, time.Second) {
+			if s.unarchived.Load() != nil { // leader or not, since only a success ends this node's trouble
+				s.keepArchived(ctx)
+			}
+		}
+	})
 	for ; ctx.Err() == nil; when.Sleep(ctx, checkEvery) {
 		if s.inUse() && s.CatchUp(ctx) == nil {
 			s.node.PublishDelegated(s.latest.Load().signed) // there may be none, or its signer may have been replaced
@@ -262,6 +271,26 @@ func (s *Store) HeedArchive(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// keepArchived is syncArchive, and notes for Troubles whether the archive failed it.
+func (s *Store) keepArchived(ctx context.Context) error {
+	err := s.syncArchive(ctx)
+	if err == nil {
+		s.unarchived.Store(nil)
+	} else if errors.Is(err, archive.ErrFailed) {
+		s.unarchived.Store(&err)
+	}
+	return err
+}
+
+// Troubles says so if the archive's copy may be stale. The archive's own probes are small, and can pass meanwhile.
+func (s *Store) Troubles() []string {
+	err := s.unarchived.Load()
+	if err == nil {
+		return nil
+	}
+	return []string{fmt.Sprint("the archive may lack the editors' latest keys, which a restore would then lose: ", *err)}
 }
 
 // syncArchive gives the cell and the archive what each lacks. So a restore loses nothing, even of a newsroom's only cell.

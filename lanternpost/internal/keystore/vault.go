@@ -162,6 +162,6 @@ func (s *Store) Publish(ctx context.Context, signed, personnel []byte) (err erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, fanout.Patience)
 	defer cancel()
-	s.syncArchive(ctx) // a removal must not wait for an archive that is down, and the leader makes up for it
+	s.keepArchived(ctx) // a removal must not wait for an archive that is down, and Run makes up for it
 	return nil
 }
