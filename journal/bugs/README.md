@@ -679,6 +679,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1843](bug-1843-a-return-did-not-end-the-first-device.md): a return did not end the conversation on the first device.
 - [1844](bug-1844-a-replacement-stalls-under-short-faults.md): a replacement stalled under short faults.
 - [1845](bug-1845-a-new-laptop-does-not-apply-again.md): a new laptop does not apply again after a restore.
+- [1930](bug-1930-an-unticked-row-was-deleted.md): a row that was unticked was deleted.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.

@@ -3,6 +3,8 @@ package screens
 import (
 	"math"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -131,7 +133,7 @@ func (s *Screens) nickname(v *visit, picks []Pick) string {
 	return c.Nickname()
 }
 
-// selected returns the conversations that were ticked, or all that matched when the page was drawn.
+// selected returns the conversations that were ticked, or all that matched when the page was drawn, but for its unticked rows.
 // They are partial if more may match.
 func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err error) {
 	form := v.r.PostForm
@@ -144,6 +146,9 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err e
 		}
 		drawn, _ := ParseCursor(q.After) // List has refused one that is not sound
 		for _, r := range all.Rows {
+			if unticked(form, r.ID.String()) {
+				continue
+			}
 			p := PickOf(r.Summary)
 			p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
 			picks = append(picks, p)
@@ -158,6 +163,12 @@ func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err e
 		}
 	}
 	return picks, form.Has("partial"), nil
+}
+
+// unticked reports that a conversation's row was on the page, with no tick.
+func unticked(form url.Values, id string) bool {
+	isIts := func(pick string) bool { return strings.HasPrefix(pick, id) }
+	return strings.Contains(form.Get("shown"), id) && !slices.ContainsFunc(form["id"], isIts)
 }
 
 // mayMatchAbove reports that a query may have a row that is newer than a place. A row moves there when its source writes.

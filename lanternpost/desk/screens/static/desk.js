@@ -255,7 +255,11 @@ document.addEventListener("input", ({ target }) => {
 });
 if ($("#page")) {
   $("#page").hidden = false;
+  const tickAll = (ticked) => document.querySelectorAll("#page, #rows input").forEach((box) => (box.checked = ticked));
   $("#page").addEventListener("change", ({ target }) => {
-    for (const box of document.querySelectorAll("#rows input")) box.checked = target.checked;
+    tickAll(target.checked);
+    if ($("#all") && !target.checked) $("#all").checked = false;
   });
+  // "All that match" spares a row that has no tick.
+  $("#all")?.addEventListener("change", ({ target }) => target.checked && tickAll(true));
 }

@@ -1,0 +1,59 @@
+// An editor at a desk with more than a page of conversations, and more than a page of entries. An act reaches only what she meant.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import test from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { Stage, totp } from "./stage.js";
+import { until } from "./web.js";
+
+const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+test("a busy desk", { timeout: 480_000 }, async (t) => {
+  const stage = new Stage();
+  t.after(() => stage.close());
+  await stage.open({ loss: "0", flags: ["--mix-delay=10ms"] });
+  const page = await stage.page();
+  await page.goto(stage.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
+  await page.locator("#passphrase").fill("a long passphrase for a test");
+  await page.locator("#code").fill(totp(await page.locator("#secret").innerText()));
+  await press(page, "Set up my account");
+  const desk = new URL(page.url()).origin;
+
+  const send = (...tips) => promisify(execFile)("go", ["run", "./testdata/tips", `${stage.dir}/net/network.toml`, stage.address, stage.dir, ...tips], { cwd: fileURLToPath(new URL(".", import.meta.url)) });
+  async function counts(view, count) {
+    await until(`${count} in ${view}`, async () => (await (await page.request.get(desk)).text()).includes(`${view} <span>${count}</span>`));
+  }
+  const row = (text) => page.locator("#rows li", { hasText: text });
+  const all = page.getByLabel("All that match");
+
+  await send(...Array.from({ length: 52 }, (_, i) => `cheap watches ${i} here`));
+  await send("cheap watches are smuggled");
+  await until("the flood", async () => (await (await page.request.get(desk)).text()).includes("smuggled"));
+
+  await t.test("All that match spares a row that was unticked", async () => {
+    await page.goto(`${desk}/?q=cheap+watches`);
+    await page.getByLabel("Select all on this page").check();
+    await all.check();
+    await row("smuggled").getByRole("checkbox").uncheck();
+    await press(page, "Mark as spam");
+    await page.getByText("conversations: marked as spam").waitFor();
+    assert.match(await page.locator("main").innerText(), /52 conversations: marked as spam/);
+    await counts("Spam", 52);
+
+    await page.goto(`${desk}/?view=spam`);
+    await page.locator("#rows input").first().check();
+    await all.check();
+    assert.equal(await page.locator("#rows input:checked").count(), 50, "the rows do not show what it reaches");
+    const spared = await page.locator("#rows .gist").nth(3).innerText();
+    await row(spared).getByRole("checkbox").uncheck();
+    await press(page, "Delete…");
+    await page.getByRole("heading", { name: "51 conversations?" }).waitFor();
+    await page.locator("button.danger").click();
+    await counts("Spam", 1);
+    await page.goto(`${desk}/?view=spam`);
+    assert.deepEqual(await page.locator("#rows .gist").allInnerTexts(), [spared]);
+  });
+
+  await t.test("no page had an error", () => assert.deepEqual(stage.complaints, []));
+});
