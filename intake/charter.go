@@ -10,7 +10,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/network/charter"
-	"example.org/wick/internal/network/directory"
 )
 
 const (
@@ -34,19 +33,6 @@ type CellList struct {
 func (n *Node) CellList() CellList {
 	latest := n.neighbours.latestCharter() // first, since the cells are never behind it
 	return CellList{Cells: n.Cells(), Serial: latest.Serial, Complete: latest.Cells.IsList()}
-}
-
-// learnCells takes the charter of a view that a gateway gave, since the node's own have stopped. A cell that
-// was added meanwhile then counts as down, and no answer that lacks it passes for whole.
-func (n *Node) learnCells(v *directory.View) {
-	nb := &n.neighbours
-	nb.listing.Lock()
-	defer nb.listing.Unlock()
-	if nb.view != nil && charter.Compare(v.Charter(n.address), nb.charter) > 0 {
-		nb.charter = v.Charter(n.address)
-		nb.delegated = nb.charter.LatestDelegated(nb.delegated, v.Charters()[nb.charter.Delegate])
-		n.listCells()
-	}
 }
 
 // checkListed fails if a charter has a list of cells, and that lacks this one.

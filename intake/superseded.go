@@ -5,26 +5,19 @@ package intake
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/service/cells"
-	"example.org/wick/internal/service/gateways"
 )
-
-// rosterEvery is how often a node that the authorities do not speak to asks the gateways for the roster, and how long they have.
-const rosterEvery = 5 * time.Second
 
 const offRoster = "the roster has given this cell to other nodes, as after a restore on new machines: stop this one"
 
 // supersession is what a node has learnt of a cluster that has taken its own one's place.
 type supersession struct {
 	byRoster  atomic.Bool
-	cutOff    atomic.Bool
 	byService atomic.Pointer[string]
 }
 
@@ -40,35 +33,9 @@ func (n *Node) Superseded() string {
 // Supersede is for a service that has learnt that by its own means. An empty reason takes it back.
 func (n *Node) Supersede(why string) { n.supersession.byService.Store(&why) }
 
-// CutOff reports that neither the authorities nor any gateway gave the node the roster when it last asked.
+// CutOff reports that the node hears the roster neither from most authorities nor from any relay.
 // [Node.Superseded] may then be out of date.
-func (n *Node) CutOff() bool { return n.supersession.cutOff.Load() }
-
-func (n *Node) keepCheckingRoster(identity link.Key) {
-	started := n.Now()
-	n.every(rosterEvery, func() { n.checkRoster(identity, started) })
-}
-
-// checkRoster asks the gateways, since the authorities tell nothing to a node that is off the roster.
-// A roster from before the node started may lack it only because it is new.
-func (n *Node) checkRoster(identity link.Key, started time.Time) {
-	if n.port.Clock().HearsMajority(time.Now()) {
-		n.supersession.byRoster.Store(n.isReplacedIn(n.port.View(), identity))
-		n.supersession.cutOff.Store(false)
-		return
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, rosterEvery)
-	defer cancel()
-	follower := directory.NewFollower(n.port.Network())
-	gateways.Fetch(ctx, n.cfg.DialContext, follower) // what one has told amiss changes nothing
-	if v := follower.View(); v != nil && follower.Tally().Signed.After(started) {
-		n.supersession.byRoster.Store(n.isReplacedIn(v, identity))
-	}
-	n.supersession.cutOff.Store(follower.View() == nil)
-	if v := follower.View(); v != nil {
-		n.learnCells(v)
-	}
-}
+func (n *Node) CutOff() bool { return n.port.CutOff() }
 
 // isReplacedIn reports that a view lacks this node, and that its cell is served there by strangers alone.
 func (n *Node) isReplacedIn(v *directory.View, identity link.Key) bool {

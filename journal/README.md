@@ -206,6 +206,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [a-last-reply](a-last-reply.md): how a source that was away learns of a good end.
 - [cell-waits](cell-waits.md): a model of the waits that stop a cell, and the rules that end them.
 - [level-six](level-six.md): a level that converts nothing, and keeps earlier desks out.
+- [dialling-by-role](dialling-by-role.md): how a replaced desk learns of it without a gateway, and whom each role may dial.
 - [refused-work](refused-work.md): the fixes and failing seeds of work that did not land.
 - [outside-tests](outside-tests.md): each pass of the testers, its finds, and what is next.
 - [faults-of-the-tests](faults-of-the-tests.md): unsteady tests, and excuses in the judges.

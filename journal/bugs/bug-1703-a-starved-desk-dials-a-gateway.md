@@ -14,4 +14,4 @@ By reading, the test fails when that tick falls after the cut has healed, and be
 - Have the authorities tell a node that it is off the roster. That removes the cause, but changes a protocol.
 - Have the judge tell this fetch from any other connection. That needs a test as strict, and a second reader.
 
-**Open.** None was built. The test and its judge are unchanged, so **this can fail `make test`.**
+**Fix.** None of those: [the first layer tells the desk](../dialling-by-role.md), and no desk can dial a gateway. The judge is unchanged.

@@ -60,6 +60,7 @@ type Agent struct {
 	cfg     Config
 	keeper  *keeper // only Run uses it, but for its clock and its follower
 	outage  atomic.Bool
+	cutOff  atomic.Bool
 	gossip  *gossip
 	file    bookFile // only Run uses it, but for its channel
 	view    atomic.Pointer[directory.View]
@@ -69,6 +70,7 @@ type Agent struct {
 	failures    chan struct{}                   // tells Run of one
 	beatNow     chan struct{}
 	majorityAt  time.Time // when most authorities were last heard; only Run uses it
+	gossipAt    time.Time // when another node last passed on the directory; likewise
 
 	mu         sync.Mutex
 	conns      [limits.Authorities]*link.Conn // by seat; some may be nil or closed
@@ -81,7 +83,9 @@ type Agent struct {
 // New returns an Agent that does nothing until it is run.
 func New(cfg Config) *Agent {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	a := &Agent{cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), gossip: newGossip(cfg), failures: make(chan struct{}, 1)}
+	a := &Agent{cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), failures: make(chan struct{}, 1)}
+	a.cfg.Endpoint.MayDial = a.mayDial
+	a.gossip = newGossip(a.cfg)
 	a.beatNow = make(chan struct{}, 1)
 	a.keeper.clock.Log = cfg.Log
 	a.network.Store(cfg.Network)
@@ -130,7 +134,8 @@ func (a *Agent) Run(ctx context.Context) {
 			k.hear(time.Now(), b)
 		case <-a.failures:
 		case b := <-a.gossip.heard:
-			k.overhear(time.Now(), b)
+			a.gossipAt = time.Now()
+			k.overhear(a.gossipAt, b)
 		case <-time.After(time.Until(next)):
 		// Epochs follow the network's clock, which can step past a timer, and nothing announces that a link is silent.
 		case <-when.Beat(hoplimits.OutageAfter / 2):

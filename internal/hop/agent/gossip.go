@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.org/wick/internal/base/when"
 	hoplimits "example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/limits"
@@ -39,6 +40,8 @@ type gossip struct {
 	log      *slog.Logger
 	heard    chan directory.Bulletin
 	seed     maphash.Seed // of its sample
+	// strangers is one limit for all who are off the roster. With leastGossip, it also bounds their links.
+	strangers *rate.Limiter
 
 	mu       sync.Mutex
 	latest   *Edition
@@ -56,16 +59,17 @@ func newGossip(cfg Config) *gossip {
 	}
 	g.latest = g.latest.Next(directory.Bulletin{})
 	g.endpoint.Gossip = true
+	g.strangers = newGossipLimit()
 	g.seed = maphash.MakeSeed()
 	return g
 }
 
-// sample reorders gateways, and returns those that this node dials. They stay the same until it restarts.
-func (g *gossip) sample(gateways []directory.Peer) []directory.Peer {
-	slices.SortFunc(gateways, func(a, b directory.Peer) int {
+// sample reorders peers, and returns those that this node dials. They stay the same until it restarts.
+func (g *gossip) sample(peers []directory.Peer) []directory.Peer {
+	slices.SortFunc(peers, func(a, b directory.Peer) int {
 		return cmp.Compare(maphash.Comparable(g.seed, a.Identity), maphash.Comparable(g.seed, b.Identity))
 	})
-	return gateways[:min(len(gateways), hoplimits.GossipPeers)]
+	return peers[:min(len(peers), hoplimits.GossipPeers)]
 }
 
 // post replaces the bulletin, if b is any different.
@@ -101,9 +105,7 @@ func (g *gossip) limit(node link.Key) *rate.Limiter {
 func (g *gossip) admit(conn *link.Conn, v *directory.View) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	full := v == nil && len(g.guests) >= maxStrangers // with no view, anyone may be a node
-	unlisted := v != nil && !v.Has(conn.Peer())
-	if full || unlisted {
+	if v == nil && len(g.guests) >= maxStrangers { // with no view, anyone may be a node
 		return false
 	}
 	if old := g.guests[conn.Peer()]; old != nil {
@@ -111,6 +113,21 @@ func (g *gossip) admit(conn *link.Conn, v *directory.View) bool {
 	}
 	g.guests[conn.Peer()] = conn
 	return true
+}
+
+// tellStranger gives the directory, which is public, to a node that is off the roster, and reads nothing from it.
+func (g *gossip) tellStranger(ctx context.Context, conn *link.Conn) {
+	g.mu.Lock()
+	latest := g.latest
+	g.mu.Unlock()
+	body := latest.Since(nil)
+	if !g.strangers.AllowN(time.Now(), max(len(body), leastGossip)) {
+		return
+	}
+	conn.SetLimits(gossipLimits)
+	if conn.Send(KindUpdate, body) == nil {
+		when.Sleep(ctx, KeepaliveEvery) // closing drops what is unsent, and has the node dial again
+	}
 }
 
 func (g *gossip) leave(conn *link.Conn) {

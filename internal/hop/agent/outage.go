@@ -13,7 +13,10 @@ import (
 // Outage reports whether the node must do without a majority of the authorities.
 func (a *Agent) Outage() bool { return a.outage.Load() }
 
-// noteOutage works that out, and tells the keeper.
+// CutOff reports whether the node hears the directory from nobody: neither most authorities, nor any other node.
+func (a *Agent) CutOff() bool { return a.cutOff.Load() }
+
+// noteOutage works both out, and tells the keeper.
 func (a *Agent) noteOutage(now time.Time) {
 	k := a.keeper
 	outage := false
@@ -29,6 +32,7 @@ func (a *Agent) noteOutage(now time.Time) {
 	}
 	k.outage = outage
 	a.outage.Store(outage)
+	a.cutOff.Store(now.Sub(a.majorityAt) >= readingLasts && now.Sub(a.gossipAt) >= readingLasts)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -46,15 +50,18 @@ func (a *Agent) mostUnreachable() bool {
 	return possible < a.cfg.Network.Majority()
 }
 
-// gossipPeers returns the nodes to dial. In an outage, relays and gateways dial gateways. An
-// intake node must never deal with the sources' side of the network, so the last layer dials it.
+// gossipPeers returns the nodes to dial. In an outage, relays and gateways dial gateways. An intake node must never
+// deal with the sources' side of the network. So it dials the first layer, and the last layer dials it, in case it has no view.
 func (a *Agent) gossipPeers() (peers []directory.Peer) {
 	n := a.Network()
 	v := a.View()
 	outage := a.keeper.outage
 	// An intake node that was away while every authority of its file was replaced has nobody to dial.
 	mayBeStranded := len(n.Replacements) >= len(n.Authorities)
-	if a.cfg.Intake || !outage && (v == nil || !mayBeStranded) {
+	if a.cfg.Intake {
+		return a.firstLayerInOutage(v)
+	}
+	if !outage && (v == nil || !mayBeStranded) {
 		return nil
 	}
 	identity := a.cfg.Endpoint.Identity.Key()
@@ -75,11 +82,30 @@ func (a *Agent) gossipPeers() (peers []directory.Peer) {
 	return append(peers, a.gossip.sample(gateways)...)
 }
 
+// firstLayerInOutage returns an intake node's gossipPeers. The authorities refuse a node that has left
+// the roster, so to that node there is an outage, and these relays tell it why.
+func (a *Agent) firstLayerInOutage(v *directory.View) []directory.Peer {
+	if v == nil || !a.keeper.outage {
+		return nil
+	}
+	var relays []directory.Peer
+	for _, node := range v.Roster() {
+		if node.Tier == 0 {
+			relays = append(relays, node.Peer())
+		}
+	}
+	return a.gossip.sample(relays)
+}
+
 // Gossip serves a link that another node has opened for the directory.
 // It returns once the link has failed or ctx has ended, and closes it.
 func (a *Agent) Gossip(ctx context.Context, conn *link.Conn) {
 	defer conn.Close()
 	v := a.View()
+	if v != nil && !v.Has(conn.Peer()) {
+		a.gossip.tellStranger(ctx, conn)
+		return
+	}
 	if !a.gossip.admit(conn, v) {
 		return
 	}

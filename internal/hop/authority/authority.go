@@ -135,6 +135,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		subscribers: make(map[link.Key]*subscriber),
 		others:      agent.NewCourier(network),
 	}
+	n.Endpoint.MayDial = a.mayDial
 	a.showAssessments()
 	a.core.clock.Log = n.Log
 	n.ShowClock(a.core.clock)
@@ -173,6 +174,14 @@ func (a *authority) admit(key link.Key) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.core.byKey[key] != nil || a.network.Authority(key) >= 0
+}
+
+// mayDial allows the other authorities, and the gateways, for probes.
+func (a *authority) mayDial(key link.Key) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	v := a.core.detector.view
+	return a.core.follower.Network().Authority(key) >= 0 || v != nil && v.IsGateway(key)
 }
 
 func (a *authority) serve(ctx context.Context, c *link.Conn) {

@@ -23,10 +23,10 @@ const (
 	Handshakes = 2048
 	// Watermarks bounds the tenures of one cell that a relay remembers. So many fit the frame of one packet.
 	Watermarks = 48
-	// OutageAfter is how long a node hears no majority before it turns to the gateways.
+	// OutageAfter is how long a node hears no majority before it turns to other nodes.
 	// It is longer than a broken link to a running authority takes to mend.
 	OutageAfter = time.Second
-	// GossipPeers is how many gateways it then dials, which pass news on to the rest. If 300 nodes each
+	// GossipPeers is how many it then dials. Gateways pass news on to the rest. If 300 nodes each
 	// dialled 128, the handshakes would keep the authorities late, and so the outage going.
 	GossipPeers = 12
 )

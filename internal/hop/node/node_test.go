@@ -101,6 +101,10 @@ func TestNodeIsQuickToGiveUpOnSilenceAndPatientWithABusyPeer(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if _, err := n.Endpoint.Dial(t.Context(), "busy", link.Key{}); err != link.ErrNotAllowed {
+			t.Errorf("a node with no role has dialled: %v", err)
+		}
+		n.Endpoint.MayDial = func(link.Key) bool { return true }
 		for address, want := range map[string]time.Duration{"cut off": connectTimeout, "busy": 10 * time.Second} {
 			began := time.Now()
 			if _, err := n.Endpoint.Dial(t.Context(), address, link.Key{}); err == nil || time.Since(began) != want {

@@ -85,7 +85,7 @@ func (s *Station) IsNext(id sphinx.NodeID) bool { return s.outlinks[id] != nil }
 
 // dial runs on its own goroutine, so that a dead neighbour delays no other.
 func (o *outlink) dial(ctx context.Context) {
-	endpoint := o.station.node.Endpoint
+	endpoint := o.station.agent.Endpoint()
 	endpoint.Watermarks = o.station.role.Watermarks != nil
 	for ; ctx.Err() == nil; when.Sleep(ctx, redialPause) {
 		c, err := endpoint.Dial(ctx, o.peer.Address, o.peer.Identity)
@@ -195,9 +195,10 @@ type inlink struct {
 
 // admitAny reports whether key may open a link of any kind. A node with no view has no
 // roster, so it hears out anyone who gives a name. What they bring proves itself.
+// So does the first layer, where an intake node learns that it has left the roster.
 func (s *Station) admitAny(key link.Key) bool {
 	v := s.agent.View()
-	if v == nil {
+	if v == nil || s.inFirstLayer() {
 		return s.takesGossip() && !s.actsAsSource(key)
 	}
 	_, onRoster := v.Lookup(key)

@@ -44,7 +44,7 @@ type Role struct {
 	Agent agent.Config
 }
 
-// A Station is one hop. Only Run, Announce, BeatNow, BlockLifetime, View, Clock, Network, Linked and Reached may be called from outside its Role.
+// A Station is one hop. Only Run, Announce, BeatNow, BlockLifetime, CutOff, View, Clock, Network, Linked and Reached may be called from outside its Role.
 type Station struct {
 	*mix.Mixer
 	node    *node.Node
@@ -109,8 +109,20 @@ func (s *Station) is(tier int) bool { return slices.Contains(s.role.Tiers, tier)
 
 // takesGossip reports whether other nodes dial this one for the directory, when the authorities are away.
 func (s *Station) takesGossip() bool {
-	return s.is(directory.GatewayTier) || s.is(directory.IntakeTier)
+	return s.is(directory.GatewayTier) || s.is(directory.IntakeTier) || s.inFirstLayer()
 }
+
+func (s *Station) inFirstLayer() bool {
+	v := s.agent.View()
+	if v == nil {
+		return false
+	}
+	self, onRoster := v.Lookup(s.node.Endpoint.Identity.Key())
+	return onRoster && self.Tier == 0
+}
+
+// CutOff is [agent.Agent.CutOff].
+func (s *Station) CutOff() bool { return s.agent.CutOff() }
 
 // View returns the newest view, or nil before the first.
 func (s *Station) View() *directory.View { return s.agent.View() }

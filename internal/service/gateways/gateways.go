@@ -1,5 +1,5 @@
 // Package gateways fetches the directory as a source would, with no key. It is for an operator's
-// commands, and for a node that the authorities no longer speak to.
+// commands, and never for a node.
 package gateways
 
 import (
