@@ -80,31 +80,13 @@ func (w *world) openAllStreamsBut(spare int) {
 	w.run(time.Minute)
 }
 
-// savedStreams returns how many streams a state has.
-func savedStreams(state []byte) uint64 {
-	r := wire.NewReader(state[1:])
-	r.Uint()
-	r.Uint()
-	r.Flags(slices.Repeat([]*bool{new(bool)}, 7)...)
-	for range 4 {
-		r.Uint()
-	}
-	return r.Uint()
-}
-
-// An earlier program stops at a version above 3, and takes more than 128 streams for damage.
-func TestAnEarlierProgramCanGoOnWithACrowdedSessionAndThisOneKeepsItsCuts(t *testing.T) {
+func TestACrowdedSessionKeepsItsCuts(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0))
 	w.open()
 	w.cutOneStream()
-	check := func(want uint64) {
+	check := func() {
 		t.Helper()
 		g := goldenSession{At: w.Now, ID: w.source.ID(), Source: w.ends[stream.Source].disk, Intake: w.ends[stream.Intake].disk}
-		for _, state := range [][]byte{g.Source[keyState], g.Intake[keyState]} {
-			if state[0] > 3 || savedStreams(state) != want {
-				t.Errorf("the state has version %d, and %d streams", state[0], savedStreams(state))
-			}
-		}
 		source, intake, sourceErr, intakeErr := g.restore()
 		must.Succeed(t, errors.Join(sourceErr, intakeErr))
 		if !reflect.DeepEqual(source.Streams.Cuts(), w.source.Streams.Cuts()) || !reflect.DeepEqual(intake.Streams.Cuts(), w.intake.Streams.Cuts()) {
@@ -112,13 +94,13 @@ func TestAnEarlierProgramCanGoOnWithACrowdedSessionAndThisOneKeepsItsCuts(t *tes
 		}
 	}
 	w.openAllStreamsBut(0)
-	check(128)
+	check()
 
 	for _, s := range slices.Concat(w.source.Streams.Streams(), w.intake.Streams.Streams()) {
 		s.Close()
 	}
 	w.run(10 * time.Minute)
-	check(1)
+	check()
 }
 
 func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
@@ -139,18 +121,19 @@ func (e *end) received(t *testing.T, k *key, message []byte) (n int) {
 }
 
 func TestGoldenSession(t *testing.T) {
-	both := version.Format{Oldest: stateFormat.Oldest + protocolFormat.Oldest - 1, Newest: stateFormat.Newest + protocolFormat.Newest - 1} // a step in either takes a new sample
+	both := version.Format{Oldest: 4, Newest: stateFormat.Newest + protocolFormat.Newest - 1} // a step in either takes a new sample
 	create := func() goldenSession { return makeGoldenSession(t) }
 	cutsApart := golden.Values(t, "session-with-cuts-apart", version.Format{Newest: 1}, create)
+	spoken := 0
 	for _, g := range append(golden.Values(t, "session", both, create), cutsApart...) {
 		source, intake, sourceErr, intakeErr := g.restore()
 		must.Succeed(t, errors.Join(sourceErr, intakeErr))
 		hello := must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t)
-		if hello.ID != g.ID || !hello.Spoken() {
+		if hello.ID != g.ID {
 			t.Errorf("the hello is %+v", hello)
 		}
 		_, _, sealed, _ := unwrap(g.Verdict)
-		if cause, _, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
+		if cause, _, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || (err == nil) != hello.Spoken() {
 			t.Errorf("the verdict is %v, %v", cause, err)
 		}
 		if _, apart := g.Source["c"]; apart && reflect.DeepEqual(source.Streams.Cuts(), stream.Cuts("")) {
@@ -159,12 +142,22 @@ func TestGoldenSession(t *testing.T) {
 		if intake.Stock() == 0 {
 			t.Error("the shelved blocks were not read")
 		}
-		if n := intake.received(t, &intake.keys.forward, g.Forward); n != sampleSize {
-			t.Errorf("the packet brought %d bytes", n)
-		}
 		if n := source.received(t, &source.keys.reply, g.Reply); n != sampleSize {
 			t.Errorf("the reply brought %d bytes", n)
 		}
+		if !hello.Spoken() {
+			if err := intake.Receive(g.At, nil, g.Forward); err != ErrForged {
+				t.Errorf("a packet of version %d gives %v", hello.version, err)
+			}
+			continue
+		}
+		spoken++
+		if n := intake.received(t, &intake.keys.forward, g.Forward); n != sampleSize {
+			t.Errorf("the packet brought %d bytes", n)
+		}
+	}
+	if spoken == 0 {
+		t.Error("no sample is of the version that is spoken")
 	}
 }
 
@@ -190,15 +183,5 @@ func TestASourceIsToldWhatTheServiceSpeaks(t *testing.T) {
 		w.admit = nil // the service goes back, or catches up
 		w.open()
 		w.require(w.source.Mismatch() == nil && w.source.Cause() == Running, "it did not carry on")
-	}
-}
-
-// A reply of version 2 had two flags, and its reader drops one that has any other.
-func TestNoSourceOfVersionTwoIsSentWhatItCannotRead(t *testing.T) {
-	reply := body{unread: unread{waiting: true}}
-	r := wire.NewReader(reply.appendHeader(nil, true))
-	r.Flags(new(bool), new(bool))
-	if hello := (Hello{version: 2}); r.Err() != nil && hello.Spoken() {
-		t.Error("its hello is taken")
 	}
 }

@@ -93,7 +93,16 @@ func (k *key) seal(kind byte, id ID, clear []byte, plain ...[]byte) []byte {
 	for _, part := range plain {
 		whole = append(whole, part...)
 	}
-	return aead.Seal(message, message[len(message)-len(nonce):], whole, message[:1]) // in place
+	return aead.Seal(message, message[len(message)-len(nonce):], whole, associated(kind)) // in place
+}
+
+// associated returns what a seal covers besides its content. A source's packet opens only in its own version, so a program that
+// resumes a session in another goes unanswered. It then knocks, and is told why. Replies must outlast a version: see [LastReply].
+func associated(kind byte) []byte {
+	if kind == kindForward {
+		return []byte{kind, byte(sourceVersion)}
+	}
+	return []byte{kind}
 }
 
 // open returns a reader of what seal encrypted, which has failed if that cannot be had.
@@ -117,7 +126,7 @@ func (k *key) openInto(buffer []byte, kind byte, sealed []byte) *wire.Reader {
 	err := ErrForged
 	if len(sealed) >= sealSize {
 		aead, _ := chacha20poly1305.NewX(k[:])
-		plain, err = aead.Open(buffer, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], []byte{kind})
+		plain, err = aead.Open(buffer, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], associated(kind))
 	}
 	r := wire.NewReader(plain)
 	r.Require(err == nil)

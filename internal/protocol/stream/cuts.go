@@ -74,7 +74,7 @@ func (m *Mux) firstInState(kind ID) ID {
 	return m.cuts[kind][0].id
 }
 
-// restoreEarlier takes what keyEarlier has. A program that passes that key over may have left it
+// restoreEarlier takes what keyEarlier has. An earlier release may have left it
 // stale or absent. It is still true then, and the streams of which it says nothing are in doubt.
 func (m *Mux) restoreEarlier(saved Cuts) {
 	for kind := range ID(kinds) {

@@ -90,7 +90,7 @@ func (p *report) append(b []byte) []byte {
 	b = wire.AppendUints(b, frameReport, uint64(p.id))
 	b = wire.AppendFlags(b, p.closed, p.closeSeen, p.stopped, p.reset, p.settled)
 	tallies := p.tallies
-	if p.unread > 0 { // it goes as a tally of bytes that are in order, which an earlier program passes over
+	if p.unread > 0 { // it goes as a tally of bytes that are in order
 		unread := tally{span: span{p.received - p.unread, p.received}}
 		tallies = append([]tally{unread}, tallies[:min(len(tallies), maxTallies-1)]...)
 	}

@@ -11,7 +11,7 @@ import (
 	"example.org/wick/internal/base/wire"
 )
 
-// keyUnread has the acknowledged bytes that are not safe, of each stream that has any. An earlier program passes it over.
+// keyUnread has the acknowledged bytes that are not safe, of each stream that has any.
 const keyUnread = "u"
 
 // SetFleeting says that this end is such a service.
