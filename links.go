@@ -3,6 +3,7 @@ package wick
 import (
 	"sync"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -19,7 +20,7 @@ import (
 // Connections that a [Config.Reader] has made are kept whatever the pacing, and pass to a session with any Key. That session then
 // keeps to the reader's gateways. Only one whose folder knows of newer authorities than the reader does dials again.
 type Links struct {
-	owner sync.Mutex // held while the port changes hands
+	owner when.Mutex // held while the port changes hands
 	port  *port.Client
 	of    linksPurpose
 

@@ -7,10 +7,10 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
@@ -28,7 +28,7 @@ type Stream struct {
 	fresh  bool        // it would be accepted again after a crash
 	marked driver.Pass // saves the fact that it is no longer fresh; nothing is read before that
 
-	writing                     sync.Mutex // keeps one Write's bytes together
+	writing                     when.Mutex // keeps one Write's bytes together
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
 }
 

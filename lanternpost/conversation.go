@@ -12,6 +12,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
@@ -75,7 +76,7 @@ type Conversation struct {
 	life    context.Context // ends at Close
 	endLife context.CancelFunc
 
-	swap     sync.RWMutex // held for writing while the session is opened or replaced, and for reading during a step
+	swap     when.RWMutex // held for writing while the session is opened or replaced, and for reading during a step
 	session  atomic.Pointer[wick.Session]
 	patience time.Duration // see firstPatience; under swap
 	move     atomic.Pointer[move]

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -51,7 +52,13 @@ type copying struct {
 func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
 	c := &copying{partial: !whole}
 	if whole {
-		c.noteLoss = sync.OnceValue(func() error { return leaveGap(ctx, to) })
+		var turn when.Mutex
+		once := sync.OnceValue(func() error { return leaveGap(ctx, to) })
+		c.noteLoss = func() error {
+			turn.Lock() // to wait here, and not in once
+			defer turn.Unlock()
+			return once()
+		}
 	}
 	m, err := c.run(ctx, to, from, needed)
 	if err != nil || !whole || from == nil {

@@ -10,11 +10,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -153,7 +153,7 @@ func (n *Newsroom) decideHere(ctx context.Context, d conversation.Decision) (non
 
 // lateDecisions are those that were made after the backup from which the cell was restored.
 type lateDecisions struct {
-	mu       sync.Mutex
+	mu       when.Mutex
 	byLookup map[lanternpost.ID][]conversation.Decision // nil until they are read, and once they are heeded
 }
 

@@ -30,6 +30,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/peer"
 )
@@ -78,7 +79,7 @@ type pledge struct {
 }
 
 type pledges struct {
-	gathering sync.Mutex
+	gathering when.Mutex
 	testimony atomic.Pointer[testimony] // nil unless this node is a witness, or is asking to be
 	stopped   sync.Map                  // has as keys the addresses at which a machine answers, and nothing listens
 

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.org/wick/internal/base/when"
 )
 
 // syncWindow holds a few syncs even of an idle cluster, whose fences are written five times a second.
@@ -18,7 +19,7 @@ const syncWindow = 600 * time.Millisecond
 type timedLog struct {
 	storage.Storage
 
-	mu     sync.Mutex
+	mu     when.Mutex
 	began  time.Time // of the write that is under way, or zero
 	recent []synced  // those that ended within syncWindow of the last
 }
