@@ -14,10 +14,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestTheCardIsThereOffline(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheCardIsThereOffline)
+}
+
+func testTheCardIsThereOffline(t *testing.T) {
 	s := testservice.New(t, testnet.Options{}, intake.Config{})
 	must.Succeed(t, intake.SignCard(s.Configs[0].Key, []byte("who we are")))
 	s.Start()
@@ -35,7 +39,10 @@ func TestTheCardIsThereOffline(t *testing.T) {
 
 // The network has forgotten a revocation, and the thief's node is the service again.
 func TestANewSessionKnowsOfTheRevocationsThatTheEarlierOneSaw(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewSessionKnowsOfTheRevocationsThatTheEarlierOneSaw)
+}
+
+func testANewSessionKnowsOfTheRevocationsThatTheEarlierOneSaw(t *testing.T) {
 	s := testservice.New(t, testnet.Options{}, intake.Config{})
 	keyFile := s.Configs[0].Key
 	stolen := must.Get(os.ReadFile(keyFile))(t)

@@ -14,11 +14,15 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/keyfile"
 )
 
 func TestASourceThatWasAwayIsToldThatItsCellIsRetired(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceThatWasAwayIsToldThatItsCellIsRetired)
+}
+
+func testASourceThatWasAwayIsToldThatItsCellIsRetired(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	cfg := s.Source()
 	must.Get(s.Dial(cfg))(t).Close()
@@ -38,7 +42,10 @@ func TestASourceThatWasAwayIsToldThatItsCellIsRetired(t *testing.T) {
 }
 
 func TestASourceIsToldWhenTheRootRetiresACellThatIsOffTheRoster(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceIsToldWhenTheRootRetiresACellThatIsOffTheRoster)
+}
+
+func testASourceIsToldWhenTheRootRetiresACellThatIsOffTheRoster(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{Handle: testservice.Echo})
 	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
 	s.AddCell()

@@ -13,10 +13,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestWhatTheDelegateSignsReachesSourcesWithNoRestart(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatTheDelegateSignsReachesSourcesWithNoRestart)
+}
+
+func testWhatTheDelegateSignsReachesSourcesWithNoRestart(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 3}, intake.Config{})
 	public, delegate, _ := ed25519.GenerateKey(nil)
 	must.Succeed(t, intake.SignCardAndDelegate(s.Configs[0].Key, []byte("who we are"), [32]byte(public)))

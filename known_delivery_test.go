@@ -9,10 +9,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestAByteThatIsOnNoDiskIsNotCalledSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAByteThatIsOnNoDiskIsNotCalledSaved)
+}
+
+func testAByteThatIsOnNoDiskIsNotCalledSaved(t *testing.T) {
 	if known.Bug(t, "125", "a source with no folder is said to have saved") {
 		return
 	}

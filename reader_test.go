@@ -10,9 +10,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // dialledBy returns the gateways that a session dials until it is open on two.
@@ -22,9 +24,9 @@ func dialledBy(t *testing.T, s *testservice.Service, cfg wick.Config) []string {
 	var dialled []string
 	cfg.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		mu.Lock()
-		defer mu.Unlock()
 		dialled = append(dialled, address)
-		return new(net.Dialer).DialContext(ctx, network, address)
+		mu.Unlock()
+		return netio.Dial(ctx, network, address)
 	}
 	session := must.Get(s.Dial(cfg))(t)
 	defer session.Close()
@@ -39,6 +41,10 @@ func dialledBy(t *testing.T, s *testservice.Service, cfg wick.Config) []string {
 }
 
 func TestASourceKeepsToTheGatewaysOfTheReaderThatItWas(t *testing.T) {
+	virtual.Test(t, testASourceKeepsToTheGatewaysOfTheReaderThatItWas)
+}
+
+func testASourceKeepsToTheGatewaysOfTheReaderThatItWas(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Gateways: 8}, intake.Config{Handle: testservice.Echo})
 	reader := s.Source()
 	reader.Reader = true
@@ -69,7 +75,10 @@ func TestASourceKeepsToTheGatewaysOfTheReaderThatItWas(t *testing.T) {
 }
 
 func TestAReaderKeepsARecordOrRefusesIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReaderKeepsARecordOrRefusesIt)
+}
+
+func testAReaderKeepsARecordOrRefusesIt(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()

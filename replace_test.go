@@ -11,10 +11,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplacingSessionKeepsTheRecordsAndOpensInItsShard)
+}
+
+func testAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Handle: testservice.Echo})
 	ctx := testservice.Context(t)
 	put := func(s *wick.Session, key string) {
@@ -55,7 +59,10 @@ func TestAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
 }
 
 func TestAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProgramOfAnEarlierEditionIsToldThatItIsTooOld)
+}
+
+func testAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, OldestEdition: session.Edition + 1})
 	ctx, giveUp := context.WithCancel(testservice.Context(t))
 	defer giveUp()
@@ -71,7 +78,10 @@ func TestAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
 }
 
 func TestAReplacingSessionTakesNoBytesUntilItIsOpen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplacingSessionTakesNoBytesUntilItIsOpen)
+}
+
+func testAReplacingSessionTakesNoBytesUntilItIsOpen(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	ctx := testservice.Context(t)
 	cfg := s.Source()

@@ -17,12 +17,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // Every authority is replaced in turn. One source talks all the while. Another source, a relay, a
 // gateway and the intake node come back afterwards with files that name only retired authorities.
 func TestEveryAuthorityIsReplaced(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEveryAuthorityIsReplaced)
+}
+
+func testEveryAuthorityIsReplaced(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Authorities: 3, Loss: 0.1}, intake.Config{})
 	go echo(s.Nodes[0])
@@ -89,7 +93,10 @@ func TestEveryAuthorityIsReplaced(t *testing.T) {
 
 // No authority that the nodes know is left to tell them. One gateway that starts with the new file is enough.
 func TestAllAuthoritiesAreReplacedAtOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAllAuthoritiesAreReplacedAtOnce)
+}
+
+func testAllAuthoritiesAreReplacedAtOnce(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{Authorities: 3, Relays: 1})
 	for _, a := range net.Authorities {
 		must.Succeed(t, a.Stop())
@@ -111,7 +118,10 @@ func TestAllAuthoritiesAreReplacedAtOnce(t *testing.T) {
 
 // A thief has the retired key of a lone authority, and so a whole majority of the first network file.
 func TestARestartDoesNotForgetAReplacement(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestartDoesNotForgetAReplacement)
+}
+
+func testARestartDoesNotForgetAReplacement(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1, Relays: 1}, intake.Config{})
 	nodes := slices.Concat(s.Net.Tiers[:directory.IntakeTier]...)
 	retired := s.Net.Authorities[0]

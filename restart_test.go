@@ -13,11 +13,15 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // Nothing that the source sends gets past the restarted gateways, so only its old blocks can carry the reply.
 func TestBlocksOutlastARestartOfEveryGateway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBlocksOutlastARestartOfEveryGateway)
+}
+
+func testBlocksOutlastARestartOfEveryGateway(t *testing.T) {
 	var restarted atomic.Bool
 	hooks := func(nd *testnet.Node) node.Hooks {
 		deaf := restarted.Load()
@@ -54,7 +58,10 @@ func TestBlocksOutlastARestartOfEveryGateway(t *testing.T) {
 
 // Nothing that the source sends gets through again, so only the node's own loops can tell it that the relays are back.
 func TestAReplyFollowsAnOutageOfTheRelaysThatNoViewShows(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyFollowsAnOutageOfTheRelaysThatNoViewShows)
+}
+
+func testAReplyFollowsAnOutageOfTheRelaysThatNoViewShows(t *testing.T) {
 	var muted, broken atomic.Bool
 	drop := func(drops func(*node.Packet) bool) func(node.Sink) node.Sink {
 		return func(next node.Sink) node.Sink {

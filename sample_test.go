@@ -10,10 +10,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestOnlyConsentDrawsNewGateways(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyConsentDrawsNewGateways)
+}
+
+func testOnlyConsentDrawsNewGateways(t *testing.T) {
 	service := testservice.Start(t, testnet.Options{Relays: 1, Gateways: 6}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
 	cfg := service.Source()
 	saved := func(key string) []byte {

@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // finishedStream returns a stream that is over at both ends, and whose one byte the service has read.
@@ -29,7 +30,10 @@ func finishedStream(t *testing.T, s *testservice.Service) (own, served *wick.Str
 }
 
 func TestASavedMessageStaysSavedAfterAnAbort(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASavedMessageStaysSavedAfterAnAbort)
+}
+
+func testASavedMessageStaysSavedAfterAnAbort(t *testing.T) {
 	own, served := finishedStream(t, testservice.Start(t, testnet.Options{}, intake.Config{}))
 	must.Succeed(t, served.Session().Update(testservice.Context(t), func(tx *wick.Tx) error {
 		tx.Abort("to make way")
@@ -42,7 +46,10 @@ func TestASavedMessageStaysSavedAfterAnAbort(t *testing.T) {
 }
 
 func TestASavedMessageStaysSavedAfterManyLaterCuts(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASavedMessageStaysSavedAfterManyLaterCuts)
+}
+
+func testASavedMessageStaysSavedAfterManyLaterCuts(t *testing.T) {
 	const cuts = 20
 	own, _ := finishedStream(t, testservice.Start(t, testnet.Options{}, intake.Config{}))
 	session := own.Session()

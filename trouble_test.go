@@ -18,11 +18,13 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/client/proxy/proxytest"
 	"example.org/wick/internal/rigs/loopback"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // editNetwork gives cfg a copy of its network, to be changed.
@@ -110,6 +112,10 @@ func TestEachKindOfTroubleIsNamed(t *testing.T) {
 }
 
 func TestAllProxyCarriesEveryConnectionAndName(t *testing.T) {
+	virtual.Test(t, testAllProxyCarriesEveryConnectionAndName)
+}
+
+func testAllProxyCarriesEveryConnectionAndName(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Relays: 1}, intake.Config{})
 	proxy := proxytest.Start(t)
 	t.Setenv("ALL_PROXY", proxy.URL)
@@ -124,7 +130,7 @@ func TestAllProxyCarriesEveryConnectionAndName(t *testing.T) {
 		if !strings.HasSuffix(proxy.URL, "/"+address) {
 			t.Errorf("%s was dialled directly", address)
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	session := must.Get(s.Dial(cfg))(t)
 	must.Succeed(t, session.End(testservice.Context(t)))

@@ -17,9 +17,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func wantErr(t *testing.T, what string, got, want error) {
@@ -49,7 +51,10 @@ func echo(ln net.Listener) {
 }
 
 func TestEchoThroughLoss(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEchoThroughLoss)
+}
+
+func testEchoThroughLoss(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Loss: 0.1}, intake.Config{})
 	go echo(s.Nodes[0])
@@ -94,7 +99,10 @@ func download(b *testing.B, pacing wick.Pacing) {
 }
 
 func TestKilledEndsKeepTheirPlace(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testKilledEndsKeepTheirPlace)
+}
+
+func testKilledEndsKeepTheirPlace(t *testing.T) {
 	const total = 40_000
 	s := testservice.Start(t, testnet.Options{Loss: 0.05}, intake.Config{Handle: testservice.Echo})
 	cfg := s.Source()
@@ -117,7 +125,10 @@ func TestKilledEndsKeepTheirPlace(t *testing.T) {
 }
 
 func TestFolder(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testFolder)
+}
+
+func testFolder(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()
@@ -168,7 +179,10 @@ func TestFolder(t *testing.T) {
 
 // A source that erased its folder on seeing Ended would leave the service waiting for ever.
 func TestASourceIsEndingUntilTheServiceKnows(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceIsEndingUntilTheServiceKnows)
+}
+
+func testASourceIsEndingUntilTheServiceKnows(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()
@@ -194,7 +208,10 @@ func TestASourceIsEndingUntilTheServiceKnows(t *testing.T) {
 }
 
 func TestConstantPacing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testConstantPacing)
+}
+
+func testConstantPacing(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	cfg := s.Source()
 	var echoed, cover atomic.Int64
@@ -211,13 +228,16 @@ func TestConstantPacing(t *testing.T) {
 
 // A service can bring that about, by filling a disk that was nearly full.
 func TestAConstantSourceThatCannotSaveDoesNotHangUp(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConstantSourceThatCannotSaveDoesNotHangUp)
+}
+
+func testAConstantSourceThatCannotSaveDoesNotHangUp(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	cfg := s.Source()
 	cfg.Pacing = wick.Constant
 	var writes atomic.Int64
 	cfg.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		c, err := new(net.Dialer).DialContext(ctx, network, address)
+		c, err := netio.Dial(ctx, network, address)
 		return countedConn{c, &writes}, err
 	}
 	session := must.Get(s.Dial(cfg))(t)
@@ -272,7 +292,10 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestStreamsThatEarlierRunsLeftMakeRoom(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStreamsThatEarlierRunsLeftMakeRoom)
+}
+
+func testStreamsThatEarlierRunsLeftMakeRoom(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()
@@ -292,7 +315,10 @@ func TestStreamsThatEarlierRunsLeftMakeRoom(t *testing.T) {
 }
 
 func TestMakingRoomDropsNoSavedBytesUnsaid(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testMakingRoomDropsNoSavedBytesUnsaid)
+}
+
+func testMakingRoomDropsNoSavedBytesUnsaid(t *testing.T) {
 	for _, resumes := range []bool{true, false} {
 		ctx := testservice.Context(t)
 		s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: resumes})

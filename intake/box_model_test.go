@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A boxStep is what one step is to do, in this order. A boxSight is what it then sees.
@@ -65,7 +66,6 @@ func (s boxStep) take(tx *wick.Tx) (boxSight, error) {
 
 // startBoxes starts a service whose handler deletes two records of a session that has no box.
 func startBoxes(t *testing.T) (d diary, restart func()) {
-	t.Parallel()
 	tidy := func(tx *wick.Tx) error {
 		if _, attached := intake.Box(tx); !attached {
 			tx.Delete("a")
@@ -86,6 +86,10 @@ func startBoxes(t *testing.T) (d diary, restart func()) {
 }
 
 func TestStepsInAnyOrderHaveTheRecordsOfTheirBoxAndNoOthers(t *testing.T) {
+	virtual.Test(t, testStepsInAnyOrderHaveTheRecordsOfTheirBoxAndNoOthers)
+}
+
+func testStepsInAnyOrderHaveTheRecordsOfTheirBoxAndNoOthers(t *testing.T) {
 	d, restart := startBoxes(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	var box wick.SessionID
@@ -150,6 +154,10 @@ func TestStepsInAnyOrderHaveTheRecordsOfTheirBoxAndNoOthers(t *testing.T) {
 }
 
 func TestADetachedBoxHasEndedAndAnEmptyOneLeavesNothing(t *testing.T) {
+	virtual.Test(t, testADetachedBoxHasEndedAndAnEmptyOneLeavesNothing)
+}
+
+func testADetachedBoxHasEndedAndAnEmptyOneLeavesNothing(t *testing.T) {
 	d, _ := startBoxes(t)
 	ctx := t.Context()
 	node := d.Nodes[0]
@@ -168,6 +176,10 @@ func TestADetachedBoxHasEndedAndAnEmptyOneLeavesNothing(t *testing.T) {
 }
 
 func TestASessionGetsNoSecondBoxAfterARestart(t *testing.T) {
+	virtual.Test(t, testASessionGetsNoSecondBoxAfterARestart)
+}
+
+func testASessionGetsNoSecondBoxAfterARestart(t *testing.T) {
 	d, restart := startBoxes(t)
 	id := d.dial(7).ID()
 	must.Get(takeBoxStep.Ask(t.Context(), d.Nodes[0], id, boxStep{New: true, Detach: true}))(t)
@@ -178,7 +190,10 @@ func TestASessionGetsNoSecondBoxAfterARestart(t *testing.T) {
 }
 
 func TestALastWordOnItsWayIsNeitherLostNorSavedToTheBox(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALastWordOnItsWayIsNeitherLostNorSavedToTheBox)
+}
+
+func testALastWordOnItsWayIsNeitherLostNorSavedToTheBox(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	own, served := visit(t, s, dialInShard(t, s, 0), wick.Interactive)

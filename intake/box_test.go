@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A diary is a service that appends to one record of a box whatever its sessions write, and whatever is posted to it.
@@ -43,7 +44,6 @@ func fileDiary(tx *wick.Tx) error {
 }
 
 func startDiary(t *testing.T, nodes int) diary {
-	t.Parallel()
 	d := diary{testservice.Start(t, testnet.Options{Intakes: nodes}, intake.Config{Handle: fileDiary, PackTables: []string{"log"}}), t}
 	for _, n := range d.Nodes {
 		serveDiary(n)
@@ -100,6 +100,10 @@ func (d diary) write(session *wick.Session, text string) {
 }
 
 func TestABoxPassesFromSessionToSessionWhileNodesStop(t *testing.T) {
+	virtual.Test(t, testABoxPassesFromSessionToSessionWhileNodesStop)
+}
+
+func testABoxPassesFromSessionToSessionWhileNodesStop(t *testing.T) {
 	d := startDiary(t, 3)
 	ctx := t.Context()
 	box := must.Get(newDiary.Ask(ctx, d.Nodes[0], d.dial(7).ID(), struct{}{}))(t)
@@ -141,6 +145,10 @@ func TestABoxPassesFromSessionToSessionWhileNodesStop(t *testing.T) {
 }
 
 func TestABoxHasOneSessionOfItsOwnShard(t *testing.T) {
+	virtual.Test(t, testABoxHasOneSessionOfItsOwnShard)
+}
+
+func testABoxHasOneSessionOfItsOwnShard(t *testing.T) {
 	d := startDiary(t, 1)
 	ctx := t.Context()
 	node := d.Nodes[0]
@@ -170,6 +178,10 @@ func TestABoxHasOneSessionOfItsOwnShard(t *testing.T) {
 }
 
 func TestABoxIsPackedWhenItsSessionRetiresAndCanBeAttachedAgain(t *testing.T) {
+	virtual.Test(t, testABoxIsPackedWhenItsSessionRetiresAndCanBeAttachedAgain)
+}
+
+func testABoxIsPackedWhenItsSessionRetiresAndCanBeAttachedAgain(t *testing.T) {
 	d := startDiary(t, 1)
 	ctx := t.Context()
 	node := d.Nodes[0]
@@ -202,7 +214,10 @@ func dialInShard(t *testing.T, s *testservice.Service, shard wick.Shard) *wick.S
 
 // A byte that the service has yet to read keeps the session from retiring, however long the test takes.
 func TestASessionThatHasEndedIsGivenNoBox(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASessionThatHasEndedIsGivenNoBox)
+}
+
+func testASessionThatHasEndedIsGivenNoBox(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true}) // so that End does not wait for the reading
 	_, first := visit(t, s, dialInShard(t, s, 0), wick.Interactive)
@@ -230,7 +245,10 @@ func TestASessionThatHasEndedIsGivenNoBox(t *testing.T) {
 
 // Forget leaves the node as it is just after a restart. A late packet would load the session again.
 func TestARunningSessionThatIsNotLoadedKeepsItsRecords(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARunningSessionThatIsNotLoadedKeepsItsRecords)
+}
+
+func testARunningSessionThatIsNotLoadedKeepsItsRecords(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, Answer: func(tx *wick.Tx, note []byte) ([]byte, error) {
 		tx.Put("note", note)
 		return nil, nil
@@ -253,6 +271,10 @@ func TestARunningSessionThatIsNotLoadedKeepsItsRecords(t *testing.T) {
 }
 
 func TestALargeWatchThatIsBehindAPackingGivesNoValueAfterALaterOne(t *testing.T) {
+	virtual.Test(t, testALargeWatchThatIsBehindAPackingGivesNoValueAfterALaterOne)
+}
+
+func testALargeWatchThatIsBehindAPackingGivesNoValueAfterALaterOne(t *testing.T) {
 	d := startDiary(t, 1)
 	ctx := t.Context()
 	node := d.Nodes[0]

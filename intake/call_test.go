@@ -13,11 +13,15 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // An OnSaved that lingers holds the session's next save back, as a slow disk does.
 func TestACallsErrorRestsOnlyOnWhatIsSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACallsErrorRestsOnlyOnWhatIsSaved)
+}
+
+func testACallsErrorRestsOnlyOnWhatIsSaved(t *testing.T) {
 	ctx := testservice.Context(t)
 	stalling, resume := context.WithCancel(ctx)
 	errDone := errors.New("already done")

@@ -18,6 +18,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
@@ -51,7 +52,10 @@ func converse(t *testing.T, from *intake.Node, session *wick.Session, text strin
 }
 
 func TestSourcesSpreadOverCellsAndAnyNodeReachesThem(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSourcesSpreadOverCellsAndAnyNodeReachesThem)
+}
+
+func testSourcesSpreadOverCellsAndAnyNodeReachesThem(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{Answer: tell})
 	configs := sources(s, 40) // a cell gets none once in three million runs
@@ -92,7 +96,10 @@ func sourceWith(cfg wick.Config, cell wick.Cell) wick.Config {
 }
 
 func TestRecordsAreReadFromAnotherCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRecordsAreReadFromAnotherCell)
+}
+
+func testRecordsAreReadFromAnotherCell(t *testing.T) {
 	ctx := testservice.Context(t)
 	value := func(i byte) []byte { return bytes.Repeat([]byte{i}, 250<<10) } // so that pages are cut
 	put := func(tx *wick.Tx, request []byte) ([]byte, error) {
@@ -134,7 +141,10 @@ func serveWhoIs(n *intake.Node) {
 }
 
 func TestACellThatIsDownStallsOnlyItsOwnSessions(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatIsDownStallsOnlyItsOwnSessions)
+}
+
+func testACellThatIsDownStallsOnlyItsOwnSessions(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: tell})
 	serveWhoIs(s.Nodes[0])
@@ -175,7 +185,10 @@ func TestACellThatIsDownStallsOnlyItsOwnSessions(t *testing.T) {
 
 // A cell may have been added since the node last heard the authorities.
 func TestAStaleRosterDeniesNoCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStaleRosterDeniesNoCell)
+}
+
+func testAStaleRosterDeniesNoCell(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	must.Succeed(t, s.Net.Authorities[0].Stop())
 	testnet.Eventually(t, "the node to doubt its roster", func() bool {
@@ -186,7 +199,10 @@ func TestAStaleRosterDeniesNoCell(t *testing.T) {
 
 // Its conversations still exist, so nobody may take the other cells' word that they do not.
 func TestACellThatLeavesTheRosterUnretiredIsOnlySilent(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatLeavesTheRosterUnretiredIsOnlySilent)
+}
+
+func testACellThatLeavesTheRosterUnretiredIsOnlySilent(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
 	s.AddCell()
@@ -228,7 +244,10 @@ func knows(n *intake.Node, cell wick.Cell) bool {
 
 // The node has its cluster's data and no memory of its own, as one that has just been installed.
 func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatLeftTheRosterIsKnownToANodeThatStartsLater)
+}
+
+func testACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	takeOffRoster(t, s)
 	s.Stop(0)
@@ -241,7 +260,10 @@ func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
 
 // The backup is older than the other cell, which then has a session, and leaves the roster.
 func TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoredCellKnowsOfALaterOneThatIsOffTheRoster)
+}
+
+func testARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	spool := must.Get(spoolconfig.Of(s.Configs[0]))(t)
 	admin := must.Get(replica.NewAdmin(spool))(t)
@@ -260,7 +282,10 @@ func TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
 
 // The other may be in the middle of an upgrade.
 func TestANewCellTakesNoSessionUntilAnotherHasAnswered(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewCellTakesNoSessionUntilAnotherHasAnswered)
+}
+
+func testANewCellTakesNoSessionUntilAnotherHasAnswered(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	s.Stop(0)
 	s.AddCell()
@@ -282,7 +307,10 @@ func TestANewCellTakesNoSessionUntilAnotherHasAnswered(t *testing.T) {
 }
 
 func TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers)
+}
+
+func testACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	earlier := s.Nodes[0].Level() - 1
 	s.Nodes[0].FeignLevel(earlier)
@@ -300,7 +328,10 @@ func TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
 
 // The two start before the first cell has ever run, and so may hear only of each other.
 func TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay)
+}
+
+func testNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1, Cells: 3}, intake.Config{})
 	first := []int{1, 2}
 	s.StartNodes(first)
@@ -314,7 +345,10 @@ func TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T)
 }
 
 func TestANewCellWithTheNumberZeroHasTheLevelOfTheOthers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewCellWithTheNumberZeroHasTheLevelOfTheOthers)
+}
+
+func testANewCellWithTheNumberZeroHasTheLevelOfTheOthers(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	earlier := s.Nodes[1].Level() - 1
 	s.Nodes[1].FeignLevel(earlier)
@@ -333,7 +367,10 @@ func TestANewCellWithTheNumberZeroHasTheLevelOfTheOthers(t *testing.T) {
 }
 
 func TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown)
+}
+
+func testANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	s.Stop(1)
 	remakeCellZero(t, s)
@@ -355,7 +392,10 @@ func remakeCellZero(t *testing.T, s *testservice.Service) {
 }
 
 func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewCellHearsOfOneThatIsOffTheRoster)
+}
+
+func testANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	stanza := takeOffRoster(t, s)
 	s.AddCell()
@@ -367,7 +407,10 @@ func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {
 }
 
 func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSourcesFillEveryCellBeforeAnyIsRefused)
+}
+
+func testSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{Admit: 2})
 	var inside []*wick.Session
 	for _, cfg := range sources(s, 8) {
@@ -384,7 +427,10 @@ func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {
 }
 
 func TestAClosedCellTakesAReturn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAClosedCellTakesAReturn)
+}
+
+func testAClosedCellTakesAReturn(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	admit := intake.Method[directory.Admission, peer.None](cells.MethodAdmit)
 	must.Get(admit.Ask(testservice.Context(t), s.Nodes[0], 0, directory.Closed))(t)
@@ -397,7 +443,10 @@ func TestAClosedCellTakesAReturn(t *testing.T) {
 }
 
 func TestASlowReadOfTheLedgerUndoesNoOrder(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASlowReadOfTheLedgerUndoesNoOrder)
+}
+
+func testASlowReadOfTheLedgerUndoesNoOrder(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	for _, order := range []directory.Admission{directory.Closed, directory.Open} {
 		if got := must.Get(s.Nodes[0].OrderBehindARead(order))(t); got != order {
@@ -407,7 +456,10 @@ func TestASlowReadOfTheLedgerUndoesNoOrder(t *testing.T) {
 }
 
 func TestNoSeatIsGivenInACellThatHasJustBeenRetired(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoSeatIsGivenInACellThatHasJustBeenRetired)
+}
+
+func testNoSeatIsGivenInACellThatHasJustBeenRetired(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	var refusals func() int64
 	testnet.Eventually(t, "the retirement", func() bool {
@@ -419,7 +471,10 @@ func TestNoSeatIsGivenInACellThatHasJustBeenRetired(t *testing.T) {
 
 // The retired cell is still on the roster. The other's node has its cluster's data and no memory of its own, as on a clean machine.
 func TestARetiredCellStaysSoAfterARevocation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARetiredCellStaysSoAfterARevocation)
+}
+
+func testARetiredCellStaysSoAfterARevocation(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{})
 	admit := intake.Method[directory.Admission, peer.None](cells.MethodAdmit)

@@ -13,12 +13,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A node of cell 0 writes to sessions in cells 1 and 2 without a pause, over lossy relays. Meanwhile
 // cell 1 loses a node, then its majority, and then all. Every line must arrive once, and in order.
 func TestCallsAcrossCellsSurviveFaults(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCallsAcrossCellsSurviveFaults)
+}
+
+func testCallsAcrossCellsSurviveFaults(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 3, Intakes: 3, Loss: 0.1}, intake.Config{Answer: tell})
 	caller := s.Nodes[0]

@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -38,7 +39,10 @@ func refusesToStart(t *testing.T, cfg intake.Config, why string) {
 }
 
 func TestAServiceWithNoListServesButCannotSayWhichCellsThereAre(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAServiceWithNoListServesButCannotSayWhichCellsThereAre)
+}
+
+func testAServiceWithNoListServesButCannotSayWhichCellsThereAre(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{Answer: tell})
 	root := unlistedRoot(t, s)
 	s.Configs[0].Key = root
@@ -82,8 +86,7 @@ func TestALoneCellRisesOnlyIfItIsNewAndTheCharterListsNoOther(t *testing.T) {
 			must.Succeed(t, spool.Close())
 		}, replica.SpoolFormat.Oldest},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := testservice.New(t, testnet.Options{}, intake.Config{})
 			c.prepare(t, s)
 			s.Start()
@@ -96,7 +99,10 @@ func TestALoneCellRisesOnlyIfItIsNewAndTheCharterListsNoOther(t *testing.T) {
 
 // The restored node's own file is from before the other cell too, so only the view can tell it.
 func TestACellIsKnownFromThePublishedCharterAlone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellIsKnownFromThePublishedCharterAlone)
+}
+
+func testACellIsKnownFromThePublishedCharterAlone(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	earlier := filepath.Join(t.TempDir(), "root.key")
 	must.Succeed(t, os.WriteFile(earlier, must.Get(os.ReadFile(s.Configs[0].Key))(t), 0o600))
@@ -112,7 +118,10 @@ func TestACellIsKnownFromThePublishedCharterAlone(t *testing.T) {
 
 // A slip leaves a cell out of the first list. Its sources wait, and nobody is told that it does not exist.
 func TestACellThatTheCharterLacksIsRefusedAndWaitedFor(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatTheCharterLacksIsRefusedAndWaitedFor)
+}
+
+func testACellThatTheCharterLacksIsRefusedAndWaitedFor(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{})
 	s.Configs[1].Key = unlistedRoot(t, s)
 	root := unlistedRoot(t, s)
@@ -141,7 +150,10 @@ func TestACellThatTheCharterLacksIsRefusedAndWaitedFor(t *testing.T) {
 }
 
 func TestRetiringACellInTheCharterLosesNothingAndFreesNoNumber(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRetiringACellInTheCharterLosesNothingAndFreesNoNumber)
+}
+
+func testRetiringACellInTheCharterLosesNothingAndFreesNoNumber(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{Answer: tell})
 	session := must.Get(s.Dial(sourceFor(s, 1)))(t)
 	must.Succeed(t, intake.ListCells(s.Configs[0].Key, intake.CellOrder{Retire: []wick.Cell{1}}))

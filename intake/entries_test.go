@@ -11,10 +11,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestAnEntryIsSavedWithItsStepOrNotAtAll(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEntryIsSavedWithItsStepOrNotAtAll)
+}
+
+func testAnEntryIsSavedWithItsStepOrNotAtAll(t *testing.T) {
 	ctx := testservice.Context(t)
 	answer := func(tx *wick.Tx, request []byte) ([]byte, error) {
 		intake.PutEntry(tx, string(request), []byte("a line"))
@@ -40,7 +44,10 @@ func TestAnEntryIsSavedWithItsStepOrNotAtAll(t *testing.T) {
 
 // A session keeps a copy of the record that it read last, which must follow every change.
 func TestAStepReadsWhatTheLastOneSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStepReadsWhatTheLastOneSaved)
+}
+
+func testAStepReadsWhatTheLastOneSaved(t *testing.T) {
 	ctx := testservice.Context(t)
 	replace := func(tx *wick.Tx, next []byte) ([]byte, error) {
 		old := tx.Get("record")
@@ -64,7 +71,10 @@ func TestAStepReadsWhatTheLastOneSaved(t *testing.T) {
 }
 
 func TestAStepWithTooManyEntriesFailsAlone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStepWithTooManyEntriesFailsAlone)
+}
+
+func testAStepWithTooManyEntriesFailsAlone(t *testing.T) {
 	const entries = 100_000
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	own, served := visit(t, s, must.Get(s.Dial(s.Source()))(t), wick.Interactive)

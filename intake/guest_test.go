@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // visit has a new source open a stream, and returns it with the service's end.
@@ -26,7 +27,10 @@ func visit(t *testing.T, s *testservice.Service, session *wick.Session, class wi
 }
 
 func TestBehindAcceptTheIdleAndTheDeadMakeWay(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBehindAcceptTheIdleAndTheDeadMakeWay)
+}
+
+func testBehindAcceptTheIdleAndTheDeadMakeWay(t *testing.T) {
 	h := &house{Service: testservice.Start(t, testnet.Options{}, intake.Config{Admit: 3}), t: t}
 	sessions := dialAll(t, h.Service, sources(h.Service, 3)...)
 	sessions[0].Close() // with no stream, so it is idle in half a minute
@@ -46,7 +50,10 @@ func TestBehindAcceptTheIdleAndTheDeadMakeWay(t *testing.T) {
 }
 
 func TestBehindAcceptASourceThatIsKilledIsAwayInAMinute(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBehindAcceptASourceThatIsKilledIsAwayInAMinute)
+}
+
+func testBehindAcceptASourceThatIsKilledIsAwayInAMinute(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	sessions := dialAll(t, s, sources(s, 2)...)
 	_, quiet := visit(t, s, sessions[0], wick.Interactive)
@@ -60,7 +67,10 @@ func TestBehindAcceptASourceThatIsKilledIsAwayInAMinute(t *testing.T) {
 }
 
 func TestASourceThatDoesNotReadLeavesRoomForOthers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceThatDoesNotReadLeavesRoomForOthers)
+}
+
+func testASourceThatDoesNotReadLeavesRoomForOthers(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 8})
 	sessions := dialAll(t, s, sources(s, 2)...)
 	var unread []*wick.Stream
@@ -83,7 +93,10 @@ func TestASourceThatDoesNotReadLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestDownloadsThatAreNotReadLeaveRoomForASessionsOtherStreams(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testDownloadsThatAreNotReadLeaveRoomForASessionsOtherStreams)
+}
+
+func testDownloadsThatAreNotReadLeaveRoomForASessionsOtherStreams(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 512})
 	session := dialAll(t, s, sources(s, 1)...)[0]
 	var served []*wick.Stream
@@ -112,7 +125,6 @@ func TestDownloadsThatAreNotReadLeaveRoomForASessionsOtherStreams(t *testing.T) 
 
 // stepOfRecords returns a way to put some records of a size, in one step of a new session.
 func stepOfRecords(t *testing.T) func(count, size int) error {
-	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	_, served := visit(t, s, dialAll(t, s, sources(s, 1)...)[0], wick.Interactive)
 	return func(count, size int) error {
@@ -127,6 +139,10 @@ func stepOfRecords(t *testing.T) func(count, size int) error {
 
 // One that the store refuses stops the session, and with it every other step of its pass.
 func TestAStepOfVeryManySmallRecordsFailsAlone(t *testing.T) {
+	virtual.Test(t, testAStepOfVeryManySmallRecordsFailsAlone)
+}
+
+func testAStepOfVeryManySmallRecordsFailsAlone(t *testing.T) {
 	put := stepOfRecords(t)
 	if err := put(100_000, 0); err == nil || errors.Is(err, wick.ErrNotSaved) {
 		t.Fatalf("the step gives %v", err)
@@ -135,10 +151,18 @@ func TestAStepOfVeryManySmallRecordsFailsAlone(t *testing.T) {
 }
 
 func TestAStepOfNearly5MiBInSmallRecordsIsSaved(t *testing.T) {
+	virtual.Test(t, testAStepOfNearly5MiBInSmallRecordsIsSaved)
+}
+
+func testAStepOfNearly5MiBInSmallRecordsIsSaved(t *testing.T) {
 	must.Succeed(t, stepOfRecords(t)(5000, 1<<10))
 }
 
 func TestAStepOfTooManyRecordsSaysToSplitIt(t *testing.T) {
+	virtual.Test(t, testAStepOfTooManyRecordsSaysToSplitIt)
+}
+
+func testAStepOfTooManyRecordsSaysToSplitIt(t *testing.T) {
 	put := stepOfRecords(t)
 	if err := put(60_000, 0); !strings.Contains(fmt.Sprint(err), "split it") {
 		t.Errorf("the step gives %v", err)

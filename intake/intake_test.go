@@ -25,6 +25,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -57,7 +58,10 @@ func sources(s *testservice.Service, n int) (configs []wick.Config) {
 }
 
 func TestTheLimitIsExactAcrossTheCluster(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheLimitIsExactAcrossTheCluster)
+}
+
+func testTheLimitIsExactAcrossTheCluster(t *testing.T) {
 	const limit = 7
 	firm := func(*wick.Tx) error { return nil } // behind Accept, a quiet session would make way after a minute
 	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{Admit: limit, Handle: firm})
@@ -106,7 +110,10 @@ func expect(t *testing.T, r io.Reader, want string) {
 }
 
 func TestTheTraceHearsOfVerdicts(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheTraceHearsOfVerdicts)
+}
+
+func testTheTraceHearsOfVerdicts(t *testing.T) {
 	type block struct {
 		session wick.SessionID
 		id      wick.BlockID
@@ -130,7 +137,10 @@ func TestTheTraceHearsOfVerdicts(t *testing.T) {
 }
 
 func TestFailoverUnderLoad(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testFailoverUnderLoad)
+}
+
+func testFailoverUnderLoad(t *testing.T) {
 	const (
 		talkers = 8
 		total   = 24_000
@@ -197,7 +207,10 @@ func TestFailoverUnderLoad(t *testing.T) {
 }
 
 func TestANodeWithoutItsClusterLeavesTheView(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeWithoutItsClusterLeavesTheView)
+}
+
+func testANodeWithoutItsClusterLeavesTheView(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Intakes: 3, Authorities: 3}, intake.Config{})
 	var absent wick.SessionID
 	owned := func() bool {
@@ -223,7 +236,10 @@ func TestANodeWithoutItsClusterLeavesTheView(t *testing.T) {
 }
 
 func TestAfterARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAfterARestore)
+}
+
+func testAfterARestore(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	roundTrip := func(stream *wick.Stream, text string) {
@@ -262,7 +278,10 @@ func TestAfterARestore(t *testing.T) {
 }
 
 func TestASourceGetsInUnderAFlood(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceGetsInUnderAFlood)
+}
+
+func testASourceGetsInUnderAFlood(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 100})
 	s.Nodes[0].Abandon(64)
 	must.Get(s.Dial(s.Source()))(t)
@@ -272,7 +291,10 @@ func TestASourceGetsInUnderAFlood(t *testing.T) {
 }
 
 func TestTheOperatorCanSetAPrice(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheOperatorCanSetAPrice)
+}
+
+func testTheOperatorCanSetAPrice(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{WorkBits: 12})
 	must.Get(s.Dial(s.Source()))(t)
 	if s.Nodes[0].Demands() == 0 {
@@ -282,7 +304,10 @@ func TestTheOperatorCanSetAPrice(t *testing.T) {
 
 // Or whoever sent it over and over would keep the price up for everybody, for nothing.
 func TestAProofOfWorkBuysOneSeat(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProofOfWorkBuysOneSeat)
+}
+
+func testAProofOfWorkBuysOneSeat(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{WorkBits: 8})
 	testnet.Eventually(t, "a shard to ask at", func() bool { return s.Nodes[0].SendDud(8, false) >= 0 })
 	if forged := s.Nodes[0].SendDud(8, false); forged < 2 || s.Nodes[0].Demands() > 0 {
@@ -295,7 +320,10 @@ func TestAProofOfWorkBuysOneSeat(t *testing.T) {
 }
 
 func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAbandonedOpeningsGiveWayToASource)
+}
+
+func testAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 1})
 	node := s.Nodes[0]
 	client := port.NewClient(port.ClientConfig{Network: s.Net.Network, Service: s.Address})
@@ -320,7 +348,10 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 }
 
 func TestPastTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testPastTheBudgetBulkWaitsAndChatGoesOn)
+}
+
+func testPastTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	const (
 		budget = 1 << 20
 		size   = 100_000
@@ -356,7 +387,10 @@ func fillSpool(t *testing.T, node *intake.Node) {
 }
 
 func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAtTheSpoolsCapBulkWaitsAndChatGoesOn)
+}
+
+func testAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 	const size = 100_000
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
@@ -383,7 +417,10 @@ func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 }
 
 func TestABulkStreamWaitsInTheStepThatOpensIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABulkStreamWaitsInTheStepThatOpensIt)
+}
+
+func testABulkStreamWaitsInTheStepThatOpensIt(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4, Answer: func(tx *wick.Tx, request []byte) ([]byte, error) {
 		id, err := tx.Open(wick.Class(request[0]))
@@ -402,7 +439,10 @@ func TestABulkStreamWaitsInTheStepThatOpensIt(t *testing.T) {
 }
 
 func TestTheBacklogLetsGoOfSessionsThatHaveStopped(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheBacklogLetsGoOfSessionsThatHaveStopped)
+}
+
+func testTheBacklogLetsGoOfSessionsThatHaveStopped(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	node := s.Nodes[0]
@@ -419,7 +459,10 @@ func TestTheBacklogLetsGoOfSessionsThatHaveStopped(t *testing.T) {
 }
 
 func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testFarPastTheBudgetOnlyShortMessagesGoOn)
+}
+
+func testFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 	const (
 		budget = 1 << 20
 		size   = 30_000
@@ -458,7 +501,10 @@ func edit(tx *wick.Tx, request []byte) ([]byte, error) {
 }
 
 func TestAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved)
+}
+
+func testAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
 	node := s.Nodes[0]
@@ -486,7 +532,10 @@ func TestAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved(t *testing.T) {
 }
 
 func TestRecordsOutliveTheirSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRecordsOutliveTheirSession)
+}
+
+func testRecordsOutliveTheirSession(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
 	node := s.Nodes[0]
@@ -537,7 +586,10 @@ func TestRecordsOutliveTheirSession(t *testing.T) {
 
 // The bytes were acknowledged, so the session must stay for as long as its handler is at work on them.
 func TestAnEndedSessionWaitsForItsHandler(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEndedSessionWaitsForItsHandler)
+}
+
+func testAnEndedSessionWaitsForItsHandler(t *testing.T) {
 	const (
 		text   = "all of it"
 		outage = 17 * time.Second // longer than the protocol keeps an ended session
@@ -569,7 +621,10 @@ func TestAnEndedSessionWaitsForItsHandler(t *testing.T) {
 }
 
 func TestSharedEntries(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSharedEntries)
+}
+
+func testSharedEntries(t *testing.T) {
 	const count = 30 // more than a page
 	ctx := testservice.Context(t)
 	node := testservice.Start(t, testnet.Options{}, intake.Config{}).Nodes[0]

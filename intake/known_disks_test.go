@@ -10,10 +10,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestACellWhoseDisksWereAllPutBackBeginsANewEra(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellWhoseDisksWereAllPutBackBeginsANewEra)
+}
+
+func testACellWhoseDisksWereAllPutBackBeginsANewEra(t *testing.T) {
 	if known.Bug(t, "K9", "a confirmed entry is gone, and the era is the same") {
 		return
 	}

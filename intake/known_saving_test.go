@@ -8,11 +8,15 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // The echo shows the relays and the source a later commit than the copy has.
 func TestALoneNodeWhoseDiskWasPutBackBeginsANewEra(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALoneNodeWhoseDiskWasPutBackBeginsANewEra)
+}
+
+func testALoneNodeWhoseDiskWasPutBackBeginsANewEra(t *testing.T) {
 	if known.Bug(t, "K6", "a confirmed entry is gone, and the era is the same") {
 		return
 	}

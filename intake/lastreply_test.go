@@ -10,11 +10,15 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // The service stops the source on hearing its close, before any answer can leave.
 func TestASourceThatStopsDuringItsEndLearnsLaterThatItWasGood(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceThatStopsDuringItsEndLearnsLaterThatItWasGood)
+}
+
+func testASourceThatStopsDuringItsEndLearnsLaterThatItWasGood(t *testing.T) {
 	var first atomic.Pointer[wick.Session]
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		if tx.Status().State == wick.Ended {

@@ -11,10 +11,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestALateCopyOfACallUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALateCopyOfACallUndoesNoLaterOne)
+}
+
+func testALateCopyOfACallUndoesNoLaterOne(t *testing.T) {
 	const (
 		set    intake.SessionMethod[string, bool] = "shop.set/1"
 		tapped intake.SessionMethod[string, bool] = "shop.tapped/1"
@@ -42,7 +46,10 @@ func TestALateCopyOfACallUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestASlowCallIsNotBegunAgainForItsSecondCopy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASlowCallIsNotBegunAgainForItsSecondCopy)
+}
+
+func testASlowCallIsNotBegunAgainForItsSecondCopy(t *testing.T) {
 	const (
 		set    intake.SessionMethod[string, bool] = "shop.set/1"
 		hedged intake.SessionMethod[string, bool] = "shop.hedged/1"
@@ -74,7 +81,10 @@ func TestASlowCallIsNotBegunAgainForItsSecondCopy(t *testing.T) {
 }
 
 func TestACallThatWasGivenUpUndoesNoLaterOneOfItsNode(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACallThatWasGivenUpUndoesNoLaterOneOfItsNode)
+}
+
+func testACallThatWasGivenUpUndoesNoLaterOneOfItsNode(t *testing.T) {
 	const (
 		set  intake.SessionMethod[string, bool] = "shop.set/1"
 		held intake.SessionMethod[string, bool] = "shop.held/1"

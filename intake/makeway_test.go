@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A house is a service whose sessions have the standings that the test gives them.
@@ -64,7 +65,10 @@ func (h *house) isOpen(id wick.SessionID) bool {
 }
 
 func TestTheWeakestClaimMakesWay(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheWeakestClaimMakesWay)
+}
+
+func testTheWeakestClaimMakesWay(t *testing.T) {
 	h := newHouse(t, 1, 4)
 	inOrder := []wick.SessionID{h.seat(intake.Idle, 0), h.seat(intake.Stranger, 10*time.Minute), h.seat(intake.Known, time.Hour)}
 	talking := h.seat(intake.Stranger, 0)
@@ -82,7 +86,10 @@ func TestTheWeakestClaimMakesWay(t *testing.T) {
 }
 
 func TestASeatThatIsSlowToComeFreeCostsNoSecondSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASeatThatIsSlowToComeFreeCostsNoSecondSession)
+}
+
+func testASeatThatIsSlowToComeFreeCostsNoSecondSession(t *testing.T) {
 	// The pass that saves a session's end spends blocks on saying so, just before it frees the seat.
 	var slow atomic.Bool
 	stall := func(wick.SessionID, wick.BlockID, wick.Purpose) {
@@ -103,7 +110,10 @@ func TestASeatThatIsSlowToComeFreeCostsNoSecondSession(t *testing.T) {
 }
 
 func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturningSourceDisplacesAStrangerOnAnyNode)
+}
+
+func testAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
 	h := newHouse(t, 3, 2)
 	known := h.seat(intake.Known, 0)
 	stranger := h.seat(intake.Stranger, 0)
@@ -120,7 +130,10 @@ func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
 
 // Each node could end a session for it.
 func TestOneReturnEndsOneSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOneReturnEndsOneSession)
+}
+
+func testOneReturnEndsOneSession(t *testing.T) {
 	const seats = 12
 	h := newHouse(t, 3, seats)
 	testnet.Eventually(t, "the shards to spread", func() bool { return h.Nodes[0].Shards() == 20 && h.Nodes[1].Shards() == 20 })
@@ -141,7 +154,10 @@ func TestOneReturnEndsOneSession(t *testing.T) {
 
 // A stranger that has only just had its standing, as after a takeover, makes way in half a minute.
 func TestAReturnIsNotRefusedWhileAStrangerHasASeatOnAnotherNode(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnIsNotRefusedWhileAStrangerHasASeatOnAnotherNode)
+}
+
+func testAReturnIsNotRefusedWhileAStrangerHasASeatOnAnotherNode(t *testing.T) {
 	h := newHouse(t, 3, 1)
 	testnet.Eventually(t, "the shards to spread", func() bool { return h.Nodes[0].Shards() == 20 && h.Nodes[1].Shards() == 20 })
 	id := must.Get(h.Dial(h.Source()))(t).ID()
@@ -162,7 +178,10 @@ func TestAReturnIsNotRefusedWhileAStrangerHasASeatOnAnotherNode(t *testing.T) {
 
 // With idle sessions coming and going, some always seem about to make way.
 func TestANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree)
+}
+
+func testANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree(t *testing.T) {
 	h := newHouse(t, 1, 1)
 	id := h.seat(intake.Idle, 0)
 	h.Nodes[0].Age(id, -time.Hour, 0) // its grace does not end

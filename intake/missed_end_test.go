@@ -10,10 +10,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestASourceThatMissedAGoodEndIsToldOfNoLoss(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceThatMissedAGoodEndIsToldOfNoLoss)
+}
+
+func testASourceThatMissedAGoodEndIsToldOfNoLoss(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()

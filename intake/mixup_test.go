@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -29,19 +30,22 @@ func wantNoStart(t *testing.T, cfg intake.Config, why string) {
 }
 
 func TestCellsCannotBeMixedUp(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCellsCannotBeMixedUp)
+}
+
+func testCellsCannotBeMixedUp(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: tell})
 	sessions := dialAll(t, s, sourceFor(s, 0), sourceFor(s, 1))
 	s.Stop(1)
 
-	t.Run("another cell's disk", func(t *testing.T) {
+	virtual.Step(t, "another cell's disk", func(t *testing.T) {
 		cfg := s.Configs[1]
 		cfg.Dir = filepath.Join(t.TempDir(), "spool")
 		must.Succeed(t, os.CopyFS(cfg.Dir, os.DirFS(s.Configs[0].Dir)))
 		wantNoStart(t, cfg, "from this node's cell")
 	})
 
-	t.Run("a file that names another cell than the roster", func(t *testing.T) {
+	virtual.Step(t, "a file that names another cell than the roster", func(t *testing.T) {
 		cfg := s.Configs[1]
 		cfg.Dir = filepath.Join(t.TempDir(), "spool")
 		cfg.Cell = 0
@@ -49,7 +53,7 @@ func TestCellsCannotBeMixedUp(t *testing.T) {
 		wantNoStart(t, cfg, "the roster has this node in cell 1")
 	})
 
-	t.Run("another cell's node in peers, and an invitation from it", func(t *testing.T) {
+	virtual.Step(t, "another cell's node in peers, and an invitation from it", func(t *testing.T) {
 		admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(s.Configs[0]))(t)))(t)
 		defer admin.Close()
 		must.Succeed(t, admin.Add(t.Context(), s.Configs[1].Cluster))
@@ -86,7 +90,10 @@ func TestCellsCannotBeMixedUp(t *testing.T) {
 
 // A second cell whose number was left out of both its files and the roster.
 func TestASecondClusterDoesNotServeTheSameCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASecondClusterDoesNotServeTheSameCell)
+}
+
+func testASecondClusterDoesNotServeTheSameCell(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Intakes: 3}, intake.Config{Answer: tell})
 	for i := range s.Configs {
 		s.Configs[i].Dir = filepath.Join(t.TempDir(), "spool")

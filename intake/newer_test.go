@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -33,7 +34,10 @@ func rewriteState(t *testing.T, cfg intake.Config, by int) {
 
 // The spool's level should prevent this. If a release ever gets that wrong, going back must still end no session.
 func TestANewerSessionStopsTheNodeAndNotTheSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewerSessionStopsTheNodeAndNotTheSession)
+}
+
+func testANewerSessionStopsTheNodeAndNotTheSession(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	session := must.Get(s.Dial(s.Source()))(t)
 	s.Stop(0)

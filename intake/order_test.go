@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A move is one step at either end. It reads all that has come, replaces a record, and then does what its verb says.
@@ -184,7 +185,10 @@ func (g *game) end() {
 }
 
 func TestCallsInAnyOrderWithRestartsConfirmOnlyWhatIsSo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCallsInAnyOrderWithRestartsConfirmOnlyWhatIsSo)
+}
+
+func testCallsInAnyOrderWithRestartsConfirmOnlyWhatIsSo(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	g := &game{Service: testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }}), t: t}
 	g.cfg = g.Source()

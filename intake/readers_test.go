@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func openReaders(t *testing.T, s *testservice.Service, count int) (readers []*wick.Session) {
@@ -32,6 +33,10 @@ func openReaders(t *testing.T, s *testservice.Service, count int) (readers []*wi
 }
 
 func TestReadersTakeNoSeatWriteNothingAndNeverReachTheHandler(t *testing.T) {
+	virtual.Test(t, testReadersTakeNoSeatWriteNothingAndNeverReachTheHandler)
+}
+
+func testReadersTakeNoSeatWriteNothingAndNeverReachTheHandler(t *testing.T) {
 	var handled sync.Map
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 1, WorkBits: 8, Handle: func(tx *wick.Tx) error {
 		handled.Store(tx.Session().ID(), nil)
@@ -58,6 +63,7 @@ func TestReadersTakeNoSeatWriteNothingAndNeverReachTheHandler(t *testing.T) {
 
 // The flood is more than the readers' goroutine can open, and more than their memory holds.
 func TestAFloodOfReadersShutsNoSourceOutAndKeepsToItsMemory(t *testing.T) {
+	t.Parallel()
 	const memory = 1 << 20
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, ReadersMiB: memory >> 20})
 	node := s.Nodes[0]

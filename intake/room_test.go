@@ -18,6 +18,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // startUpload writes random bytes to a new bulk stream.
@@ -32,7 +33,10 @@ func startUpload(t *testing.T, session *wick.Session, size int) (*wick.Stream, [
 
 // Nobody reads until all have arrived, so nothing is ever released to make room.
 func TestUploadsThatOutgrowTheBudgetAllFinish(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testUploadsThatOutgrowTheBudgetAllFinish)
+}
+
+func testUploadsThatOutgrowTheBudgetAllFinish(t *testing.T) {
 	const (
 		budget = 1 << 20
 		size   = 300_000
@@ -61,7 +65,10 @@ func TestUploadsThatOutgrowTheBudgetAllFinish(t *testing.T) {
 }
 
 func TestAnAbsentSessionHoldsNoMemoryAndNoGrant(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnAbsentSessionHoldsNoMemoryAndNoGrant)
+}
+
+func testAnAbsentSessionHoldsNoMemoryAndNoGrant(t *testing.T) {
 	const size = 600_000
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	node := s.Nodes[0]
@@ -86,7 +93,10 @@ func TestAnAbsentSessionHoldsNoMemoryAndNoGrant(t *testing.T) {
 }
 
 func TestATakeoverLeavesSavedBytesInTheSpool(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATakeoverLeavesSavedBytesInTheSpool)
+}
+
+func testATakeoverLeavesSavedBytesInTheSpool(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true})
 	node := s.Nodes[0]
 	upload, content := startUpload(t, must.Get(s.Dial(s.Source()))(t), 50_000)
@@ -118,7 +128,10 @@ func wantChatToWait(t *testing.T, session *wick.Session) *wick.Stream {
 }
 
 func TestAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAtTwiceTheCapSourcesWaitAndTheServiceGoesOn)
+}
+
+func testAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 1, Answer: edit})
 	node := s.Nodes[0]
@@ -137,7 +150,10 @@ func TestAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
 }
 
 func TestKeysCountAgainstTheBudget(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testKeysCountAgainstTheBudget)
+}
+
+func testKeysCountAgainstTheBudget(t *testing.T) {
 	ctx := testservice.Context(t)
 	fill := func(tx *wick.Tx, value []byte) ([]byte, error) {
 		for i := range 5000 {
@@ -158,7 +174,10 @@ func TestKeysCountAgainstTheBudget(t *testing.T) {
 }
 
 func TestAFullSpoolTakesTheAnswerToOneReadOfAnUpload(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSpoolTakesTheAnswerToOneReadOfAnUpload)
+}
+
+func testAFullSpoolTakesTheAnswerToOneReadOfAnUpload(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
 	session := must.Get(s.Dial(s.Source()))(t)
 	own, _ := startUpload(t, session, 300_000)
@@ -172,7 +191,10 @@ func TestAFullSpoolTakesTheAnswerToOneReadOfAnUpload(t *testing.T) {
 }
 
 func TestUploadsThatStandStillShow(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testUploadsThatStandStillShow)
+}
+
+func testUploadsThatStandStillShow(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node := s.Nodes[0]
 	node.Crowd(2 << 20)
@@ -187,7 +209,10 @@ func TestUploadsThatStandStillShow(t *testing.T) {
 }
 
 func TestANodeThatCannotWriteSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatCannotWriteSaysSo)
+}
+
+func testANodeThatCannotWriteSaysSo(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
 	s.Stop(0)
 	s.Stop(1)
@@ -195,7 +220,10 @@ func TestANodeThatCannotWriteSaysSo(t *testing.T) {
 }
 
 func TestBytesThatAreUnwantedAreHeldBackAndNoneIsLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBytesThatAreUnwantedAreHeldBackAndNoneIsLost)
+}
+
+func testBytesThatAreUnwantedAreHeldBackAndNoneIsLost(t *testing.T) {
 	const size = 100_000
 	ctx := testservice.Context(t)
 	var standing atomic.Uint32

@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -34,8 +35,7 @@ func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
 	t.Parallel()
 	// With no state at all, a session is as one that is over and has lost its tomb.
 	for name, suffix := range map[string]string{"some": "/s", "all": ""} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := testservice.Context(t)
 			s := testservice.Start(t, testnet.Options{}, intake.Config{
 				PackTables: []string{"tip"},
@@ -75,7 +75,10 @@ const welcomeSize = 1120
 
 // Its secrets are saved with its welcome, and again without it once its source has answered.
 func TestRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening)
+}
+
+func testRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{
 		Answer: func(tx *wick.Tx, more []byte) ([]byte, error) {
@@ -107,8 +110,7 @@ func TestRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening(t *tes
 func TestAPackedSessionIsWholeThoughASalvageHasBroughtBackSomeOfItsKeys(t *testing.T) {
 	t.Parallel()
 	for name, back := range map[string]string{"its tomb": "t/", "its state": "s/"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := testservice.Context(t)
 			s := testservice.Start(t, testnet.Options{}, intake.Config{
 				PackTables: []string{"tip"},

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // farAway returns a connection that takes so long each way, and is otherwise perfect.
@@ -46,7 +48,10 @@ func farAway(conn net.Conn, oneWay time.Duration) net.Conn {
 // Nothing fails here. One node of three is 100 ms from the others, most seats are free, and some sources come and go.
 // In any one of that node's round trips, the other two nearly always write to the ledger.
 func TestANodeThatIsFurtherAwayGetsItsTurnAtTheSeats(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatIsFurtherAwayGetsItsTurnAtTheSeats)
+}
+
+func testANodeThatIsFurtherAwayGetsItsTurnAtTheSeats(t *testing.T) {
 	const far = 2
 	s := testservice.New(t, testnet.Options{Intakes: 3}, intake.Config{})
 	var clusters []string
@@ -55,7 +60,7 @@ func TestANodeThatIsFurtherAwayGetsItsTurnAtTheSeats(t *testing.T) {
 	}
 	for i := range s.Configs {
 		s.Configs[i].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			conn, err := netio.Dial(ctx, network, address)
 			if to := slices.Index(clusters, address); err == nil && to >= 0 && (to == far) != (i == far) {
 				conn = farAway(conn, 100*time.Millisecond)
 			}

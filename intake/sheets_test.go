@@ -7,9 +7,14 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestInALargeSpoolASessionGoesOnWithNoKeyForItsStateOrItsBox(t *testing.T) {
+	virtual.Test(t, testInALargeSpoolASessionGoesOnWithNoKeyForItsStateOrItsBox)
+}
+
+func testInALargeSpoolASessionGoesOnWithNoKeyForItsStateOrItsBox(t *testing.T) {
 	d := startDiary(t, 1)
 	ctx := t.Context()
 	restart := func(atRest func()) {

@@ -17,6 +17,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A stockedCell has one session, whose blocks are on every shelf. Its test fails if any is spent twice.
@@ -96,7 +97,10 @@ func (c *stockedCell) copyDisks() (putBack func()) {
 
 // Nothing but its folder outlasts a node here, so this holds for a power cut too.
 func TestBlocksOutliveARestartOfTheWholeCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBlocksOutliveARestartOfTheWholeCell)
+}
+
+func testBlocksOutliveARestartOfTheWholeCell(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
 		c := newStockedCell(t, testnet.Options{Intakes: nodes, Authorities: 3})
 		shelves := func(v *directory.View) []string { return v.Cell(c.Address, 0).Shelves }
@@ -118,7 +122,10 @@ func TestBlocksOutliveARestartOfTheWholeCell(t *testing.T) {
 
 // The copy lacks only the commits of one echo. A second restart must not forget what the first has found.
 func TestDisksThatGoBackByOneReplyKeepNoBlock(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testDisksThatGoBackByOneReplyKeepNoBlock)
+}
+
+func testDisksThatGoBackByOneReplyKeepNoBlock(t *testing.T) {
 	c := newStockedCell(t, testnet.Options{Intakes: 1})
 	time.Sleep(time.Second) // or the copy might be torn
 	putBack := c.copyDisks()
@@ -135,7 +142,10 @@ func TestDisksThatGoBackByOneReplyKeepNoBlock(t *testing.T) {
 
 // The later copy has more commits than the relays have seen, but those are of another history.
 func TestALaterCopyOfAnotherHistoryKeepsNoBlock(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALaterCopyOfAnotherHistoryKeepsNoBlock)
+}
+
+func testALaterCopyOfAnotherHistoryKeepsNoBlock(t *testing.T) {
 	c := newStockedCell(t, testnet.Options{Intakes: 3})
 	must.Succeed(t, c.session.Close())
 	c.stopAll()
@@ -154,7 +164,10 @@ func TestALaterCopyOfAnotherHistoryKeepsNoBlock(t *testing.T) {
 }
 
 func TestRelaysThatHaveAllRestartedVouchForNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRelaysThatHaveAllRestartedVouchForNothing)
+}
+
+func testRelaysThatHaveAllRestartedVouchForNothing(t *testing.T) {
 	c := newStockedCell(t, testnet.Options{Intakes: 1})
 	c.stopAll()
 	for _, relay := range c.Net.Tiers[0] {
@@ -169,7 +182,10 @@ func TestRelaysThatHaveAllRestartedVouchForNothing(t *testing.T) {
 
 // With no majority a dead relay stays in the view, and nobody can tell what it has seen.
 func TestWithNoMajorityBlocksAreKeptOnlyIfEveryRelayAnswers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWithNoMajorityBlocksAreKeptOnlyIfEveryRelayAnswers)
+}
+
+func testWithNoMajorityBlocksAreKeptOnlyIfEveryRelayAnswers(t *testing.T) {
 	c := newStockedCell(t, testnet.Options{Intakes: 1, Authorities: 3, Relays: 4, Gateways: 3})
 	for _, authority := range c.Net.Authorities[:2] {
 		must.Succeed(t, authority.Stop())

@@ -14,10 +14,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestASpoolFullOfUploadsDrainsWhileTheyAreAnswered(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASpoolFullOfUploadsDrainsWhileTheyAreAnswered)
+}
+
+func testASpoolFullOfUploadsDrainsWhileTheyAreAnswered(t *testing.T) {
 	const uploads = 4
 	const size = 3 << 20
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})

@@ -6,11 +6,15 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // Its nodes hold the root. Whoever asks every cell would otherwise wait for the stranger's for ever.
 func TestAStrangerOnTheRosterAddsNoCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStrangerOnTheRosterAddsNoCell)
+}
+
+func testAStrangerOnTheRosterAddsNoCell(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	s.Net.AddCell(t) // the root has not listed this one
 	s.AddCell()

@@ -10,16 +10,21 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // The copy has the live node's identity, so a first start that showed in the view would hide that node from the next.
 func TestACopyOfALiveNodeNeverStartsHoweverOftenItTries(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACopyOfALiveNodeNeverStartsHoweverOftenItTries)
+}
+
+func testACopyOfALiveNodeNeverStartsHoweverOftenItTries(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{Answer: tell})
 	session := must.Get(s.Dial(s.Source()))(t)
 	twin := s.Configs[0]
@@ -35,7 +40,10 @@ func TestACopyOfALiveNodeNeverStartsHoweverOftenItTries(t *testing.T) {
 }
 
 func TestANodeLearnsThatTheRosterHasGivenItsCellToAnother(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeLearnsThatTheRosterHasGivenItsCellToAnother)
+}
+
+func testANodeLearnsThatTheRosterHasGivenItsCellToAnother(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1, Intakes: 3}, intake.Config{})
 	for i := range s.Configs { // each is a cluster of its own, which the others cannot call
 		s.Configs[i].Dir = filepath.Join(t.TempDir(), "spool")
@@ -59,7 +67,10 @@ func TestANodeLearnsThatTheRosterHasGivenItsCellToAnother(t *testing.T) {
 }
 
 func TestANodeThatIsCutFromTheAuthoritiesLearnsOfANewCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatIsCutFromTheAuthoritiesLearnsOfANewCell)
+}
+
+func testANodeThatIsCutFromTheAuthoritiesLearnsOfANewCell(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1}, intake.Config{})
 	linked, cut := context.WithCancel(t.Context())
 	defer cut()
@@ -68,7 +79,7 @@ func TestANodeThatIsCutFromTheAuthoritiesLearnsOfANewCell(t *testing.T) {
 		if address == authority && linked.Err() != nil {
 			return nil, linked.Err()
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := netio.Dial(ctx, network, address)
 		if err == nil && address == authority {
 			context.AfterFunc(linked, func() { conn.Close() })
 		}

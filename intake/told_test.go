@@ -11,10 +11,14 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestBytesThatWereCutOffAreNeverCalledSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBytesThatWereCutOffAreNeverCalledSaved)
+}
+
+func testBytesThatWereCutOffAreNeverCalledSaved(t *testing.T) {
 	ctx := testservice.Context(t)
 	const size = 1_000_000
 	opened := make(chan wick.StreamID, 1)
@@ -55,7 +59,10 @@ func TestBytesThatWereCutOffAreNeverCalledSaved(t *testing.T) {
 }
 
 func TestALargeWatchTellsOfAPackedRecordThatIsNamedAsItsTable(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALargeWatchTellsOfAPackedRecordThatIsNamedAsItsTable)
+}
+
+func testALargeWatchTellsOfAPackedRecordThatIsNamedAsItsTable(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit, PackTables: []string{"order", "orders"}})
 	node := s.Nodes[0]
@@ -74,7 +81,10 @@ func TestALargeWatchTellsOfAPackedRecordThatIsNamedAsItsTable(t *testing.T) {
 }
 
 func TestALargeWatchThatIsBehindGivesNoValueAfterALaterOne(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALargeWatchThatIsBehindGivesNoValueAfterALaterOne)
+}
+
+func testALargeWatchThatIsBehindGivesNoValueAfterALaterOne(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
 	node := s.Nodes[0]
@@ -105,7 +115,10 @@ func TestALargeWatchThatIsBehindGivesNoValueAfterALaterOne(t *testing.T) {
 
 // Lists begin after the empty key, so they would leave such a record out.
 func TestARecordNeedsAKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARecordNeedsAKey)
+}
+
+func testARecordNeedsAKey(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
 	session := must.Get(s.Dial(s.Source()))(t)
 	err := session.Update(testservice.Context(t), func(tx *wick.Tx) error {
@@ -126,7 +139,10 @@ func awaitRetiring(t *testing.T, node *intake.Node) {
 }
 
 func TestAReplyThatNeverArrivedStaysFailed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatNeverArrivedStaysFailed)
+}
+
+func testAReplyThatNeverArrivedStaysFailed(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{
 		Handle: func(*wick.Tx) error { return nil },

@@ -9,15 +9,20 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store"
 )
 
 func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatReachesNoRelayGivesUpItsShards)
+}
+
+func testANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Intakes: 3}, intake.Config{})
 	var healed atomic.Bool
 	s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -26,7 +31,7 @@ func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
 				return nil, errors.New("a firewall is in the way")
 			}
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	s.Start()
 	troubles := func() string { return strings.Join(s.Nodes[0].Troubles(), "\n") }
@@ -43,7 +48,10 @@ func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
 }
 
 func TestANodeSaysWhenNoPathIsLeft(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeSaysWhenNoPathIsLeft)
+}
+
+func testANodeSaysWhenNoPathIsLeft(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	for _, gateway := range s.Net.Tiers[directory.GatewayTier] {
 		gateway.Stop()

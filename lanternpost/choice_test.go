@@ -11,12 +11,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/format"
 )
 
 // The newsroom confirms the voiding at once, and answers the cancellations later than a farewell lasts.
 func TestVoidingWaitsForTheAnswersToItsCancellations(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testVoidingWaitsForTheAnswersToItsCancellations)
+}
+
+func testVoidingWaitsForTheAnswersToItsCancellations(t *testing.T) {
 	var awake atomic.Bool
 	var answered atomic.Int32
 	answer := func(tx *wick.Tx) error {

@@ -12,10 +12,12 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/client/proxy/proxytest"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -24,6 +26,10 @@ import (
 
 // All three cells are sound, and sources reach them all. The return has two to pass before its own.
 func TestAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
+	virtual.Test(t, testAReturnFindsItsCellWhileTheCellsAreCutApart)
+}
+
+func testAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
 	lanternpost.SetFirstPatience(t, 3*time.Second)
 	ctx := testservice.Context(t)
 	var cut atomic.Bool
@@ -31,7 +37,7 @@ func TestAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
 		if cut.Load() && strings.Contains(address, ":1500") { // the clusters' ports
 			return nil, errors.New("the links between the cells are down")
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	r := rig.StartCells(t, 3, 1, newsroom.Config{Intake: intake.Config{DialContext: apart}})
 	r.BeginIn(1) // a new cell takes nobody until it has met the others
@@ -53,6 +59,10 @@ func TestAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
 
 // A newsroom that says nothing to a return has it move on, again and again. A proxy stands in for the watcher of the link.
 func TestASilentNewsroomCannotMakeAConstantSourceDialAgain(t *testing.T) {
+	virtual.Test(t, testASilentNewsroomCannotMakeAConstantSourceDialAgain)
+}
+
+func testASilentNewsroomCannotMakeAConstantSourceDialAgain(t *testing.T) {
 	lanternpost.SetFirstPatience(t, 200*time.Millisecond)
 	ctx := testservice.Context(t)
 	var hellos atomic.Int32
@@ -80,6 +90,10 @@ func TestASilentNewsroomCannotMakeAConstantSourceDialAgain(t *testing.T) {
 
 // Each cell takes longer than a return first waits.
 func TestAReturnOutwaitsCellsThatAreAllSlow(t *testing.T) {
+	virtual.Test(t, testAReturnOutwaitsCellsThatAreAllSlow)
+}
+
+func testAReturnOutwaitsCellsThatAreAllSlow(t *testing.T) {
 	lanternpost.SetFirstPatience(t, time.Second)
 	ctx := testservice.Context(t)
 	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Handle: func(tx *wick.Tx) error {
@@ -104,7 +118,10 @@ func TestAReturnOutwaitsCellsThatAreAllSlow(t *testing.T) {
 
 // The folder is copied once its return has been denied. The codename then begins, and the copy is put back.
 func TestAnOldFolderRepeatsNoDenial(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnOldFolderRepeatsNoDenial)
+}
+
+func testAnOldFolderRepeatsNoDenial(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	old := r.Open(lanternpost.Config{Return: true})
@@ -129,7 +146,10 @@ func TestAnOldFolderRepeatsNoDenial(t *testing.T) {
 
 // The program does not ask to return, and comes to another cell, as when its own is closed or full.
 func TestAUsedSecretGetsItsConversationFromAnotherCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAUsedSecretGetsItsConversationFromAnotherCell)
+}
+
+func testAUsedSecretGetsItsConversationFromAnotherCell(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	first := r.BeginIn(0)

@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
@@ -33,7 +34,10 @@ func TestGoldenMasthead(t *testing.T) {
 }
 
 func TestAFrameFromALaterReleaseEndsNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFrameFromALaterReleaseEndsNothing)
+}
+
+func testAFrameFromALaterReleaseEndsNothing(t *testing.T) {
 	const laterKind = 200
 	reply := func(id format.EntryID, kind format.Kind, text string) []byte {
 		return format.Encode(format.Entry{ID: id, Kind: kind, Body: []byte(text)})

@@ -13,12 +13,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/format"
 )
 
 // Each move hangs up on the gateways and dials again, which a watcher of the link sees whatever the pacing.
 func TestAReturnIsSentElsewhereOnlyAFewTimes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnIsSentElsewhereOnlyAFewTimes)
+}
+
+func testAReturnIsSentElsewhereOnlyAFewTimes(t *testing.T) {
 	var sent atomic.Int32
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
@@ -39,6 +43,10 @@ func TestAReturnIsSentElsewhereOnlyAFewTimes(t *testing.T) {
 
 // A cell that has yet to hear of the latest charter has not asked every other.
 func TestADenialUnderAnOlderCharterIsAskedAgain(t *testing.T) {
+	virtual.Test(t, testADenialUnderAnOlderCharterIsAskedAgain)
+}
+
+func testADenialUnderAnOlderCharterIsAskedAgain(t *testing.T) {
 	SetFirstPatience(t, 200*time.Millisecond)
 	var asked atomic.Int32
 	service := testservice.New(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
@@ -65,7 +73,10 @@ func TestADenialUnderAnOlderCharterIsAskedAgain(t *testing.T) {
 }
 
 func TestAnAcknowledgementWithNoWelcomeIsNotSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnAcknowledgementWithNoWelcomeIsNotSaved)
+}
+
+func testAnAcknowledgementWithNoWelcomeIsNotSaved(t *testing.T) {
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
 	ctx := testservice.Context(t)
 	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)
@@ -82,7 +93,10 @@ func TestAnAcknowledgementWithNoWelcomeIsNotSaved(t *testing.T) {
 
 // It may have named keys to seal to.
 func TestNoDocumentGoesUnderAMastheadThatCannotBeRead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoDocumentGoesUnderAMastheadThatCannotBeRead)
+}
+
+func testNoDocumentGoesUnderAMastheadThatCannotBeRead(t *testing.T) {
 	service := testservice.New(t, testnet.Options{}, intake.Config{})
 	must.Succeed(t, intake.SignCard(service.Configs[0].Key, []byte{byte(mastheadFormat.Newest + 1)}))
 	service.Start()

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -26,9 +28,9 @@ type dialLog struct {
 
 func (l *dialLog) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.addresses = append(l.addresses, address)
-	return new(net.Dialer).DialContext(ctx, network, address)
+	l.mu.Unlock()
+	return netio.Dial(ctx, network, address)
 }
 
 func (l *dialLog) all() []string {
@@ -48,12 +50,11 @@ func awaitReading(t *testing.T, r *lanternpost.Reader) {
 func TestAReaderBeginsResumesAndReturnsOnItsOwnConnections(t *testing.T) {
 	t.Parallel()
 	for name, pacing := range map[string]wick.Pacing{"stepped": wick.Stepped, "constant": wick.Constant} {
-		t.Run(name, func(t *testing.T) { converseAsAReader(t, pacing) })
+		virtual.Run(t, name, func(t *testing.T) { converseAsAReader(t, pacing) })
 	}
 }
 
 func converseAsAReader(t *testing.T, pacing wick.Pacing) {
-	t.Parallel()
 	ctx := testservice.Context(t)
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	elsewhere := r.BeginIn(1)
@@ -101,6 +102,10 @@ func converseAsAReader(t *testing.T, pacing wick.Pacing) {
 }
 
 func TestAReaderWhoseCellIsRetiredOpensInAnother(t *testing.T) {
+	virtual.Test(t, testAReaderWhoseCellIsRetiredOpensInAnother)
+}
+
+func testAReaderWhoseCellIsRetiredOpensInAnother(t *testing.T) {
 	lanternpost.SetReopenAfter(t, 20*time.Millisecond)
 	r := rig.StartWithRoster(t, newsroom.Config{})
 	leave := r.AddCell()
@@ -123,7 +128,10 @@ func TestAReaderWhoseCellIsRetiredOpensInAnother(t *testing.T) {
 }
 
 func TestAReaderOfASealedNewsroomWritesAsMuchAsAQuietSource(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReaderOfASealedNewsroomWritesAsMuchAsAQuietSource)
+}
+
+func testAReaderOfASealedNewsroomWritesAsMuchAsAQuietSource(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
 	want := r.Begin().Session().Status().Streams[0].Written

@@ -17,8 +17,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -46,7 +48,10 @@ func awaitSaved(t *testing.T, r *rig.Rig, id lanternpost.ID) {
 }
 
 func TestASealedChatSurvivesCrashesAndComesBackByTheCodename(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASealedChatSurvivesCrashesAndComesBackByTheCodename)
+}
+
+func testASealedChatSurvivesCrashesAndComesBackByTheCodename(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0.05, newsroom.Config{})
 	office := r.SealMessages(false)
@@ -83,7 +88,10 @@ func TestASealedChatSurvivesCrashesAndComesBackByTheCodename(t *testing.T) {
 }
 
 func TestAReplyThatIsSavedAndNotOpenedIsReadOnceAfterACrash(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatIsSavedAndNotOpenedIsReadOnceAfterACrash)
+}
+
+func testAReplyThatIsSavedAndNotOpenedIsReadOnceAfterACrash(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
@@ -117,6 +125,10 @@ func TestAReplyThatIsSavedAndNotOpenedIsReadOnceAfterACrash(t *testing.T) {
 }
 
 func TestWithNoKeyListATipGoesToTheSafe(t *testing.T) {
+	virtual.Test(t, testWithNoKeyListATipGoesToTheSafe)
+}
+
+func testWithNoKeyListATipGoesToTheSafe(t *testing.T) {
 	lanternpost.SetListPatience(t, time.Second)
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
@@ -137,7 +149,10 @@ func TestWithNoKeyListATipGoesToTheSafe(t *testing.T) {
 }
 
 func TestAnOpenConversationSealsOnceTheNewsroomDoes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnOpenConversationSealsOnceTheNewsroomDoes)
+}
+
+func testAnOpenConversationSealsOnceTheNewsroomDoes(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	s := r.Begin()
@@ -160,7 +175,10 @@ func TestAnOpenConversationSealsOnceTheNewsroomDoes(t *testing.T) {
 }
 
 func TestWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile)
+}
+
+func testWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
@@ -170,7 +188,7 @@ func TestWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile(t *testi
 	defer cut()
 	var mended atomic.Bool
 	s.Config.Wick.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := netio.Dial(ctx, network, address)
 		if err == nil && !mended.Load() {
 			context.AfterFunc(online, func() { conn.Close() })
 		}
@@ -191,7 +209,10 @@ func TestWhatIsWrittenOfflineIsNotSealedToAnEditorWhoIsRemovedMeanwhile(t *testi
 }
 
 func TestATeamsDocumentsGoToItsOwnKeys(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATeamsDocumentsGoToItsOwnKeys)
+}
+
+func testATeamsDocumentsGoToItsOwnKeys(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)

@@ -20,10 +20,12 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
@@ -93,7 +95,7 @@ func runNewsroom(t *testing.T) {
 func layFolders(t *testing.T, old newsroom.Folder) (desk net.Listener) {
 	left.Do(func() { runNewsroom(t) })
 	t.Chdir(t.TempDir())
-	desk = must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	desk = must.Get(netio.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { desk.Close() })
 	must.Succeed(t, os.WriteFile("service.key", left.key, 0o600))
 	file := func(folder newsroom.Folder) []byte {
@@ -123,6 +125,10 @@ func backUp(t *testing.T, spool []byte, script string) error {
 }
 
 func TestMovingAndRestoringAFolder(t *testing.T) {
+	virtual.Test(t, testMovingAndRestoringAFolder)
+}
+
+func testMovingAndRestoringAFolder(t *testing.T) {
 	ctx := t.Context()
 	desk := layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
@@ -163,6 +169,10 @@ func TestMovingAndRestoringAFolder(t *testing.T) {
 }
 
 func TestABackupThatLacksPartsReplacesNoWholeOne(t *testing.T) {
+	virtual.Test(t, testABackupThatLacksPartsReplacesNoWholeOne)
+}
+
+func testABackupThatLacksPartsReplacesNoWholeOne(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
 	if backUp(t, left.full, "rm -r old") == nil {
@@ -174,6 +184,10 @@ func TestABackupThatLacksPartsReplacesNoWholeOne(t *testing.T) {
 }
 
 func TestABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
+	virtual.Test(t, testABackupNamesADamagedPartAndTakesItOnceItIsMended)
+}
+
+func testABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 	layFolders(t, "old")
 	const path = "old/mi/minutes/7"
 	sound := must.Get(os.ReadFile(path))(t)
@@ -190,6 +204,10 @@ func TestABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 
 // A part that another cell has put in a bucket of its own is missing in just the same way.
 func TestSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
+	virtual.Test(t, testSuccessMeansThatEveryPartHasBeenRead)
+}
+
+func testSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}
@@ -212,6 +230,10 @@ func TestSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
 
 // The desks would let in whoever was removed after the backup.
 func TestARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
+	virtual.Test(t, testARestoreDoesNotLetItsOldMemosPassForAll)
+}
+
+func testARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
 	layFolders(t, "old")
 	memo := must.Get(loadConfig("old.toml"))(t).key.MemoName()
 	must.Succeed(t, newsroom.Folder("old").Put(t.Context(), memo, 0, []byte("nobody is removed")))
@@ -223,6 +245,10 @@ func TestARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
 }
 
 func TestAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
+	virtual.Test(t, testAMoveThatLeavesDamageSaysToKeepTheOldArchive)
+}
+
+func testAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, os.WriteFile("old/mi/minutes/7", []byte("rotten"), 0o600))
 	if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
@@ -232,6 +258,10 @@ func TestAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
 
 // A backup could not reach it.
 func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
+	virtual.Test(t, testAFurtherCellMayHaveNoFolder)
+}
+
+func testAFurtherCellMayHaveNoFolder(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.WriteFile("intake.toml", append(must.Get(os.ReadFile("intake.toml"))(t), "\ncell = 1"...), 0o600))
 	if _, err := loadConfig("old.toml"); err == nil || !strings.Contains(err.Error(), "use a [bucket]") {
@@ -240,6 +270,10 @@ func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
 }
 
 func TestAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
+	virtual.Test(t, testAMoveReplacesWhatAnEarlierRunCopiedBadly)
+}
+
+func testAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
 	layFolders(t, "old").Close()
 	standIn(t, left.empty, "")
 	must.Succeed(t, errors.Join(os.MkdirAll("new/mi/minutes", 0o700), os.WriteFile("new/mi/minutes/7", []byte{2}, 0o600)))
@@ -249,6 +283,10 @@ func TestAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
 
 // What was folded into the lost part may be in the earlier spool alone.
 func TestTheLastBackupBeforeALossIsKeptUntilOneIsWholeAgain(t *testing.T) {
+	virtual.Test(t, testTheLastBackupBeforeALossIsKeptUntilOneIsWholeAgain)
+}
+
+func testTheLastBackupBeforeALossIsKeptUntilOneIsWholeAgain(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
 	for range 2 {
@@ -264,6 +302,10 @@ func TestTheLastBackupBeforeALossIsKeptUntilOneIsWholeAgain(t *testing.T) {
 }
 
 func TestARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
+	virtual.Test(t, testARestoreBringsBackNothingThatWasDeleted)
+}
+
+func testARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
 	must.Succeed(t, errors.Join(os.RemoveAll("old/mi"), backUp(t, left.full, "")))
@@ -284,6 +326,10 @@ func TestARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
 
 // The manual copies each night's folder over the last, so the copy keeps what the folder has given up.
 func TestARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted(t *testing.T) {
+	virtual.Test(t, testARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted)
+}
+
+func testARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
 	for path := range left.archive {
@@ -302,6 +348,10 @@ func TestARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted(t *testing.
 }
 
 func TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
+	virtual.Test(t, testMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks)
+}
+
+func testMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
 	standIn(t, left.full, "")
@@ -311,6 +361,10 @@ func TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
 }
 
 func TestARestoreOntoASpoolWithDataBringsBackNothing(t *testing.T) {
+	virtual.Test(t, testARestoreOntoASpoolWithDataBringsBackNothing)
+}
+
+func testARestoreOntoASpoolWithDataBringsBackNothing(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll("old/mi"), os.MkdirAll("spool/member/snap", 0o700)))
 	standIn(t, nil, "exit 1")
@@ -349,6 +403,7 @@ func backUpTwoCells(t *testing.T) *testservice.Service {
 
 // Cell 1 still serves as the restore begins, and is emptied while the parts are copied.
 func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
+	t.Parallel()
 	service := backUpTwoCells(t)
 	service.Stop(0)
 	standIn(t, must.Get(os.ReadFile("backup/"+spoolBackup))(t), "touch copied; until [ -e emptied ]; do sleep 0.1; done")
@@ -362,6 +417,10 @@ func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
 
 // Cell 0 is lost, and so is the bucket.
 func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
+	virtual.Test(t, testARestoreBringsBackNothingForACellThatItLeavesAlone)
+}
+
+func testARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	backUpTwoCells(t).Stop(0)
 	ctx := testservice.Context(t)
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx))
@@ -382,7 +441,7 @@ func TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds(t *testing.T) {
 		"still in the archive":  {kept: true},
 		"beside an older spool": {gone: true, otherSpool: true, kept: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			layFolders(t, "old")
 			must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
 			must.Succeed(t, os.RemoveAll("old/mi")) // no spool is known to have needed it, so it may be a loss
@@ -410,6 +469,10 @@ func TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds(t *testing.T) {
 
 // Only the folder `member` was taken out of the spool's, which so still names the earlier cluster.
 func TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
+	virtual.Test(t, testARestoredDeskDoesNotPassForTheOneThatHadItsFolder)
+}
+
+func testARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
 	ctx := t.Context()
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
@@ -423,6 +486,10 @@ func TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
 }
 
 func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
+	virtual.Test(t, testARehearsalCannotMoveTheLiveArchive)
+}
+
+func testARehearsalCannotMoveTheLiveArchive(t *testing.T) {
 	ctx := t.Context()
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
@@ -445,6 +512,10 @@ func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
 }
 
 func TestAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
+	virtual.Test(t, testAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns)
+}
+
+func testAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
 	desk := layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	standIn(t, left.full, "")
@@ -465,6 +536,10 @@ func TestAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
 }
 
 func TestAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
+	virtual.Test(t, testAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas)
+}
+
+func testAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
 	desk := layFolders(t, "old")
 	standIn(t, left.full, "")
 	for _, run := range []string{"first", "last"} {
@@ -476,6 +551,10 @@ func TestAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
 }
 
 func TestACheckByRootLeavesNothingThatTheDeskCannotUse(t *testing.T) {
+	virtual.Test(t, testACheckByRootLeavesNothingThatTheDeskCannotUse)
+}
+
+func testACheckByRootLeavesNothingThatTheDeskCannotUse(t *testing.T) {
 	layFolders(t, "old")
 	const user = 4242
 	if os.Chown("spool", user, user) != nil {
@@ -489,6 +568,10 @@ func TestACheckByRootLeavesNothingThatTheDeskCannotUse(t *testing.T) {
 
 // install.sh checks with a key that is still root's.
 func TestACheckByRootTakesNothingFromADeskWhoseSpoolIsAway(t *testing.T) {
+	virtual.Test(t, testACheckByRootTakesNothingFromADeskWhoseSpoolIsAway)
+}
+
+func testACheckByRootTakesNothingFromADeskWhoseSpoolIsAway(t *testing.T) {
 	layFolders(t, "old")
 	const user = 4242
 	if os.Chown("old", user, user) != nil {
@@ -502,6 +585,10 @@ func TestACheckByRootTakesNothingFromADeskWhoseSpoolIsAway(t *testing.T) {
 }
 
 func TestABackupMayHaveADiskOfItsOwn(t *testing.T) {
+	virtual.Test(t, testABackupMayHaveADiskOfItsOwn)
+}
+
+func testABackupMayHaveADiskOfItsOwn(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.MkdirAll("backup/lost+found", 0o700))
 	must.Succeed(t, backUp(t, left.empty, ""))
@@ -509,6 +596,10 @@ func TestABackupMayHaveADiskOfItsOwn(t *testing.T) {
 
 // Cell 0 is lost, and so is the bucket.
 func TestARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
+	virtual.Test(t, testARestoreNamesWhatACellThatItLeavesAloneHasLost)
+}
+
+func testARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
 	service := backUpTwoCells(t)
 	ctx := testservice.Context(t)
 	entry := intake.Entry{Key: "audit-bundle/2", Value: must.Get(json.Marshal(map[string]any{"Key": bundle(1, 2)}))(t)}
@@ -521,6 +612,10 @@ func TestARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
 }
 
 func TestAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
+	virtual.Test(t, testAWholeBackupClearsAwayWhatAKilledOneLeft)
+}
+
+func testAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
 	if backUp(t, left.full, "mv $4 backup/.partial-1; kill -9 $$") == nil {
@@ -534,6 +629,10 @@ func TestAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
 
 // The stand-in for `wick cluster restore` would agree, and is run only after the parts are copied.
 func TestARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
+	virtual.Test(t, testARestoreBesideAPeerWithDataIsRefusedAtOnce)
+}
+
+func testARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
 	layFolders(t, "old")
 	peer := testservice.Start(t, testnet.Options{}, intake.Config{}).Configs[0]
 	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(peer))(t)))(t)
@@ -554,6 +653,10 @@ func TestARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
 
 // Cell 0 is lost, and so is the bucket.
 func TestDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) {
+	virtual.Test(t, testDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored)
+}
+
+func testDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) {
 	service := backUpTwoCells(t)
 	service.Stop(0)
 	spool := must.Get(os.ReadFile("backup/" + spoolBackup))(t)
@@ -570,6 +673,10 @@ func TestDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) 
 }
 
 func TestASurveyGivesUpOnAFrozenDesk(t *testing.T) {
+	virtual.Test(t, testASurveyGivesUpOnAFrozenDesk)
+}
+
+func testASurveyGivesUpOnAFrozenDesk(t *testing.T) {
 	layFolders(t, "old") // whose listener accepts nothing
 	must.Succeed(t, os.WriteFile("old.toml", append(must.Get(os.ReadFile("old.toml"))(t), "\ncertificate = 'crt'\ncertificate_key = 'key'"...), 0o600))
 	must.Succeed(t, certificateCmd{configArg: configArg{"old.toml"}}.Run())
@@ -580,6 +687,10 @@ func TestASurveyGivesUpOnAFrozenDesk(t *testing.T) {
 
 // The other cell has new machines too, and so does not answer where the backup has it.
 func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
+	virtual.Test(t, testARestoreOfOnlyItsOwnCellStillTellsOfTakingOver)
+}
+
+func testARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
 	service := backUpTwoCells(t)
 	service.Stop(0)
 	service.Stop(1)
@@ -595,6 +706,10 @@ func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
 }
 
 func TestARestoreTakesOverOnlyIfItIsToldTo(t *testing.T) {
+	virtual.Test(t, testARestoreTakesOverOnlyIfItIsToldTo)
+}
+
+func testARestoreTakesOverOnlyIfItIsToldTo(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
 	for _, told := range []bool{true, false} { // the second must not inherit the first's word
@@ -608,6 +723,10 @@ func TestARestoreTakesOverOnlyIfItIsToldTo(t *testing.T) {
 }
 
 func TestARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
+	virtual.Test(t, testARehearsalRefusesAnArchiveThatHasBeenUsed)
+}
+
+func testARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
 	if (restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Rehearse: true}).Run(t.Context()) == nil {
@@ -617,6 +736,10 @@ func TestARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
 }
 
 func TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
+	virtual.Test(t, testAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop)
+}
+
+func testAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
 	desk := layFolders(t, "old")
 	standIn(t, left.empty, "")
 	move := moveCmd{Old: "old.toml", New: "new.toml", ReadOnly: true}
@@ -633,6 +756,7 @@ func TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
 
 // The second would write its spool under the name that the first is about to put in place, without the parts that it needs.
 func TestAFolderTakesOneBackupAtATime(t *testing.T) {
+	t.Parallel()
 	layFolders(t, "old")
 	// The first run's `wick` leaves a child, as if that had outlived a backup that was killed.
 	const hold = "if mkdir held; then while [ -e held ]; do sleep 0.1; done; (while [ -e orphan ]; do sleep 0.1; done) >/dev/null 2>&1 & fi"
@@ -662,7 +786,7 @@ func TestAFolderTakesOneBackupAtATime(t *testing.T) {
 // A link to itself cannot be read, even by root.
 func TestWhatCannotBeReadIsNotTakenForNothing(t *testing.T) {
 	for _, path := range []string{"backup/" + archiveBackup, "backup/" + deletedList, "spool/member"} {
-		t.Run(path, func(t *testing.T) {
+		virtual.Run(t, path, func(t *testing.T) {
 			layFolders(t, "old")
 			must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll(path), os.Symlink(filepath.Base(path), path)))
 			standIn(t, left.empty, "touch restored")
@@ -678,6 +802,10 @@ func TestWhatCannotBeReadIsNotTakenForNothing(t *testing.T) {
 }
 
 func TestMendingAnArchiveIsNotConfirmedWhileTheDesksAreSilent(t *testing.T) {
+	virtual.Test(t, testMendingAnArchiveIsNotConfirmedWhileTheDesksAreSilent)
+}
+
+func testMendingAnArchiveIsNotConfirmedWhileTheDesksAreSilent(t *testing.T) {
 	defer func(was time.Duration) { askPatience = was }(askPatience)
 	askPatience = time.Millisecond
 	layFolders(t, "old")
@@ -690,6 +818,10 @@ func TestMendingAnArchiveIsNotConfirmedWhileTheDesksAreSilent(t *testing.T) {
 }
 
 func TestABackupDoesNotTakeTheLiveFolderForItsOwn(t *testing.T) {
+	virtual.Test(t, testABackupDoesNotTakeTheLiveFolderForItsOwn)
+}
+
+func testABackupDoesNotTakeTheLiveFolderForItsOwn(t *testing.T) {
 	layFolders(t, "backup/archive")
 	checkArchive := func() error {
 		_, err := must.Get(loadConfig("old.toml"))(t).checkArchive(t.Context())

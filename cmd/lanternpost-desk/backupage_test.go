@@ -6,9 +6,14 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestOnlyAWholeBackupCountsAsTheLast(t *testing.T) {
+	virtual.Test(t, testOnlyAWholeBackupCountsAsTheLast)
+}
+
+func testOnlyAWholeBackupCountsAsTheLast(t *testing.T) {
 	layFolders(t, "old")
 	cfg := must.Get(loadConfig("old.toml"))(t)
 	if backUp(t, left.empty, "exit 1") == nil || backUp(t, left.full, "") == nil {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -19,14 +18,19 @@ import (
 	"example.org/wick/internal/rigs/testmail"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestCheckSaysWhatToDo(t *testing.T) {
+	virtual.Test(t, testCheckSaysWhatToDo)
+}
+
+func testCheckSaysWhatToDo(t *testing.T) {
 	store := s3mem.New()
 	must.Succeed(t, store.CreateBucket("tips"))
 	var forbidden atomic.Value // a method
 	s3 := gofakes3.New(store).Server()
-	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	bucket := virtual.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == forbidden.Load() {
 			w.WriteHeader(http.StatusForbidden)
 			return
@@ -123,6 +127,10 @@ func TestCheckFailsOnAHostThatNoBrowserWouldName(t *testing.T) {
 }
 
 func TestCheckFailsIfEditorsAreGivenTheClustersPort(t *testing.T) {
+	virtual.Test(t, testCheckFailsIfEditorsAreGivenTheClustersPort)
+}
+
+func testCheckFailsIfEditorsAreGivenTheClustersPort(t *testing.T) {
 	node := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
 	t.Chdir(t.TempDir())
 	must.Succeed(t, os.WriteFile("intake.toml", must.Get(toml.Marshal(node))(t), 0o600))

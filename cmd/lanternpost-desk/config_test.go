@@ -2,12 +2,12 @@ package main
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 const minimal = "intake = 'intake.toml'\nlisten = '127.0.0.1:8443'\n"
@@ -30,9 +30,13 @@ func TestConfigErrorsSayWhatToDo(t *testing.T) {
 }
 
 func TestCredentialsAreReadAsNotepadSavesThem(t *testing.T) {
+	virtual.Test(t, testCredentialsAreReadAsNotepadSavesThem)
+}
+
+func testCredentialsAreReadAsNotepadSavesThem(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must.Succeed(t, os.WriteFile("credentials", []byte("\ufeffuser \r\nsecret\r\n"), 0o600))
-	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	bucket := virtual.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.Contains(r.Header.Get("Authorization"), "Credential=user/") {
 			t.Errorf("it signs as %q", r.Header.Get("Authorization"))
 		}

@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost/archive"
 )
@@ -32,6 +33,10 @@ func held(folder string) (count int) {
 }
 
 func TestASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
+	virtual.Test(t, testASweepRemovesWhatAMoveBackOrARestoreHasLeft)
+}
+
+func testASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
 	for name, leave := range map[string]func() (folder string){
 		"moved back to": func() string {
 			must.Get(archive.Move(t.Context(), archive.Folder("new"), archive.Folder("old")))(t)
@@ -46,7 +51,7 @@ func TestASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
 			return "new"
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Step(t, name, func(t *testing.T) {
 			layFolders(t, "old")
 			memo := archive.Key{1}.Name() + "-memo"
 			must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), archive.Folder("old").Put(t.Context(), memo, 0, nil)))
@@ -67,6 +72,10 @@ func TestASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
 }
 
 func TestASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
+	virtual.Test(t, testASweepRemovesNothingThatAnyDeskMayNeed)
+}
+
+func testASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	must.Succeed(t, sweep(t, "old.toml", left.full, ""))
@@ -83,6 +92,10 @@ func TestASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
 }
 
 func TestASweepWaitsForARetiredCellThatWasNeverEmptied(t *testing.T) {
+	virtual.Test(t, testASweepWaitsForARetiredCellThatWasNeverEmptied)
+}
+
+func testASweepWaitsForARetiredCellThatWasNeverEmptied(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	must.Succeed(t, cells.List{{Number: 0}, {Number: 1, Admission: directory.Retired}}.Save("spool"))
@@ -92,6 +105,10 @@ func TestASweepWaitsForARetiredCellThatWasNeverEmptied(t *testing.T) {
 }
 
 func TestASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
+	virtual.Test(t, testASweepWaitsForACellThatOnlyTheArchiveKnowsOf)
+}
+
+func testASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), archive.Folder("old").Put(t.Context(), "mark-1", 0, nil)))
 	if err := sweep(t, "old.toml", left.empty, ""); err == nil || held("old") != len(left.archive) {
@@ -102,6 +119,10 @@ func TestASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
 }
 
 func TestASweepWaitsForAnotherCellToTakeOver(t *testing.T) {
+	virtual.Test(t, testASweepWaitsForAnotherCellToTakeOver)
+}
+
+func testASweepWaitsForAnotherCellToTakeOver(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	cfg := config{node: s.Configs[0]}

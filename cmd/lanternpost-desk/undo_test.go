@@ -6,10 +6,15 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
 )
 
 func TestAFailedBackupDoesNotHaveARestoreToAnEmptyFolderDeleteAgain(t *testing.T) {
+	virtual.Test(t, testAFailedBackupDoesNotHaveARestoreToAnEmptyFolderDeleteAgain)
+}
+
+func testAFailedBackupDoesNotHaveARestoreToAnEmptyFolderDeleteAgain(t *testing.T) {
 	ctx := t.Context()
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
@@ -44,6 +49,10 @@ func TestAFailedBackupDoesNotHaveARestoreToAnEmptyFolderDeleteAgain(t *testing.T
 }
 
 func TestABackupHidesNoLostMemoFromAnEarlierSpool(t *testing.T) {
+	virtual.Test(t, testABackupHidesNoLostMemoFromAnEarlierSpool)
+}
+
+func testABackupHidesNoLostMemoFromAnEarlierSpool(t *testing.T) {
 	ctx := t.Context()
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))

@@ -9,11 +9,16 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestARehearsalCallsNoDeskAndLeavesNothingToServeFrom(t *testing.T) {
+	virtual.Test(t, testARehearsalCallsNoDeskAndLeavesNothingToServeFrom)
+}
+
+func testARehearsalCallsNoDeskAndLeavesNothingToServeFrom(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	must.Succeed(t, backUp(t, left.full, ""))
@@ -36,6 +41,10 @@ func TestARehearsalCallsNoDeskAndLeavesNothingToServeFrom(t *testing.T) {
 }
 
 func TestAWholeBackupRemovesOnlyTheIncompleteOnesThatItFollowsFrom(t *testing.T) {
+	virtual.Test(t, testAWholeBackupRemovesOnlyTheIncompleteOnesThatItFollowsFrom)
+}
+
+func testAWholeBackupRemovesOnlyTheIncompleteOnesThatItFollowsFrom(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.CopyFS("old", left.archive))
 	must.Succeed(t, backUp(t, left.empty, ""))
@@ -49,6 +58,10 @@ func TestAWholeBackupRemovesOnlyTheIncompleteOnesThatItFollowsFrom(t *testing.T)
 }
 
 func TestABackupKeepsOutOfAFolderThatAnotherMachineWritesTo(t *testing.T) {
+	virtual.Test(t, testABackupKeepsOutOfAFolderThatAnotherMachineWritesTo)
+}
+
+func testABackupKeepsOutOfAFolderThatAnotherMachineWritesTo(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, "cp backup/"+lockFile+" own"))
 	must.Succeed(t, os.WriteFile("backup/"+lockFile, []byte("desk2.example.org"), 0o600))
@@ -63,6 +76,10 @@ func TestABackupKeepsOutOfAFolderThatAnotherMachineWritesTo(t *testing.T) {
 }
 
 func TestARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
+	virtual.Test(t, testARestoreNamesACellThatIsNewerThanItsBackup)
+}
+
+func testARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
 	layFolders(t, "old").Close()
 	for _, name := range []string{"marked-by", "marked-by-0"} {
 		must.Succeed(t, archive.Folder("old").Put(t.Context(), name, 0, nil))
@@ -77,6 +94,10 @@ func TestARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
 }
 
 func TestAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive(t *testing.T) {
+	virtual.Test(t, testAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive)
+}
+
+func testAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive(t *testing.T) {
 	layFolders(t, "old").Close()
 	standIn(t, left.empty, "exit 1")
 	if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
@@ -93,6 +114,10 @@ func TestSealingFailsWhileAnythingWaitsInTheClear(t *testing.T) {
 }
 
 func TestADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster(t *testing.T) {
+	virtual.Test(t, testADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster)
+}
+
+func testADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster(t *testing.T) {
 	layFolders(t, "old").Close()
 	must.Succeed(t, archive.Reserve(t.Context(), archive.Folder("old"), []wick.Cell{0}))
 	tenancy := must.Get(archive.Folder("old").Get(t.Context(), "mark-0", 0))(t)

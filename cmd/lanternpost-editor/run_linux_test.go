@@ -21,13 +21,17 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/editor"
 	"example.org/wick/lanternpost/source/link"
 )
 
 func TestTheAddressIsTakenAsItIsPublished(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheAddressIsTakenAsItIsPublished)
+}
+
+func testTheAddressIsTakenAsItIsPublished(t *testing.T) {
 	folder, r := firstRun(t)
 	must.Succeed(t, tryOpening(r, folder))
 	_, address := folder.Settings()
@@ -41,7 +45,8 @@ func TestTheAddressIsTakenAsItIsPublished(t *testing.T) {
 }
 
 func TestTheComputersAuthoritiesAreTrustedOnceCAIsNone(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}\n") }))
+	t.Parallel()
+	server := virtual.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}\n") }))
 	defer server.Close()
 	save := func(certificate []byte) string {
 		file := filepath.Join(t.TempDir(), "desks.pem")

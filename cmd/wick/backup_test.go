@@ -15,15 +15,20 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 )
 
 func TestNoBackupDestroysOneThatMayHoldMore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoBackupDestroysOneThatMayHoldMore)
+}
+
+func testNoBackupDestroysOneThatMayHoldMore(t *testing.T) {
 	ctx := t.Context()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	file := fileOf(t, s.Configs[0])
@@ -69,7 +74,10 @@ func TestNoBackupDestroysOneThatMayHoldMore(t *testing.T) {
 }
 
 func TestABackupThatKnowsOfFewerCellsReplacesNone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupThatKnowsOfFewerCellsReplacesNone)
+}
+
+func testABackupThatKnowsOfFewerCellsReplacesNone(t *testing.T) {
 	ctx := t.Context()
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	file := fileOf(t, s.Configs[0])
@@ -99,7 +107,10 @@ func backUpWithout(t *testing.T, file intakeFile, path string, down int) {
 }
 
 func TestABackupThatLacksACellCanBeRead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupThatLacksACellCanBeRead)
+}
+
+func testABackupThatLacksACellCanBeRead(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	cfg := s.Configs[0]
 	path := filepath.Join(t.TempDir(), "backup")
@@ -113,7 +124,10 @@ func TestABackupThatLacksACellCanBeRead(t *testing.T) {
 }
 
 func TestAnIncompleteBackupReplacesNoneThatHasMoreCells(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnIncompleteBackupReplacesNoneThatHasMoreCells)
+}
+
+func testAnIncompleteBackupReplacesNoneThatHasMoreCells(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{})
 	file := fileOf(t, s.Configs[0])
 	path := filepath.Join(t.TempDir(), "backup")
@@ -129,7 +143,10 @@ func TestAnIncompleteBackupReplacesNoneThatHasMoreCells(t *testing.T) {
 }
 
 func TestARestoreLeavesALoneCellThatServesAlone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreLeavesALoneCellThatServesAlone)
+}
+
+func testARestoreLeavesALoneCellThatServesAlone(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	path := filepath.Join(t.TempDir(), "backup")
 	must.Succeed(t, (&clusterBackup{fileOf(t, s.Configs[0]), path}).Run(t.Context()))
@@ -144,7 +161,10 @@ func TestARestoreLeavesALoneCellThatServesAlone(t *testing.T) {
 }
 
 func TestANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup)
+}
+
+func testANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	path := filepath.Join(t.TempDir(), "backup")
 	must.Succeed(t, (&clusterBackup{fileOf(t, s.Configs[0]), path}).Run(t.Context()))
@@ -177,7 +197,10 @@ func TestANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup(t *testing.T) {
 }
 
 func TestALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup)
+}
+
+func testALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup(t *testing.T) {
 	o := newOffline(t, testnet.Options{}, 0)
 	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
 	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
@@ -186,7 +209,10 @@ func TestALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup(t *testing.T) {
 
 // A sweep goes by such a backup, and removes the documents of any cell that it lacks.
 func TestABackupByANodeWithAnOldViewLacksNoNewCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupByANodeWithAnOldViewLacksNoNewCell)
+}
+
+func testABackupByANodeWithAnOldViewLacksNoNewCell(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1}, intake.Config{})
 	connected, cut := context.WithCancel(t.Context())
 	defer cut()
@@ -195,7 +221,7 @@ func TestABackupByANodeWithAnOldViewLacksNoNewCell(t *testing.T) {
 		if toMixNetwork && connected.Err() != nil {
 			return nil, net.ErrClosed
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := netio.Dial(ctx, network, address)
 		if toMixNetwork && err == nil {
 			context.AfterFunc(connected, func() { conn.Close() })
 		}

@@ -20,6 +20,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
 )
@@ -65,7 +66,10 @@ func dialCell(s *testservice.Service, cell wick.Cell) (*wick.Session, error) {
 }
 
 func TestACellIsAddedClosedAndRetired(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellIsAddedClosedAndRetired)
+}
+
+func testACellIsAddedClosedAndRetired(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Authorities: 3}, intake.Config{Answer: keepNote})
 	file := fileOf(t, s.Configs[0])
@@ -132,7 +136,10 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 }
 
 func TestACellIsNotRetiredWithBytesThatTheServiceHasYetToRead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellIsNotRetiredWithBytesThatTheServiceHasYetToRead)
+}
+
+func testACellIsNotRetiredWithBytesThatTheServiceHasYetToRead(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{ResumeStreams: true})
 	file := fileOf(t, s.Configs[0])
@@ -150,7 +157,10 @@ func TestACellIsNotRetiredWithBytesThatTheServiceHasYetToRead(t *testing.T) {
 }
 
 func TestACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatIsLostForGoodIsRetiredByTheRoot)
+}
+
+func testACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
 	s.AddCell()
@@ -176,8 +186,7 @@ func TestACellThatIsLostForGoodIsRetiredByTheRoot(t *testing.T) {
 
 func TestABackupNeverDestroysTheOnlyCopyOfARetiredCell(t *testing.T) {
 	for name, emptied := range map[string]bool{"lost": false, "emptied": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := testservice.Context(t)
 			s := testservice.Start(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{})
 			file := fileOf(t, s.Configs[0])
@@ -239,7 +248,10 @@ func startEmpty(t *testing.T, s *testservice.Service, nodes ...int) (wait func()
 }
 
 func TestOneCommandBacksUpAndRestoresEveryCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOneCommandBacksUpAndRestoresEveryCell)
+}
+
+func testOneCommandBacksUpAndRestoresEveryCell(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 3, Intakes: 3}, intake.Config{Answer: keepNote})
 	file := fileOf(t, s.Configs[0])
@@ -293,7 +305,10 @@ func TestOneCommandBacksUpAndRestoresEveryCell(t *testing.T) {
 }
 
 func TestABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupIsRestoredOnlyIntoItsOwnCell)
+}
+
+func testABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: keepNote})
 	zero := fileOf(t, s.Configs[0])

@@ -11,12 +11,16 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store"
 )
 
 // The manual's commands, in the order of a bad week.
 func TestClusterCommands(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testClusterCommands)
+}
+
+func testClusterCommands(t *testing.T) {
 	ctx := t.Context()
 	dir := t.TempDir()
 	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
@@ -68,7 +72,10 @@ func TestClusterCommands(t *testing.T) {
 }
 
 func TestReplacingALoneNodeIsRefusedAndChangesNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReplacingALoneNodeIsRefusedAndChangesNothing)
+}
+
+func testReplacingALoneNodeIsRefusedAndChangesNothing(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	file := fileOf(t, s.Configs[0])
 	err := (&clusterReplace{file, s.Configs[0].Cluster, "127.0.0.1:1"}).Run(t.Context())

@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
 )
@@ -56,7 +57,10 @@ func (o offline) echo(session *wick.Session) {
 }
 
 func TestCertificatesAreRenewedOneNodeAtATime(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCertificatesAreRenewedOneNodeAtATime)
+}
+
+func testCertificatesAreRenewedOneNodeAtATime(t *testing.T) {
 	o := newOffline(t, testnet.Options{Intakes: 3}, 10*24*time.Hour)
 	o.Start()
 	first := must.Get(o.Dial(o.Source()))(t)
@@ -77,7 +81,10 @@ func TestCertificatesAreRenewedOneNodeAtATime(t *testing.T) {
 }
 
 func TestACertificateThatHasRunOutLosesNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACertificateThatHasRunOutLosesNothing)
+}
+
+func testACertificateThatHasRunOutLosesNothing(t *testing.T) {
 	o := newOffline(t, testnet.Options{}, 0)
 	o.Start()
 	session := must.Get(o.Dial(o.Source()))(t)
@@ -101,7 +108,10 @@ func TestACertificateThatHasRunOutLosesNothing(t *testing.T) {
 }
 
 func TestAClusterWhoseCertificatesHaveRunOutMayBeRestarted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAClusterWhoseCertificatesHaveRunOutMayBeRestarted)
+}
+
+func testAClusterWhoseCertificatesHaveRunOutMayBeRestarted(t *testing.T) {
 	o := newOffline(t, testnet.Options{Intakes: 3}, 0)
 	o.Start()
 	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
@@ -117,7 +127,10 @@ func TestAClusterWhoseCertificatesHaveRunOutMayBeRestarted(t *testing.T) {
 }
 
 func TestARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARevocationWithSeveralCellsAndABackupFromBeforeIt)
+}
+
+func testARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
 	ctx := testservice.Context(t)
 	o := newOffline(t, testnet.Options{Cells: 2}, 0)
 	o.Start()
@@ -158,7 +171,10 @@ func TestARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
 
 // A cell that was added later is not in the first cell's key file, and authorities that restart forget its certificate.
 func TestACellThatIsDownIsNotForgotten(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatIsDownIsNotForgotten)
+}
+
+func testACellThatIsDownIsNotForgotten(t *testing.T) {
 	o := newOffline(t, testnet.Options{Cells: 2}, 0)
 	later := o.Net.Tiers[directory.IntakeTier][1]
 	o.Configs[0].Key = filepath.Join(t.TempDir(), "earlier.key")
@@ -182,7 +198,10 @@ func TestACellThatIsDownIsNotForgotten(t *testing.T) {
 
 // They would count to the same revocation again, and so derive the very secrets that the second thief has.
 func TestOldCopiesOfTheRootAndTheFolderRevokeNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOldCopiesOfTheRootAndTheFolderRevokeNothing)
+}
+
+func testOldCopiesOfTheRootAndTheFolderRevokeNothing(t *testing.T) {
 	ctx := testservice.Context(t)
 	o := newOffline(t, testnet.Options{}, 0)
 	spare := filepath.Join(t.TempDir(), "root.key")
@@ -240,7 +259,10 @@ func TestOldCopiesRevokeNothingWhereNoNetworkCanBeAsked(t *testing.T) {
 }
 
 func TestARevocationFromOldCopiesRollsNoCardBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARevocationFromOldCopiesRollsNoCardBack)
+}
+
+func testARevocationFromOldCopiesRollsNoCardBack(t *testing.T) {
 	o := newOffline(t, testnet.Options{}, 0)
 	must.Succeed(t, intake.SignCard(o.root, []byte("the old card"), o.nodes))
 	spare := t.TempDir()

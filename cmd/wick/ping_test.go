@@ -8,11 +8,15 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A gateway that has just started may not yet know of a relay in every layer.
 func TestPingWaitsForAViewWithAPath(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testPingWaitsForAViewWithAPath)
+}
+
+func testPingWaitsForAViewWithAPath(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1})
 	relay := network.Tiers[0][0]
 	must.Succeed(t, relay.Stop())

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/internal/service/store/vault"
@@ -47,8 +48,7 @@ func TestASalvageLeavesEachPackedSessionOnlyInItsOwnVault(t *testing.T) {
 		"the next split is half lost": {with(upper, 1, 0, 1, 2), with(lower, 2, 1), false, "| 0:1 1:2 | 2:1 "},
 		"an emptied vault is back":    {with(lower, 1, 1), with(upper, 2, 0, 1, 2), false, "| 0:2 1:2 | 2:2 "},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := testservice.Context(t)
 			s := testservice.New(t, testnet.Options{}, intake.Config{})
 			file := intakeFile{filepath.Join(t.TempDir(), "intake.toml")}

@@ -10,11 +10,15 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/pressure"
 )
 
 func TestAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver)
+}
+
+func testAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	session := must.Get(s.Dial(s.Source()))(t)
@@ -32,7 +36,10 @@ func TestAConnectionThatIsNeverReadIsResetOnceItsSessionIsOver(t *testing.T) {
 }
 
 func TestADeadClientsConnectionIsReset(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeadClientsConnectionIsReset)
+}
+
+func testADeadClientsConnectionIsReset(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	session := must.Get(s.Dial(s.Source()))(t)

@@ -17,12 +17,14 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -33,7 +35,10 @@ func (w writerFunc) Write(p []byte) (int, error) { w(); return len(p), nil }
 // install.sh restarts the next desk, and the manual erases a disk, "once status succeeds". The test asks
 // at the moment when a node that was wiped writes the first line of its log, long before it has anything.
 func TestStatusFailsWhileAWipedNodeIsStillAskingToJoin(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsWhileAWipedNodeIsStillAskingToJoin)
+}
+
+func testStatusFailsWhileAWipedNodeIsStillAskingToJoin(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
 	file := intakeFile{filepath.Join(t.TempDir(), "intake.toml")}
@@ -69,13 +74,16 @@ func TestStatusFailsWhileAWipedNodeIsStillAskingToJoin(t *testing.T) {
 
 // A firewall at a desk lacks the last layer. Every node is listed, and nothing that a source sends arrives.
 func TestStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsWhileTheLastLayerCannotReachANode)
+}
+
+func testStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
 	var closed atomic.Value
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if closed.Load() == address {
 			return nil, errors.New("a firewall is in the way")
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	s := testservice.New(t, testnet.Options{Hooks: func(*testnet.Node) node.Hooks { return node.Hooks{Dial: dial} }}, intake.Config{})
 	closed.Store(s.Configs[0].Listen)
@@ -97,7 +105,10 @@ func TestStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
 }
 
 func TestStatusFailsWhileNoNodeCanReachTheMixNetwork(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsWhileNoNodeCanReachTheMixNetwork)
+}
+
+func testStatusFailsWhileNoNodeCanReachTheMixNetwork(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	file := fileOf(t, s.Configs[0])
 	s.Stop(0)
@@ -117,7 +128,10 @@ func TestStatusFailsWhileNoNodeCanReachTheMixNetwork(t *testing.T) {
 }
 
 func TestStatusFailsForALoneNodeWhoseCertificateHasRunOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsForALoneNodeWhoseCertificateHasRunOut)
+}
+
+func testStatusFailsForALoneNodeWhoseCertificateHasRunOut(t *testing.T) {
 	o := newOffline(t, testnet.Options{}, 0)
 	o.Start()
 	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
@@ -127,7 +141,10 @@ func TestStatusFailsForALoneNodeWhoseCertificateHasRunOut(t *testing.T) {
 }
 
 func TestStatusFailsWhileTheMixNetworkHasNoPath(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsWhileTheMixNetworkHasNoPath)
+}
+
+func testStatusFailsWhileTheMixNetworkHasNoPath(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	file := fileOf(t, s.Configs[0])
 	gateways := s.Net.Tiers[directory.GatewayTier]
@@ -142,7 +159,10 @@ func TestStatusFailsWhileTheMixNetworkHasNoPath(t *testing.T) {
 
 // install.sh asks on each desk of hosts.toml, and takes success to mean that they all have a copy and a vote.
 func TestStatusFailsWhileARemovedNodeIsTakenForAMember(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsWhileARemovedNodeIsTakenForAMember)
+}
+
+func testStatusFailsWhileARemovedNodeIsTakenForAMember(t *testing.T) {
 	ctx := t.Context()
 	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
 	file := fileOf(t, s.Configs[0])

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 )
@@ -28,7 +29,7 @@ type wiretap struct {
 }
 
 func startWiretap(t *testing.T) *wiretap {
-	w := &wiretap{Listener: must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)}
+	w := &wiretap{Listener: must.Get(netio.Listen("tcp", "127.0.0.1:0"))(t)}
 	w.tunnels.Go(func() {
 		for {
 			client, err := w.Accept()

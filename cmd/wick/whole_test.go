@@ -6,21 +6,26 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/storetest"
 )
 
 // Every node answers the operator, but a restart of the third could stop the cell.
 func TestNoRestartIsAllowedWhileOneNodeCannotCallAnother(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoRestartIsAllowedWhileOneNodeCannotCallAnother)
+}
+
+func testNoRestartIsAllowedWhileOneNodeCannotCallAnother(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Intakes: 3}, intake.Config{})
 	var link storetest.Cutter
 	s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == s.Configs[1].Cluster {
 			return link.Dial(ctx, network, address)
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	s.Start()
 	file := fileOf(t, s.Configs[2])

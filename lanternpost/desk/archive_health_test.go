@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -29,7 +30,10 @@ func (a *hangingArchive) Get(ctx context.Context, name string, n int) ([]byte, e
 }
 
 func TestADeskThatAloneLacksTheArchiveGivesUpItsSourcesAndItsEditors(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeskThatAloneLacksTheArchiveGivesUpItsSourcesAndItsEditors)
+}
+
+func testADeskThatAloneLacksTheArchiveGivesUpItsSourcesAndItsEditors(t *testing.T) {
 	own := &hangingArchive{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 3, 0, newsroom.Config{Archive: own.Folder})
 	r.SetArchive(0, own)

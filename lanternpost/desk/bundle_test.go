@@ -10,13 +10,17 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFoldedAuditLogIsPagedRedactedAndExpires)
+}
+
+func testAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
@@ -103,7 +107,10 @@ func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
 
 // The page that found the restricted conversation has been folded, and the archive has then lost it.
 func TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead)
+}
+
+func testASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
@@ -131,7 +138,10 @@ func TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
 
 // The lost bundle begins an hour before the search. Readable lines of that hour, as another cell has, come between.
 func TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASearchKeepsItsWordsHoweverLongAgoALostBundleBegan)
+}
+
+func testASearchKeepsItsWordsHoweverLongAgoALostBundleBegan(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}

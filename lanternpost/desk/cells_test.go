@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -16,9 +15,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
@@ -39,7 +40,7 @@ type campus struct {
 }
 
 func (c *campus) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := netio.Dial(ctx, network, address)
 	if err != nil || !strings.Contains(address, ":1500") {
 		return conn, err
 	}
@@ -68,7 +69,6 @@ func openCellsOn(t *testing.T, cells, nodes int, archive newsroom.Archive) *camp
 }
 
 func openCellsWith(t *testing.T, cells, nodes int, cfg newsroom.Config) *campus {
-	t.Parallel()
 	return startCells(t, cells, nodes, cfg)
 }
 
@@ -91,7 +91,7 @@ func (c *campus) openDesk(node int) {
 	d := New(c.Rooms[node], Config{Key: Key{1}, Keep: c.keep, Log: slog.New(slog.DiscardHandler)})
 	c.setClock(d)
 	go d.Run(c.t.Context())
-	server := httptest.NewServer(d)
+	server := virtual.NewServer(d)
 	c.t.Cleanup(server.Close)
 	c.all[node] = d
 	c.addresses[node] = server.URL
@@ -119,6 +119,10 @@ func (c *campus) order(cell wick.Cell, admission directory.Admission) error {
 }
 
 func TestOneNewsroomFromEveryCell(t *testing.T) {
+	virtual.Test(t, testOneNewsroomFromEveryCell)
+}
+
+func testOneNewsroomFromEveryCell(t *testing.T) {
 	c := openCells(t, 3, 1)
 	ada := c.program("ada", true)
 	var sources []*rig.Source
@@ -169,6 +173,10 @@ func TestOneNewsroomFromEveryCell(t *testing.T) {
 }
 
 func TestARemovalReachesACellThatWasDown(t *testing.T) {
+	virtual.Test(t, testARemovalReachesACellThatWasDown)
+}
+
+func testARemovalReachesACellThatWasDown(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -195,6 +203,10 @@ func TestARemovalReachesACellThatWasDown(t *testing.T) {
 }
 
 func TestCellsThatAreCutApartEachServeTheirEditors(t *testing.T) {
+	virtual.Test(t, testCellsThatAreCutApartEachServeTheirEditors)
+}
+
+func testCellsThatAreCutApartEachServeTheirEditors(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -218,6 +230,10 @@ func TestCellsThatAreCutApartEachServeTheirEditors(t *testing.T) {
 }
 
 func TestWhateverVoidsALoginNamesTheCellsThatDidNotHear(t *testing.T) {
+	virtual.Test(t, testWhateverVoidsALoginNamesTheCellsThatDidNotHear)
+}
+
+func testWhateverVoidsALoginNamesTheCellsThatDidNotHear(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -237,6 +253,10 @@ func TestWhateverVoidsALoginNamesTheCellsThatDidNotHear(t *testing.T) {
 }
 
 func TestABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn(t *testing.T) {
+	virtual.Test(t, testABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn)
+}
+
+func testABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn(t *testing.T) {
 	c := openCells(t, 2, 1)
 	c.setCut(true)
 	ada := c.editor("ada", true)
@@ -251,6 +271,10 @@ func TestABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn(t *testing.T) {
 
 // The other cell has just taken each, and has yet to tell of it. A round may bring the news in time, so there are several tries.
 func TestACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce(t *testing.T) {
+	virtual.Test(t, testACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce)
+}
+
+func testACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce(t *testing.T) {
 	c := openCells(t, 2, 1)
 	c.editor("ada", true)
 	other := c.all[1]
@@ -272,6 +296,10 @@ func TestACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce(t *testing.T) {
 }
 
 func TestARemovalOutranksWhatTheOtherSideDidMeanwhile(t *testing.T) {
+	virtual.Test(t, testARemovalOutranksWhatTheOtherSideDidMeanwhile)
+}
+
+func testARemovalOutranksWhatTheOtherSideDidMeanwhile(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	c.editor("bo", true)
@@ -290,6 +318,10 @@ func TestARemovalOutranksWhatTheOtherSideDidMeanwhile(t *testing.T) {
 }
 
 func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {
+	virtual.Test(t, testEditorsWorkOnWhenACellLosesItsMajority)
+}
+
+func testEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {
 	c := openCells(t, 2, 3)
 	ada := c.program("ada", true)
 	s := c.BeginIn(1)
@@ -311,6 +343,10 @@ func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {
 }
 
 func TestARetiredCellLeavesItsAuditLogAndAccounts(t *testing.T) {
+	virtual.Test(t, testARetiredCellLeavesItsAuditLogAndAccounts)
+}
+
+func testARetiredCellLeavesItsAuditLogAndAccounts(t *testing.T) {
 	c := openCells(t, 2, 1)
 	c.at(1)
 	ada := c.program("ada", true)
@@ -393,6 +429,10 @@ func TestCopiesOfAnAccountMergeInAnyOrder(t *testing.T) {
 
 // An operator who raises keep_days in one cell's folder has yet to do so in the next.
 func TestNoCellDeletesWhatAnotherWouldKeep(t *testing.T) {
+	virtual.Test(t, testNoCellDeletesWhatAnotherWouldKeep)
+}
+
+func testNoCellDeletesWhatAnotherWouldKeep(t *testing.T) {
 	const day = 24 * time.Hour
 	c := openCells(t, 2, 1)
 	s := c.BeginIn(1)
@@ -417,6 +457,10 @@ func TestNoCellDeletesWhatAnotherWouldKeep(t *testing.T) {
 
 // Editors were shown the later day. A node that restarts has forgotten why.
 func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
+	virtual.Test(t, testANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep)
+}
+
+func testANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
 	const day = 24 * time.Hour
 	c := openCells(t, 2, 1)
 	s := c.BeginIn(1)
@@ -440,6 +484,10 @@ func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
 }
 
 func TestADownloadFromACellThatIsDownIsAnswered(t *testing.T) {
+	virtual.Test(t, testADownloadFromACellThatIsDownIsAnswered)
+}
+
+func testADownloadFromACellThatIsDownIsAnswered(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	ada.http.Timeout = 5 * screens.Patience

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/calendar"
 	"example.org/wick/lanternpost/internal/rig"
@@ -49,8 +49,7 @@ func TestOneClockDeletesNothingAndDatesNothingWrongly(t *testing.T) {
 		// Years off, it would get no view, and never open.
 		"the desk starts while it is ahead": {-10 * time.Minute, true}, "the desk starts while it is behind": {10 * time.Minute, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := t.Context()
 			r := rig.Start(t, 1, 0, newsroom.Config{})
 			d, id := tipAt(t, r)
@@ -90,6 +89,10 @@ func TestOneClockDeletesNothingAndDatesNothingWrongly(t *testing.T) {
 
 // A cell that has just started cannot tell which of two clocks is right.
 func TestWhatWasDatedInDoubtIsKeptFromTheDoubtsEnd(t *testing.T) {
+	virtual.Test(t, testWhatWasDatedInDoubtIsKeptFromTheDoubtsEnd)
+}
+
+func testWhatWasDatedInDoubtIsKeptFromTheDoubtsEnd(t *testing.T) {
 	const years = 2 * 366 * 24 * time.Hour
 	c := openCells(t, 2, 1)
 	ctx := t.Context()
@@ -123,6 +126,10 @@ func TestWhatWasDatedInDoubtIsKeptFromTheDoubtsEnd(t *testing.T) {
 }
 
 func TestAGuessAtTheDateDeletesNothing(t *testing.T) {
+	virtual.Test(t, testAGuessAtTheDateDeletesNothing)
+}
+
+func testAGuessAtTheDateDeletesNothing(t *testing.T) {
 	o := open(t)
 	running, id := tipAt(t, o.Rig)
 	d := New(o.Rooms[0], running.cfg)
@@ -137,6 +144,10 @@ func TestAGuessAtTheDateDeletesNothing(t *testing.T) {
 }
 
 func TestALineKeepsAConversationThatOpenedWhileTheTimeWasAhead(t *testing.T) {
+	virtual.Test(t, testALineKeepsAConversationThatOpenedWhileTheTimeWasAhead)
+}
+
+func testALineKeepsAConversationThatOpenedWhileTheTimeWasAhead(t *testing.T) {
 	o := open(t)
 	d := o.desks[0]
 	s := o.Begin()
@@ -150,6 +161,10 @@ func TestALineKeepsAConversationThatOpenedWhileTheTimeWasAhead(t *testing.T) {
 }
 
 func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
+	virtual.Test(t, testARemovalWhileTheNetworksTimeIsBehindVoidsInvitations)
+}
+
+func testARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	o.editor("bob", false)
@@ -158,7 +173,7 @@ func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
 	o.setClock(d)
 	d.date = func() (time.Time, bool) { return o.now().Add(time.Hour), true }
 	go d.Run(t.Context())
-	server := httptest.NewServer(d)
+	server := virtual.NewServer(d)
 	defer server.Close()
 	o.urls = [2]string{server.URL, server.URL}
 	ada.want(200, "POST", "/people", url.Values{"remove": {"bob"}})
@@ -169,6 +184,10 @@ func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
 }
 
 func TestAnInvitationFromTheFutureIsRefused(t *testing.T) {
+	virtual.Test(t, testAnInvitationFromTheFutureIsRefused)
+}
+
+func testAnInvitationFromTheFutureIsRefused(t *testing.T) {
 	o := open(t)
 	path := must.Get(Key{1}.Invite("ada", true, o.now().Add(time.Hour)))(t)
 	if _, err := o.desks[0].invited(t.Context(), path[len("/join/"):]); err != error(errEarlyInvitation) {
@@ -177,6 +196,10 @@ func TestAnInvitationFromTheFutureIsRefused(t *testing.T) {
 }
 
 func TestLinesAboutAConversationThatOpenedAheadStayInOrder(t *testing.T) {
+	virtual.Test(t, testLinesAboutAConversationThatOpenedAheadStayInOrder)
+}
+
+func testLinesAboutAConversationThatOpenedAheadStayInOrder(t *testing.T) {
 	o := open(t)
 	d := o.desks[0]
 	s := o.Begin()
@@ -198,6 +221,10 @@ func TestLinesAboutAConversationThatOpenedAheadStayInOrder(t *testing.T) {
 }
 
 func TestANetworkTimeThatGoesBackBringsBackNoInvitationOrSignIn(t *testing.T) {
+	virtual.Test(t, testANetworkTimeThatGoesBackBringsBackNoInvitationOrSignIn)
+}
+
+func testANetworkTimeThatGoesBackBringsBackNoInvitationOrSignIn(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	path := must.Get(Key{1}.Invite("bob", true, o.now()))(t)
@@ -208,7 +235,7 @@ func TestANetworkTimeThatGoesBackBringsBackNoInvitationOrSignIn(t *testing.T) {
 	if _, err := d.invited(t.Context(), path[len("/join/"):]); err != error(errInvitation) {
 		t.Errorf("an invitation that has run out: %v", err)
 	}
-	server := httptest.NewServer(d)
+	server := virtual.NewServer(d)
 	defer server.Close()
 	ada.await("/people", "<title>Sign in", false)
 	o.urls = [2]string{server.URL, server.URL}

@@ -4,10 +4,15 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A tab may be left at a later page of a conversation that is then deleted, and begun again.
 func TestAPagePastTheEndShowsWhatItMarksAsRead(t *testing.T) {
+	virtual.Test(t, testAPagePastTheEndShowsWhatItMarksAsRead)
+}
+
+func testAPagePastTheEndShowsWhatItMarksAsRead(t *testing.T) {
 	o := open(t)
 	c := o.editor("ada", true)
 	s := o.Begin()

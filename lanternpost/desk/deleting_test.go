@@ -15,6 +15,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/format"
@@ -39,6 +40,10 @@ func (o *office) sayHello(codename byte) (lanternpost.ID, *wick.Stream) {
 }
 
 func TestALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
+	virtual.Test(t, testALatePurgeTakesWholeDaysOrNothing)
+}
+
+func testALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	room := o.Rooms[0]
@@ -78,6 +83,10 @@ func (c *client) confirm(asking string, parts ...string) {
 }
 
 func TestDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {
+	virtual.Test(t, testDeletingSparesWhatHasChangedSinceItWasShown)
+}
+
+func testDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	room := o.Rooms[0]
@@ -115,6 +124,10 @@ func TestDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {
 }
 
 func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
+	virtual.Test(t, testADocumentThatHasJustArrivedDoesNotExpire)
+}
+
+func testADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	room := o.Rooms[0]
@@ -138,6 +151,10 @@ func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
 
 // No sweep has taken the time of day off it, as when keep_days is 1, or the desks have been stopped.
 func TestAConversationIsKeptFromTheEndOfItsDay(t *testing.T) {
+	virtual.Test(t, testAConversationIsKeptFromTheEndOfItsDay)
+}
+
+func testAConversationIsKeptFromTheEndOfItsDay(t *testing.T) {
 	const day = 24 * time.Hour
 	o := open(t)
 	d := o.desks[0]
@@ -164,6 +181,10 @@ func sayAndVoid(text string) []byte {
 }
 
 func TestAFloodThatVoidsItsCodenamesCanBeCleared(t *testing.T) {
+	virtual.Test(t, testAFloodThatVoidsItsCodenamesCanBeCleared)
+}
+
+func testAFloodThatVoidsItsCodenamesCanBeCleared(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	id, chat := o.sayHello(1)
@@ -184,6 +205,10 @@ func (c *client) ticked(path string, id lanternpost.ID, do string) url.Values {
 }
 
 func TestAPageOfEarlierMessagesDeletesNoTipThatItHasNotShown(t *testing.T) {
+	virtual.Test(t, testAPageOfEarlierMessagesDeletesNoTipThatItHasNotShown)
+}
+
+func testAPageOfEarlierMessagesDeletesNoTipThatItHasNotShown(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	s := o.Begin()
@@ -202,6 +227,10 @@ func TestAPageOfEarlierMessagesDeletesNoTipThatItHasNotShown(t *testing.T) {
 }
 
 func TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
+	virtual.Test(t, testMarkingRowsHidesNoTipThatCameSinceTheyWereShown)
+}
+
+func testMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	s := o.Begin()
@@ -232,6 +261,10 @@ func TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
 }
 
 func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
+	virtual.Test(t, testARowDeletesNoOtherConversationUnderItsCodename)
+}
+
+func testARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	ada := o.editor("ada", true)
@@ -253,6 +286,10 @@ func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
 }
 
 func TestARowMarksNoOtherConversationUnderItsCodenameAsRead(t *testing.T) {
+	virtual.Test(t, testARowMarksNoOtherConversationUnderItsCodenameAsRead)
+}
+
+func testARowMarksNoOtherConversationUnderItsCodenameAsRead(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	begin := func(text string) lanternpost.ID {

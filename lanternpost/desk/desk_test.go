@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/cookiejar"
-	"net/http/httptest"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
@@ -42,14 +42,13 @@ type office struct {
 }
 
 func open(t *testing.T) *office {
-	t.Parallel()
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{}), t: t}
 	o.clock.Store(time.Now().Add(time.Hour).UnixNano())
 	for i := range o.desks {
 		d := New(o.Rooms[0], Config{Key: Key{1}, Keep: 30 * 24 * time.Hour, Log: slog.New(slog.DiscardHandler)})
 		o.setClock(d)
 		go d.Run(t.Context())
-		server := httptest.NewServer(d)
+		server := virtual.NewServer(d)
 		t.Cleanup(server.Close)
 		o.desks[i] = d
 		o.urls[i] = server.URL
@@ -144,6 +143,10 @@ func (c *client) login(status int, name, passphrase, code string) {
 }
 
 func TestSigningIn(t *testing.T) {
+	virtual.Test(t, testSigningIn)
+}
+
+func testSigningIn(t *testing.T) {
 	o := open(t)
 	c := o.stranger()
 	path, _ := Key{1}.Invite("ada", true, o.now())
@@ -188,6 +191,10 @@ func TestSigningIn(t *testing.T) {
 }
 
 func TestNothingWithoutALogin(t *testing.T) {
+	virtual.Test(t, testNothingWithoutALogin)
+}
+
+func testNothingWithoutALogin(t *testing.T) {
 	o := open(t)
 	id := o.Begin().ID.String()
 	c := o.stranger()
@@ -217,6 +224,10 @@ func TestNothingWithoutALogin(t *testing.T) {
 }
 
 func TestAConversation(t *testing.T) {
+	virtual.Test(t, testAConversation)
+}
+
+func testAConversation(t *testing.T) {
 	o := open(t)
 	c := o.editor("ada", true)
 	s := o.Begin()
@@ -281,6 +292,10 @@ func TestAConversation(t *testing.T) {
 }
 
 func TestSpamInBulkAndExpiry(t *testing.T) {
+	virtual.Test(t, testSpamInBulkAndExpiry)
+}
+
+func testSpamInBulkAndExpiry(t *testing.T) {
 	o := open(t)
 	c := o.editor("ada", true)
 	var sources []*rig.Source
@@ -318,6 +333,10 @@ func TestSpamInBulkAndExpiry(t *testing.T) {
 }
 
 func TestAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared(t *testing.T) {
+	virtual.Test(t, testAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared)
+}
+
+func testAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared(t *testing.T) {
 	o := open(t)
 	c := o.editor("ada", true)
 	flood := o.Begin()
@@ -336,6 +355,10 @@ func TestAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared(t *t
 }
 
 func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
+	virtual.Test(t, testTheAuditLogIsPagedAndExpires)
+}
+
+func testTheAuditLogIsPagedAndExpires(t *testing.T) {
 	o := open(t)
 	d := o.desks[0]
 	const total = auditPageSize + 20
@@ -366,6 +389,10 @@ func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
 
 // A thief who holds a node can write any entry, and a revocation voids only the accounts.
 func TestASignInWithNoAccountIsRefused(t *testing.T) {
+	virtual.Test(t, testASignInWithNoAccountIsRefused)
+}
+
+func testASignInWithNoAccountIsRefused(t *testing.T) {
 	o := open(t)
 	thief := o.stranger()
 	thief.token = "planted"

@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A heldWriter takes nothing until wait returns.
@@ -23,6 +24,10 @@ func (w *heldWriter) Write(p []byte) (int, error) {
 }
 
 func TestAnExportAgreesWithItselfOnADocumentThatFinishesWhileItIsWritten(t *testing.T) {
+	virtual.Test(t, testAnExportAgreesWithItselfOnADocumentThatFinishesWhileItIsWritten)
+}
+
+func testAnExportAgreesWithItselfOnADocumentThatFinishesWhileItIsWritten(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ctx := t.Context()
 	d := c.all[0]

@@ -18,6 +18,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
@@ -60,6 +61,10 @@ func (d *Desk) pack(ctx context.Context, w io.Writer, view *newsroom.View, edito
 }
 
 func TestAnExportIsSealedAndWhole(t *testing.T) {
+	virtual.Test(t, testAnExportIsSealedAndWhole)
+}
+
+func testAnExportIsSealedAndWhole(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -108,7 +113,10 @@ func TestAnExportIsSealedAndWhole(t *testing.T) {
 }
 
 func TestAnExportThatLacksADocumentFails(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnExportThatLacksADocumentFails)
+}
+
+func testAnExportThatLacksADocumentFails(t *testing.T) {
 	folder := t.TempDir()
 	c := &campus{all: make([]*Desk, 1), addresses: make([]string, 1)}
 	c.office = &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(folder)}), t: t}
@@ -163,6 +171,10 @@ func memoryInUse() uint64 {
 
 // A source may write sixteen times as much. The test is not parallel, since it weighs the whole heap.
 func TestAnExportTakesLittleMemory(t *testing.T) {
+	virtual.Test(t, testAnExportTakesLittleMemory)
+}
+
+func testAnExportTakesLittleMemory(t *testing.T) {
 	const size = 4 << 20
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	room := r.Rooms[0]

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // signInFrom tries to sign in at the first desk, as if from an address, and returns the status.
@@ -21,6 +23,10 @@ func (o *office) signInFrom(address, name, passphrase, code string) int {
 }
 
 func TestAFloodOfGuessesLocksNoEditorOut(t *testing.T) {
+	virtual.Test(t, testAFloodOfGuessesLocksNoEditorOut)
+}
+
+func testAFloodOfGuessesLocksNoEditorOut(t *testing.T) {
 	o := open(t)
 	o.editor("ada", true) // from 127.0.0.1
 	for _, flood := range []struct {
@@ -54,6 +60,10 @@ func TestAFloodOfGuessesLocksNoEditorOut(t *testing.T) {
 }
 
 func TestOneAddressHasFewGuessesAtAllAccountsTogether(t *testing.T) {
+	virtual.Test(t, testOneAddressHasFewGuessesAtAllAccountsTogether)
+}
+
+func testOneAddressHasFewGuessesAtAllAccountsTogether(t *testing.T) {
 	o := open(t)
 	o.editor("ada", true)
 	o.editor("bo", false)
@@ -72,6 +82,10 @@ func TestOneAddressHasFewGuessesAtAllAccountsTogether(t *testing.T) {
 }
 
 func TestKnowingThePassphraseBuysFewGuessesAtTheCode(t *testing.T) {
+	virtual.Test(t, testKnowingThePassphraseBuysFewGuessesAtTheCode)
+}
+
+func testKnowingThePassphraseBuysFewGuessesAtTheCode(t *testing.T) {
 	o := open(t)
 	o.editor("ada", true)
 	o.pass(time.Minute)
@@ -87,6 +101,10 @@ func TestKnowingThePassphraseBuysFewGuessesAtTheCode(t *testing.T) {
 }
 
 func TestTheDeskAnswersOnlyToItsOwnNames(t *testing.T) {
+	virtual.Test(t, testTheDeskAnswersOnlyToItsOwnNames)
+}
+
+func testTheDeskAnswersOnlyToItsOwnNames(t *testing.T) {
 	o := open(t)
 	d := New(o.Rooms[0], Config{Hosts: []string{"desk.example"}})
 	for host, want := range map[string]int{

@@ -2,7 +2,6 @@ package desk
 
 import (
 	"fmt"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -10,17 +9,21 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHealthSaysWhatIsWrongAndReadinessStays)
+}
+
+func testHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{SpoolMiB: 1}}), t: t}
 	o.clock.Store(time.Now().UnixNano())
 	d := New(o.Rooms[0], Config{Key: Key{1}})
 	o.setClock(d)
-	server := httptest.NewServer(d)
+	server := virtual.NewServer(d)
 	t.Cleanup(server.Close)
 	o.urls = [2]string{server.URL, server.URL}
 	c := o.stranger()

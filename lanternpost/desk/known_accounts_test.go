@@ -11,10 +11,15 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAnInvitationOpensNoRestrictedConversationToAnAdministrator(t *testing.T) {
+	virtual.Test(t, testAnInvitationOpensNoRestrictedConversationToAnAdministrator)
+}
+
+func testAnInvitationOpensNoRestrictedConversationToAnAdministrator(t *testing.T) {
 	if known.Bug(t, "K52", "the administrator reads the restricted tip") {
 		return
 	}
@@ -32,6 +37,10 @@ func TestAnInvitationOpensNoRestrictedConversationToAnAdministrator(t *testing.T
 }
 
 func TestAGuesserAtAnEditorsAddressDoesNotLockHerOut(t *testing.T) {
+	virtual.Test(t, testAGuesserAtAnEditorsAddressDoesNotLockHerOut)
+}
+
+func testAGuesserAtAnEditorsAddressDoesNotLockHerOut(t *testing.T) {
 	if known.Bug(t, "K61", "she gets a 401") {
 		return
 	}
@@ -48,6 +57,10 @@ func TestAGuesserAtAnEditorsAddressDoesNotLockHerOut(t *testing.T) {
 }
 
 func TestARemovalHoldsInACellThatIsCutOff(t *testing.T) {
+	virtual.Test(t, testARemovalHoldsInACellThatIsCutOff)
+}
+
+func testARemovalHoldsInACellThatIsCutOff(t *testing.T) {
 	if known.Bug(t, "311", "the removed editor reads a tip") {
 		return
 	}
@@ -68,6 +81,10 @@ func TestARemovalHoldsInACellThatIsCutOff(t *testing.T) {
 }
 
 func TestARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore(t *testing.T) {
+	virtual.Test(t, testARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore)
+}
+
+func testARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore(t *testing.T) {
 	if known.Bug(t, "K68", "the removed editor is signed in again") {
 		return
 	}

@@ -11,10 +11,15 @@ import (
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAPurgeOfAFloodSparesATipThatCameDuringIt(t *testing.T) {
+	virtual.Test(t, testAPurgeOfAFloodSparesATipThatCameDuringIt)
+}
+
+func testAPurgeOfAFloodSparesATipThatCameDuringIt(t *testing.T) {
 	if known.Bug(t, "K4", "the purge has deleted the tip") {
 		return
 	}

@@ -4,11 +4,16 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/filing"
 )
 
 // A desk cannot tell whether another awaits its upgrade, and such a desk reads versions with ParseVersion.
 func TestADeskThatAwaitsItsUpgradeCanReadAVersion(t *testing.T) {
+	virtual.Test(t, testADeskThatAwaitsItsUpgradeCanReadAVersion)
+}
+
+func testADeskThatAwaitsItsUpgradeCanReadAVersion(t *testing.T) {
 	if known.Bug(t, "1321", "an earlier desk would refuse") {
 		return
 	}

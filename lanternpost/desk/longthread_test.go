@@ -8,11 +8,16 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestTheLatestPageNeitherMarksNorDeletesTheTipsThatItLeavesOut(t *testing.T) {
+	virtual.Test(t, testTheLatestPageNeitherMarksNorDeletesTheTipsThatItLeavesOut)
+}
+
+func testTheLatestPageNeitherMarksNorDeletesTheTipsThatItLeavesOut(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -37,6 +42,10 @@ func TestTheLatestPageNeitherMarksNorDeletesTheTipsThatItLeavesOut(t *testing.T)
 }
 
 func TestATipThatNotesHavePushedOffThePageStaysUnread(t *testing.T) {
+	virtual.Test(t, testATipThatNotesHavePushedOffThePageStaysUnread)
+}
+
+func testATipThatNotesHavePushedOffThePageStaysUnread(t *testing.T) {
 	if known.Bug(t, "1802", "counts as read") {
 		return
 	}

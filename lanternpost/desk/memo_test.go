@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/rig"
@@ -54,7 +55,10 @@ func (c *campus) backUpArchive(folder newsroom.Folder) (lose func()) {
 }
 
 func TestAUsedInvitationStaysUsedAtTheSecondCellThatIsRestored(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAUsedInvitationStaysUsedAtTheSecondCellThatIsRestored)
+}
+
+func testAUsedInvitationStaysUsedAtTheSecondCellThatIsRestored(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	c := startCells(t, 2, 1, newsroom.Config{Archive: folder})
 	ada := c.program("ada", true)
@@ -74,7 +78,10 @@ func TestAUsedInvitationStaysUsedAtTheSecondCellThatIsRestored(t *testing.T) {
 }
 
 func TestARemovalHoldsAfterAnOlderBackupIsRestoredAndThenANewer(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARemovalHoldsAfterAnOlderBackupIsRestoredAndThenANewer)
+}
+
+func testARemovalHoldsAfterAnOlderBackupIsRestoredAndThenANewer(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
 	ada := c.program("ada", true)
@@ -120,7 +127,10 @@ func (f *overtakenFolder) Put(ctx context.Context, name string, n int, part []by
 }
 
 func TestARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved)
+}
+
+func testARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved(t *testing.T) {
 	folder := &overtakenFolder{Folder: newsroom.Folder(t.TempDir()), overtaken: make(chan struct{})}
 	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
 	ada := c.program("ada", true)
@@ -239,8 +249,7 @@ func TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore(t *testing.T) {
 		"with the archive lost":        {cells: 1, archive: true, lost: true},
 		"of all cells with no archive": {cells: 2},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			folder := newsroom.Folder(filepath.Join(t.TempDir(), "archive"))
 			cfg := newsroom.Config{Watched: true}
 			if way.archive {
@@ -278,6 +287,10 @@ func TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore(t *testing.T) {
 }
 
 func TestADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
+	virtual.Test(t, testADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt)
+}
+
+func testADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
 	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)
@@ -290,6 +303,10 @@ func TestADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt(t *testing.T)
 }
 
 func TestARemovalHoldsAfterARevocationAndARestore(t *testing.T) {
+	virtual.Test(t, testARemovalHoldsAfterARevocationAndARestore)
+}
+
+func testARemovalHoldsAfterARevocationAndARestore(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	c.program("bo", false)
@@ -305,6 +322,10 @@ func TestARemovalHoldsAfterARevocationAndARestore(t *testing.T) {
 }
 
 func TestAHandOverIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
+	virtual.Test(t, testAHandOverIsNotConfirmedUntilTheArchiveHasIt)
+}
+
+func testAHandOverIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
 	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)

@@ -16,6 +16,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -38,7 +39,6 @@ func (f *faultyFolder) Get(ctx context.Context, name string, n int) ([]byte, err
 
 // foldedTip returns a desk whose one conversation has a document, and then a message that has left the spool.
 func foldedTip(t *testing.T) (*campus, *faultyFolder, *rig.Source) {
-	t.Parallel()
 	archive := &faultyFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := &campus{all: make([]*Desk, 1), addresses: make([]string, 1)}
 	c.office = &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: archive, FoldAfter: time.Millisecond}), t: t}
@@ -58,6 +58,10 @@ func foldedTip(t *testing.T) (*campus, *faultyFolder, *rig.Source) {
 }
 
 func TestALostSegmentHidesNoDocumentAndNoSearchPassesOverIt(t *testing.T) {
+	virtual.Test(t, testALostSegmentHidesNoDocumentAndNoSearchPassesOverIt)
+}
+
+func testALostSegmentHidesNoDocumentAndNoSearchPassesOverIt(t *testing.T) {
 	c, archive, s := foldedTip(t)
 	ada := c.program("ada", true)
 	archive.fault.Store(new(fs.ErrNotExist))
@@ -69,6 +73,10 @@ func TestALostSegmentHidesNoDocumentAndNoSearchPassesOverIt(t *testing.T) {
 }
 
 func TestATipThatCouldNotBeShownStaysUnread(t *testing.T) {
+	virtual.Test(t, testATipThatCouldNotBeShownStaysUnread)
+}
+
+func testATipThatCouldNotBeShownStaysUnread(t *testing.T) {
 	c, archive, s := foldedTip(t)
 	ada := c.program("ada", true)
 	archive.fault.Store(new(errors.New("down")))
@@ -89,6 +97,10 @@ func TestATipThatCouldNotBeShownStaysUnread(t *testing.T) {
 }
 
 func TestACellThatIsDownIsNotNoNewsAndStopsNoSweep(t *testing.T) {
+	virtual.Test(t, testACellThatIsDownIsNotNoNewsAndStopsNoSweep)
+}
+
+func testACellThatIsDownIsNotNoNewsAndStopsNoSweep(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	s := c.BeginIn(1)
@@ -96,7 +108,7 @@ func TestACellThatIsDownIsNotNoNewsAndStopsNoSweep(t *testing.T) {
 	ada.await("/news", `"unread":1`, true)
 	ada.want(200, "GET", "/api/conversations/"+s.ID.String(), nil) // which cell 0's audit log names
 	c.Stop(1)
-	t.Run("news", func(t *testing.T) {
+	virtual.Step(t, "news", func(t *testing.T) {
 		testnet.Eventually(t, "the tab is told that the desk cannot tell", func() bool {
 			status, _ := ada.do("GET", "/news", nil)
 			return status == 503
@@ -111,6 +123,10 @@ func TestACellThatIsDownIsNotNoNewsAndStopsNoSweep(t *testing.T) {
 }
 
 func TestASearchOfSeveralPagesSaysThatATipHasMoved(t *testing.T) {
+	virtual.Test(t, testASearchOfSeveralPagesSaysThatATipHasMoved)
+}
+
+func testASearchOfSeveralPagesSaysThatATipHasMoved(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	d := o.desks[0]
@@ -196,6 +212,10 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 }
 
 func TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testing.T) {
+	virtual.Test(t, testEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted)
+}
+
+func testEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testing.T) {
 	words, restrict, _ := searchInTwoPages(t, 0)
 	testnet.Eventually(t, "both lines have the words", func() bool { return words() == 2 }) // a slow answer withholds them
 	restrict()
@@ -205,6 +225,10 @@ func TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testi
 }
 
 func TestASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage(t *testing.T) {
+	virtual.Test(t, testASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage)
+}
+
+func testASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage(t *testing.T) {
 	words, restrict, erase := searchInTwoPages(t, 48*time.Hour)
 	restrict()
 	if n := words(); n != 0 {

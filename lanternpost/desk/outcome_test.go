@@ -13,6 +13,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -53,6 +54,10 @@ func (c *client) wantOutcomes(filter, want string) {
 }
 
 func TestEveryLineOfTheAuditLogHasItsOutcome(t *testing.T) {
+	virtual.Test(t, testEveryLineOfTheAuditLogHasItsOutcome)
+}
+
+func testEveryLineOfTheAuditLogHasItsOutcome(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -121,6 +126,10 @@ func TestEveryLineOfTheAuditLogHasItsOutcome(t *testing.T) {
 }
 
 func TestAnActionOnSeveralConversationsSaysWhatCameOfEach(t *testing.T) {
+	virtual.Test(t, testAnActionOnSeveralConversationsSaysWhatCameOfEach)
+}
+
+func testAnActionOnSeveralConversationsSaysWhatCameOfEach(t *testing.T) {
 	o := open(t)
 	ada := o.program("ada", true)
 	form := url.Values{"do": {"label"}, "argument": {"port"}}
@@ -138,6 +147,10 @@ func TestAnActionOnSeveralConversationsSaysWhatCameOfEach(t *testing.T) {
 }
 
 func TestALineAndItsOutcomeAreOneEventOnWhateverPage(t *testing.T) {
+	virtual.Test(t, testALineAndItsOutcomeAreOneEventOnWhateverPage)
+}
+
+func testALineAndItsOutcomeAreOneEventOnWhateverPage(t *testing.T) {
 	o := open(t)
 	d := o.desks[0]
 	ada := o.program("ada", true)
@@ -164,6 +177,10 @@ func TestALineAndItsOutcomeAreOneEventOnWhateverPage(t *testing.T) {
 }
 
 func TestAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {
+	virtual.Test(t, testAFileThatCannotBeHadIsRefusedInWords)
+}
+
+func testAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {
 	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := openCellsOn(t, 1, 1, folder)
 	c.Seal()
@@ -183,6 +200,10 @@ func TestAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {
 }
 
 func TestEveryFailedSignInIsCounted(t *testing.T) {
+	virtual.Test(t, testEveryFailedSignInIsCounted)
+}
+
+func testEveryFailedSignInIsCounted(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
 	o.urls[1] = o.urls[0]

@@ -6,10 +6,15 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/search"
 )
 
 func TestInvisibleMarksAreShownAsSuch(t *testing.T) {
+	virtual.Test(t, testInvisibleMarksAreShownAsSuch)
+}
+
+func testInvisibleMarksAreShownAsSuch(t *testing.T) {
 	o := open(t)
 	ada := o.program("ada", false)
 	s := o.Begin()
@@ -24,6 +29,10 @@ func TestInvisibleMarksAreShownAsSuch(t *testing.T) {
 }
 
 func TestChangesToDifferentThingsBothHold(t *testing.T) {
+	virtual.Test(t, testChangesToDifferentThingsBothHold)
+}
+
+func testChangesToDifferentThingsBothHold(t *testing.T) {
 	o := open(t)
 	ada := o.program("ada", true)
 	bo := o.editor("bo", false)
@@ -47,6 +56,10 @@ func TestChangesToDifferentThingsBothHold(t *testing.T) {
 }
 
 func TestLabelsAndNicknamesAreFoundHoweverTheyAreTyped(t *testing.T) {
+	virtual.Test(t, testLabelsAndNicknamesAreFoundHoweverTheyAreTyped)
+}
+
+func testLabelsAndNicknamesAreFoundHoweverTheyAreTyped(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	first := c.BeginIn(0)

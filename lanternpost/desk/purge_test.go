@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -14,12 +13,17 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
+	virtual.Test(t, testAPurgeTakesOnlyWhatNoEditorHasTouched)
+}
+
+func testAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	room := o.Rooms[0]
@@ -69,6 +73,10 @@ func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 
 // A flood can have all its conversations set apart, by voiding their codenames.
 func TestTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
+	virtual.Test(t, testTheNoteOnAConversationThatIsSetApartIsNoEditors)
+}
+
+func testTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	o.clock.Store(time.Now().UnixNano())
@@ -91,6 +99,10 @@ func TestTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
 
 // A node that wakes from a pause goes on with its purge before its catalogue has caught up.
 func TestAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
+	virtual.Test(t, testAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched)
+}
+
+func testAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	room := o.Rooms[0]
@@ -122,6 +134,10 @@ func TestAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
 }
 
 func TestOnlyOperatorsAndAdministratorsPurge(t *testing.T) {
+	virtual.Test(t, testOnlyOperatorsAndAdministratorsPurge)
+}
+
+func testOnlyOperatorsAndAdministratorsPurge(t *testing.T) {
 	o := open(t)
 	purge := Purge{Window: Window{Since: o.now(), Until: o.now().Add(time.Hour)}}
 	c := o.stranger()
@@ -142,6 +158,10 @@ func TestOnlyOperatorsAndAdministratorsPurge(t *testing.T) {
 }
 
 func TestAPurgeSaysThatItsDeskHasNoMajority(t *testing.T) {
+	virtual.Test(t, testAPurgeSaysThatItsDeskHasNoMajority)
+}
+
+func testAPurgeSaysThatItsDeskHasNoMajority(t *testing.T) {
 	c := openCells(t, 1, 3)
 	c.Stop(1)
 	c.Stop(2)
@@ -156,6 +176,10 @@ func TestAPurgeSaysThatItsDeskHasNoMajority(t *testing.T) {
 
 // Its catalogue stands still, and the others may have taken any number of tips since.
 func TestADeskWithNoMajorityGivesNoSurvey(t *testing.T) {
+	virtual.Test(t, testADeskWithNoMajorityGivesNoSurvey)
+}
+
+func testADeskWithNoMajorityGivesNoSurvey(t *testing.T) {
 	c := openCells(t, 1, 3)
 	operator := Operator{URL: c.urls[0], Key: Key{1}, Client: http.DefaultClient}
 	window := Window{Since: time.Now(), Until: time.Now().Add(time.Hour)}
@@ -169,6 +193,10 @@ func TestADeskWithNoMajorityGivesNoSurvey(t *testing.T) {
 
 // The purge's first line is in the audit log by then.
 func TestAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
+	virtual.Test(t, testAPurgeEndsIfItsCellLosesItsMajority)
+}
+
+func testAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
 	c := openCells(t, 1, 3)
 	s := c.Begin()
 	testnet.Eventually(t, "its card", func() bool { return c.all[0].catalogue.Card(s.ID) != nil })
@@ -183,6 +211,10 @@ func TestAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
 }
 
 func TestAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
+	virtual.Test(t, testAPurgeKeepsATeamsTipUntilAMemberCallsItSpam)
+}
+
+func testAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -205,6 +237,10 @@ func TestAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
 }
 
 func TestNoCellIsAskedToPurgeByAnEarlierReleasesRule(t *testing.T) {
+	virtual.Test(t, testNoCellIsAskedToPurgeByAnEarlierReleasesRule)
+}
+
+func testNoCellIsAskedToPurgeByAnEarlierReleasesRule(t *testing.T) {
 	c := openCellsOn(t, 2, 1, nil)
 	intake.Method[purgeOrder, Purged]("desk.purge").Serve(c.all[1].node, func(context.Context, purgeOrder) (Purged, error) {
 		t.Error("the cell is asked by the name under which an earlier release deletes a team's tips")
@@ -218,6 +254,10 @@ func TestNoCellIsAskedToPurgeByAnEarlierReleasesRule(t *testing.T) {
 }
 
 func TestAPurgeKeepsWhatWasSentAfterItsWindow(t *testing.T) {
+	virtual.Test(t, testAPurgeKeepsWhatWasSentAfterItsWindow)
+}
+
+func testAPurgeKeepsWhatWasSentAfterItsWindow(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -231,9 +271,13 @@ func TestAPurgeKeepsWhatWasSentAfterItsWindow(t *testing.T) {
 }
 
 func TestAnOperatorAsksNoEarlierDeskToPurge(t *testing.T) {
+	virtual.Test(t, testAnOperatorAsksNoEarlierDeskToPurge)
+}
+
+func testAnOperatorAsksNoEarlierDeskToPurge(t *testing.T) {
 	earlier := http.NewServeMux()
 	earlier.HandleFunc("POST /api/purge", func(http.ResponseWriter, *http.Request) { t.Error("it purges by its own rule") })
-	server := httptest.NewServer(earlier)
+	server := virtual.NewServer(earlier)
 	defer server.Close()
 	_, err := Operator{URL: server.URL, Client: server.Client()}.Purge(t.Context(), Purge{Unread: true})
 	if !strings.Contains(fmt.Sprint(err), "upgrade it first") {

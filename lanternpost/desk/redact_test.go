@@ -7,10 +7,15 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestTheAuditLogForgetsWhatConversationsHave(t *testing.T) {
+	virtual.Test(t, testTheAuditLogForgetsWhatConversationsHave)
+}
+
+func testTheAuditLogForgetsWhatConversationsHave(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	ctx := t.Context()

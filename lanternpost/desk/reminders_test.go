@@ -18,6 +18,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testmail"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/remind"
 )
@@ -42,6 +43,10 @@ func (c *countingChannel) Send(ctx context.Context, _ remind.Reminder) (bool, er
 }
 
 func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
+	virtual.Test(t, testAReminderGoesOutOnceForTheWholeNewsroom)
+}
+
+func testAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 	c := openCells(t, 2, 3)
 	schedule := must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
 	for _, d := range c.all {
@@ -143,6 +148,10 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 }
 
 func TestADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing.T) {
+	virtual.Test(t, testADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot)
+}
+
+func testADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing.T) {
 	o := open(t)
 	channel := &countingChannel{}
 	d := New(o.Rooms[0], Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)})
@@ -168,7 +177,10 @@ func TestADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing
 }
 
 func TestARecipientWhomTheMailServerPutsOffIsTriedAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARecipientWhomTheMailServerPutsOffIsTriedAgain)
+}
+
+func testARecipientWhomTheMailServerPutsOffIsTriedAgain(t *testing.T) {
 	c := startCells(t, 1, 1, newsroom.Config{})
 	d := c.all[0]
 	server := testmail.Start(t)

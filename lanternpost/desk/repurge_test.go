@@ -7,11 +7,15 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAPurgeSparesWhatEditorsMayHaveRescuedSinceTheBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPurgeSparesWhatEditorsMayHaveRescuedSinceTheBackup)
+}
+
+func testAPurgeSparesWhatEditorsMayHaveRescuedSinceTheBackup(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
@@ -43,7 +47,10 @@ func TestAPurgeSparesWhatEditorsMayHaveRescuedSinceTheBackup(t *testing.T) {
 }
 
 func TestOnlyAMarkOfSpamGivesUpARestoredTip(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyAMarkOfSpamGivesUpARestoredTip)
+}
+
+func testOnlyAMarkOfSpamGivesUpARestoredTip(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})

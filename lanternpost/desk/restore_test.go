@@ -15,6 +15,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
@@ -61,6 +62,10 @@ func (c *client) people() string {
 }
 
 func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
+	virtual.Test(t, testWhoeverWasShutOutStaysOutAfterARestore)
+}
+
+func testWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)
@@ -111,6 +116,10 @@ func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 }
 
 func TestAnInvitationThatWasJustUsedStaysUsedAfterARestore(t *testing.T) {
+	virtual.Test(t, testAnInvitationThatWasJustUsedStaysUsedAfterARestore)
+}
+
+func testAnInvitationThatWasJustUsedStaysUsedAfterARestore(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	c.program("ada", true)
 	restore := c.backUp(0)
@@ -121,6 +130,10 @@ func TestAnInvitationThatWasJustUsedStaysUsedAfterARestore(t *testing.T) {
 }
 
 func TestARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
+	virtual.Test(t, testARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas)
+}
+
+func testARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
 	c := openCellsOn(t, 2, 1, newsroom.Folder(t.TempDir()))
 	c.program("bo", false)
 	restore := c.backUp(0)
@@ -140,7 +153,7 @@ func TestARestoreThatFindsNoMemoSuspendsEveryAccount(t *testing.T) {
 			return os.RemoveAll(memos[0])
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			folder := t.TempDir() + "/archive"
 			var store newsroom.Archive
 			if lose != nil {
@@ -181,6 +194,10 @@ func TestARestoreThatFindsNoMemoSuspendsEveryAccount(t *testing.T) {
 
 // A program that ignores the rules has begun again in another cell, which is down.
 func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testing.T) {
+	virtual.Test(t, testMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread)
+}
+
+func testMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testing.T) {
 	c := openCellsWith(t, 2, 1, newsroom.Config{Watched: true})
 	ctx := t.Context()
 	ada := c.program("ada", true)
@@ -209,6 +226,10 @@ func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testin
 }
 
 func TestEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
+	virtual.Test(t, testEditorsAreToldWhatARestoreMayHaveCost)
+}
+
+func testEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.withToken("ada")
 	s := c.Begin()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/search"
@@ -24,6 +25,10 @@ func (c *client) lack(path string, secrets ...string) {
 }
 
 func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
+	virtual.Test(t, testARestrictedConversationDoesNotExistForOthers)
+}
+
+func testARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -99,6 +104,10 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 }
 
 func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
+	virtual.Test(t, testTheAuditLogKeepsARestrictedConversationsSecrets)
+}
+
+func testTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	cy := c.program("cy", true)
@@ -132,6 +141,10 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 }
 
 func TestOnlyAnAdministratorDeletes(t *testing.T) {
+	virtual.Test(t, testOnlyAnAdministratorDeletes)
+}
+
+func testOnlyAnAdministratorDeletes(t *testing.T) {
 	o := open(t)
 	bo := o.program("bo", false)
 	s := o.Begin()
@@ -145,6 +158,10 @@ func TestOnlyAnAdministratorDeletes(t *testing.T) {
 }
 
 func TestUnreadIsEachEditorsOwnAndAnsweringIsShared(t *testing.T) {
+	virtual.Test(t, testUnreadIsEachEditorsOwnAndAnsweringIsShared)
+}
+
+func testUnreadIsEachEditorsOwnAndAnsweringIsShared(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)

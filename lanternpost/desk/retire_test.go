@@ -9,11 +9,16 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
 )
 
 func TestALateCopyOfABequestBringsNoRedactedLineBack(t *testing.T) {
+	virtual.Test(t, testALateCopyOfABequestBringsNoRedactedLineBack)
+}
+
+func testALateCopyOfABequestBringsNoRedactedLineBack(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ctx := t.Context()
 	heir := c.all[0]

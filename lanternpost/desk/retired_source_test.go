@@ -9,12 +9,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestARetiredCellsSourceIsToldThatItsConversationIsGone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARetiredCellsSourceIsToldThatItsConversationIsGone)
+}
+
+func testARetiredCellsSourceIsToldThatItsConversationIsGone(t *testing.T) {
 	c := startCells(t, 2, 1, newsroom.Config{})
 	ctx := testservice.Context(t)
 	s := c.BeginIn(1)

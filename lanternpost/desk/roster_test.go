@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -22,6 +23,10 @@ func (o *office) joining() url.Values {
 }
 
 func TestARemovedEditorStrandsNothingAndLeavesNothingToTheName(t *testing.T) {
+	virtual.Test(t, testARemovedEditorStrandsNothingAndLeavesNothingToTheName)
+}
+
+func testARemovedEditorStrandsNothingAndLeavesNothingToTheName(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -66,6 +71,10 @@ func TestARemovedEditorStrandsNothingAndLeavesNothingToTheName(t *testing.T) {
 }
 
 func TestAnEditorIsTheSamePersonAfterARevocation(t *testing.T) {
+	virtual.Test(t, testAnEditorIsTheSamePersonAfterARevocation)
+}
+
+func testAnEditorIsTheSamePersonAfterARevocation(t *testing.T) {
 	o := open(t)
 	was := account{Name: "bo", Tag: "SECOND", Admin: true, Removals: 1, Changed: o.now(), Hash: []byte{1}}
 	must.Succeed(t, o.desks[0].node.Swap(t.Context(), intake.Entry{Key: accountPrefix + "under the old key", Value: encoded(was)}))
@@ -76,6 +85,10 @@ func TestAnEditorIsTheSamePersonAfterARevocation(t *testing.T) {
 }
 
 func TestAnInvitationKeepsARoleAndCanBeCancelled(t *testing.T) {
+	virtual.Test(t, testAnInvitationKeepsARoleAndCanBeCancelled)
+}
+
+func testAnInvitationKeepsARoleAndCanBeCancelled(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.editor("ada", true)
 	c.editor("bo", true)
@@ -107,6 +120,10 @@ func TestAnInvitationKeepsARoleAndCanBeCancelled(t *testing.T) {
 }
 
 func TestWhoeverIsNoLongerAnAdministratorLeavesNoInvitationOpen(t *testing.T) {
+	virtual.Test(t, testWhoeverIsNoLongerAnAdministratorLeavesNoInvitationOpen)
+}
+
+func testWhoeverIsNoLongerAnAdministratorLeavesNoInvitationOpen(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.editor("ada", true)
 	for name, change := range map[string]string{"bo": "remove", "cy": "demote"} {
@@ -125,6 +142,10 @@ func TestWhoeverIsNoLongerAnAdministratorLeavesNoInvitationOpen(t *testing.T) {
 
 // A change that was given up is on its way as a write that names a version, or as a form.
 func TestNoEarlierChangeIsMadeOnceAnAccountIsSettled(t *testing.T) {
+	virtual.Test(t, testNoEarlierChangeIsMadeOnceAnAccountIsSettled)
+}
+
+func testNoEarlierChangeIsMadeOnceAnAccountIsSettled(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ctx := t.Context()
 	ada := c.editor("ada", true)

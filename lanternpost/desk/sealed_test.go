@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -41,6 +42,10 @@ func sealedBody(m newsroom.Message) map[string]any {
 
 // The editors' program calls the store with no screen before it, so a call that is added later must be guarded too.
 func TestEveryCallChecksWhoMakesIt(t *testing.T) {
+	virtual.Test(t, testEveryCallChecksWhoMakesIt)
+}
+
+func testEveryCallChecksWhoMakesIt(t *testing.T) {
 	c := openCells(t, 1, 1)
 	bo := c.program("bo", false)
 	open := []string{"SignIn", "Invited", "Join", "Masthead"}
@@ -79,6 +84,10 @@ func TestEveryCallChecksWhoMakesIt(t *testing.T) {
 }
 
 func TestASealedDeskFilesBytesAndRefusesTexts(t *testing.T) {
+	virtual.Test(t, testASealedDeskFilesBytesAndRefusesTexts)
+}
+
+func testASealedDeskFilesBytesAndRefusesTexts(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -126,6 +135,10 @@ func TestASealedDeskFilesBytesAndRefusesTexts(t *testing.T) {
 }
 
 func TestADeskListsATeamsConversationToItsMembersAlone(t *testing.T) {
+	virtual.Test(t, testADeskListsATeamsConversationToItsMembersAlone)
+}
+
+func testADeskListsATeamsConversationToItsMembersAlone(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -142,6 +155,10 @@ func TestADeskListsATeamsConversationToItsMembersAlone(t *testing.T) {
 }
 
 func TestSealingWhatIsStoredLeavesTheDeskNoWords(t *testing.T) {
+	virtual.Test(t, testSealingWhatIsStoredLeavesTheDeskNoWords)
+}
+
+func testSealingWhatIsStoredLeavesTheDeskNoWords(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ctx := t.Context()
 	ada := c.program("ada", true)

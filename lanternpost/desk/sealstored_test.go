@@ -6,11 +6,16 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestSealingTellsOfSearchesThatABackupMayBringBack(t *testing.T) {
+	virtual.Test(t, testSealingTellsOfSearchesThatABackupMayBringBack)
+}
+
+func testSealingTellsOfSearchesThatABackupMayBringBack(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	c := openCellsOn(t, 1, 1, folder)
 	ctx := t.Context()

@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
@@ -65,7 +66,6 @@ type shelf struct {
 }
 
 func openShelf(t *testing.T) shelf {
-	t.Parallel()
 	return shelf{rig.Start(t, 1, 0, newsroom.Config{}), t, filepath.Join(t.TempDir(), sketchFile)}
 }
 
@@ -95,6 +95,10 @@ func (s shelf) sketch(d *Desk) {
 }
 
 func TestSketchesChangeNoAnswer(t *testing.T) {
+	virtual.Test(t, testSketchesChangeNoAnswer)
+}
+
+func testSketchesChangeNoAnswer(t *testing.T) {
 	s := openShelf(t)
 	go s.Rooms[0].Watch(t.Context())
 	d := s.desk()
@@ -141,6 +145,10 @@ func TestSketchesChangeNoAnswer(t *testing.T) {
 }
 
 func TestASearchFindsATipOrSaysThatItMayNot(t *testing.T) {
+	virtual.Test(t, testASearchFindsATipOrSaysThatItMayNot)
+}
+
+func testASearchFindsATipOrSaysThatItMayNot(t *testing.T) {
 	s := openShelf(t)
 	d := s.desk()
 	source := s.Begin()
@@ -161,6 +169,10 @@ func TestASearchFindsATipOrSaysThatItMayNot(t *testing.T) {
 }
 
 func TestASearchGoesOnWhereItsPageEnded(t *testing.T) {
+	virtual.Test(t, testASearchGoesOnWhereItsPageEnded)
+}
+
+func testASearchGoesOnWhereItsPageEnded(t *testing.T) {
 	o := open(t)
 	c := o.editor("ada", true)
 	const tips = 5

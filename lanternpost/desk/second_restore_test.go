@@ -3,10 +3,15 @@ package desk
 import (
 	"testing"
 
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestASecondRestoreGivesAnotherVersion(t *testing.T) {
+	virtual.Test(t, testASecondRestoreGivesAnotherVersion)
+}
+
+func testASecondRestoreGivesAnotherVersion(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	_, api := c.tip(c.Begin(), "a tip")

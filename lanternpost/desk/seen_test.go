@@ -10,6 +10,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -21,6 +22,10 @@ func (c *client) asSeen(api string) string {
 }
 
 func TestNoActDestroysOrShowsWhatItsMakerHasNotSeen(t *testing.T) {
+	virtual.Test(t, testNoActDestroysOrShowsWhatItsMakerHasNotSeen)
+}
+
+func testNoActDestroysOrShowsWhatItsMakerHasNotSeen(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	bo := c.program("bo", false)
@@ -60,6 +65,10 @@ func TestNoActDestroysOrShowsWhatItsMakerHasNotSeen(t *testing.T) {
 }
 
 func TestReadingLeavesUnreadJustWhatTheSourceHasSentSince(t *testing.T) {
+	virtual.Test(t, testReadingLeavesUnreadJustWhatTheSourceHasSentSince)
+}
+
+func testReadingLeavesUnreadJustWhatTheSourceHasSentSince(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -91,6 +100,10 @@ func TestReadingLeavesUnreadJustWhatTheSourceHasSentSince(t *testing.T) {
 }
 
 func TestAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
+	virtual.Test(t, testAVersionFromBeforeARestoreNamesNoEntryFromAfterIt)
+}
+
+func testAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -109,6 +122,10 @@ func TestAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
 
 // To the desk that serves it, a request that waited in a proxy is one that was written earlier, and comes last.
 func TestALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
+	virtual.Test(t, testALateChangeWithNoVersionUndoesNoAssignment)
+}
+
+func testALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
 	if known.Bug(t, "176", "has undone the assignment") {
 		return
 	}
@@ -124,6 +141,10 @@ func TestALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
 }
 
 func TestALengthLimitsOnlyTheMarkAsRead(t *testing.T) {
+	virtual.Test(t, testALengthLimitsOnlyTheMarkAsRead)
+}
+
+func testALengthLimitsOnlyTheMarkAsRead(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -136,6 +157,10 @@ func TestALengthLimitsOnlyTheMarkAsRead(t *testing.T) {
 }
 
 func TestAnEarlierPageDeletesNoLaterNote(t *testing.T) {
+	virtual.Test(t, testAnEarlierPageDeletesNoLaterNote)
+}
+
+func testAnEarlierPageDeletesNoLaterNote(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -149,6 +174,10 @@ func TestAnEarlierPageDeletesNoLaterNote(t *testing.T) {
 }
 
 func TestWhatAnEarlierDeskShowedFilesButDestroysNothing(t *testing.T) {
+	virtual.Test(t, testWhatAnEarlierDeskShowedFilesButDestroysNothing)
+}
+
+func testWhatAnEarlierDeskShowedFilesButDestroysNothing(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -164,6 +193,10 @@ func TestWhatAnEarlierDeskShowedFilesButDestroysNothing(t *testing.T) {
 }
 
 func TestARestoreOutdatesADocumentsDeletion(t *testing.T) {
+	virtual.Test(t, testARestoreOutdatesADocumentsDeletion)
+}
+
+func testARestoreOutdatesADocumentsDeletion(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -180,6 +213,10 @@ func TestARestoreOutdatesADocumentsDeletion(t *testing.T) {
 }
 
 func TestAllThatMatchSaysThatARowHasMoved(t *testing.T) {
+	virtual.Test(t, testAllThatMatchSaysThatARowHasMoved)
+}
+
+func testAllThatMatchSaysThatARowHasMoved(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
@@ -194,6 +231,10 @@ func TestAllThatMatchSaysThatARowHasMoved(t *testing.T) {
 }
 
 func TestAllThatMatchDeletesNoNoteUnderSpam(t *testing.T) {
+	virtual.Test(t, testAllThatMatchDeletesNoNoteUnderSpam)
+}
+
+func testAllThatMatchDeletesNoNoteUnderSpam(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	_, api := c.tip(c.Begin(), "pills")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -32,6 +33,10 @@ func batch(messages ...string) map[string]any {
 }
 
 func TestABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
+	virtual.Test(t, testABatchIsTakenInOrderAndEachMessageOnce)
+}
+
+func testABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
 	o := open(t)
 	c := o.program("ada", false)
 	s := o.Begin()
@@ -55,6 +60,10 @@ func TestABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
 
 // The desk that was asked may die before it can add an outcome, so here none does.
 func TestABatchsOwnCommitSaysThatItWasTakenInPart(t *testing.T) {
+	virtual.Test(t, testABatchsOwnCommitSaysThatItWasTakenInPart)
+}
+
+func testABatchsOwnCommitSaysThatItWasTakenInPart(t *testing.T) {
 	o := open(t)
 	d := o.desks[0]
 	line := d.auditLine(event{Action: actionReply, result: result{Outcome: "done"}})
@@ -68,6 +77,10 @@ func TestABatchsOwnCommitSaysThatItWasTakenInPart(t *testing.T) {
 }
 
 func TestEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation(t *testing.T) {
+	virtual.Test(t, testEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation)
+}
+
+func testEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation(t *testing.T) {
 	o := open(t)
 	c := o.program("ada", false)
 	s := o.Begin()
@@ -106,7 +119,7 @@ func TestAVoidedLoginIsRefusedEverywhereOnceThatIsConfirmed(t *testing.T) {
 		"removed":    func(admin, _ *client) { admin.want(200, "POST", "/people", url.Values{"remove": {"bo"}}) },
 		"replaced":   func(admin, _ *client) { admin.editor("bo", false) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			o := open(t)
 			admin := o.editor("ada", true)
 			bo := o.program("bo", false)
@@ -122,6 +135,10 @@ func TestAVoidedLoginIsRefusedEverywhereOnceThatIsConfirmed(t *testing.T) {
 }
 
 func TestABatchOfTheLongestRepliesIsTakenByAnotherCell(t *testing.T) {
+	virtual.Test(t, testABatchOfTheLongestRepliesIsTakenByAnotherCell)
+}
+
+func testABatchOfTheLongestRepliesIsTakenByAnotherCell(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", false)
 	s := c.BeginIn(1)
@@ -136,6 +153,10 @@ func TestABatchOfTheLongestRepliesIsTakenByAnotherCell(t *testing.T) {
 }
 
 func TestAScriptMarksAsReadOnlyWhatItWasGiven(t *testing.T) {
+	virtual.Test(t, testAScriptMarksAsReadOnlyWhatItWasGiven)
+}
+
+func testAScriptMarksAsReadOnlyWhatItWasGiven(t *testing.T) {
 	o := open(t)
 	ada := o.program("ada", false)
 	s := o.Begin()

@@ -3,21 +3,26 @@ package desk
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestStrangersConnectionsMakeWayAndAnEditorsStays(t *testing.T) {
+	virtual.Test(t, testStrangersConnectionsMakeWayAndAnEditorsStays)
+}
+
+func testStrangersConnectionsMakeWayAndAnEditorsStays(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	listener := must.Get(netio.Listen("tcp", "127.0.0.1:0"))(t)
 	go New(o.Rooms[0], o.desks[0].cfg).Serve(t.Context(), listener)
-	transport := &http.Transport{}
+	transport := &http.Transport{DialContext: netio.Dial}
 	defer transport.CloseIdleConnections()
 	ada.http.Transport = transport
 	reused := func() (reused bool) {
@@ -34,7 +39,7 @@ func TestStrangersConnectionsMakeWayAndAnEditorsStays(t *testing.T) {
 	closed, hungUp := context.WithCancel(t.Context())
 	defer hungUp()
 	for range maxPorch/2 + 1 {
-		conn := must.Get(net.Dial("tcp", listener.Addr().String()))(t)
+		conn := must.Get(netio.Dial(t.Context(), "tcp", listener.Addr().String()))(t)
 		defer conn.Close()
 		io.WriteString(conn, "POST /login HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 9\r\n\r\n")
 		go func() {

@@ -4,12 +4,17 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestWhatIsKeptToSalvagedStaysStrandedInASealedNewsroom(t *testing.T) {
+	virtual.Test(t, testWhatIsKeptToSalvagedStaysStrandedInASealedNewsroom)
+}
+
+func testWhatIsKeptToSalvagedStaysStrandedInASealedNewsroom(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	c.program(conversation.Salvaged, false)

@@ -6,10 +6,15 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestADeskServesNoEditorOnceAnotherClusterHasTakenOver(t *testing.T) {
+	virtual.Test(t, testADeskServesNoEditorOnceAnotherClusterHasTakenOver)
+}
+
+func testADeskServesNoEditorOnceAnotherClusterHasTakenOver(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	c := openCellsOn(t, 1, 1, folder)
@@ -31,6 +36,10 @@ func TestADeskServesNoEditorOnceAnotherClusterHasTakenOver(t *testing.T) {
 }
 
 func TestADeskThatCouldNotLearnOfItsReplacementServesNoEditor(t *testing.T) {
+	virtual.Test(t, testADeskThatCouldNotLearnOfItsReplacementServesNoEditor)
+}
+
+func testADeskThatCouldNotLearnOfItsReplacementServesNoEditor(t *testing.T) {
 	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)

@@ -9,9 +9,14 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestASignInIsTheSameFromAnyKeyboard(t *testing.T) {
+	virtual.Test(t, testASignInIsTheSameFromAnyKeyboard)
+}
+
+func testASignInIsTheSameFromAnyKeyboard(t *testing.T) {
 	const composed = "caf\u00e9 cr\u00e8me br\u00fbl\u00e9e 42"
 	const decomposed = "cafe\u0301 cre\u0300me bru\u0302le\u0301e 42"
 	o := open(t)
@@ -39,6 +44,10 @@ func TestASignInIsTheSameFromAnyKeyboard(t *testing.T) {
 }
 
 func TestABodyIsTakenWholeOrRefusedByName(t *testing.T) {
+	virtual.Test(t, testABodyIsTakenWholeOrRefusedByName)
+}
+
+func testABodyIsTakenWholeOrRefusedByName(t *testing.T) {
 	o := open(t)
 	conversation := "/api/conversations/" + o.Begin().ID.String()
 	ada := o.editor("ada", true)
@@ -63,6 +72,10 @@ func TestABodyIsTakenWholeOrRefusedByName(t *testing.T) {
 }
 
 func TestALabelIsWhatCanBeSeenOfIt(t *testing.T) {
+	virtual.Test(t, testALabelIsWhatCanBeSeenOfIt)
+}
+
+func testALabelIsWhatCanBeSeenOfIt(t *testing.T) {
 	o := open(t)
 	conversation := "/api/conversations/" + o.Begin().ID.String()
 	ada := o.editor("ada", true)

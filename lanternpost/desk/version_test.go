@@ -12,6 +12,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
@@ -47,6 +48,10 @@ func (o *office) blur(id lanternpost.ID) {
 }
 
 func TestNoActReachesAnotherConversationUnderTheSameCodename(t *testing.T) {
+	virtual.Test(t, testNoActReachesAnotherConversationUnderTheSameCodename)
+}
+
+func testNoActReachesAnotherConversationUnderTheSameCodename(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	ada := o.withToken("ada")
@@ -94,6 +99,10 @@ func TestNoActReachesAnotherConversationUnderTheSameCodename(t *testing.T) {
 
 // desk.js renews each part of a page that is marked as live, and nothing else.
 func TestALivePageNeverGivesOldChoicesANewVersion(t *testing.T) {
+	virtual.Test(t, testALivePageNeverGivesOldChoicesANewVersion)
+}
+
+func testALivePageNeverGivesOldChoicesANewVersion(t *testing.T) {
 	o := open(t)
 	o.editor("bob", false)
 	ada := o.editor("ada", true)
@@ -113,6 +122,10 @@ func TestALivePageNeverGivesOldChoicesANewVersion(t *testing.T) {
 
 // To the desk that serves it, a request that was given up is one that was written earlier, and comes last.
 func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	virtual.Test(t, testAChangeThatWasGivenUpUndoesNoLaterOne)
+}
+
+func testAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 	o := open(t)
 	o.editor("bob", false)
 	ada := o.withToken("ada")
@@ -144,6 +157,10 @@ func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestWritingReadingAndReturningLeaveAVersionGood(t *testing.T) {
+	virtual.Test(t, testWritingReadingAndReturningLeaveAVersionGood)
+}
+
+func testWritingReadingAndReturningLeaveAVersionGood(t *testing.T) {
 	o := open(t)
 	ada := o.withToken("ada")
 	s := o.Open(lanternpost.Config{Secret: lanternpost.Secret{1}})
@@ -160,6 +177,10 @@ func TestWritingReadingAndReturningLeaveAVersionGood(t *testing.T) {
 }
 
 func TestAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
+	virtual.Test(t, testAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst)
+}
+
+func testAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
 	o := open(t)
 	ada := o.withToken("ada")
 	s := o.Begin()
@@ -180,6 +201,10 @@ func TestAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
 }
 
 func TestAnUnreadConversationOpensThoughAScriptChangesItWithoutPause(t *testing.T) {
+	virtual.Test(t, testAnUnreadConversationOpensThoughAScriptChangesItWithoutPause)
+}
+
+func testAnUnreadConversationOpensThoughAScriptChangesItWithoutPause(t *testing.T) {
 	const most = 200
 	o := open(t)
 	ada := o.editor("ada", false)
@@ -207,6 +232,10 @@ func TestAnUnreadConversationOpensThoughAScriptChangesItWithoutPause(t *testing.
 }
 
 func TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	virtual.Test(t, testAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne)
+}
+
+func testAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {
 	o := open(t)
 	ada := o.withToken("ada")
 	s := o.Begin()
@@ -224,6 +253,10 @@ func TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestEditorsKeepAConversationWhoseSourceVoidsItsCodename(t *testing.T) {
+	virtual.Test(t, testEditorsKeepAConversationWhoseSourceVoidsItsCodename)
+}
+
+func testEditorsKeepAConversationWhoseSourceVoidsItsCodename(t *testing.T) {
 	o := open(t)
 	ada := o.withToken("ada")
 	s := o.Begin()

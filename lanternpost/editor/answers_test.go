@@ -13,6 +13,7 @@ import (
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/bundle/unpack"
 	"example.org/wick/lanternpost/desk"
@@ -33,7 +34,10 @@ func (l *laptop) exportsWhole(s *rig.Source) bool {
 }
 
 func TestAnExportWithoutTheKeysIsNotCalledWhole(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnExportWithoutTheKeysIsNotCalledWhole)
+}
+
+func testAnExportWithoutTheKeysIsNotCalledWhole(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	s := mara.tip(0, "tip")
 	omar := mara.hire("omar", false)
@@ -44,7 +48,10 @@ func TestAnExportWithoutTheKeysIsNotCalledWhole(t *testing.T) {
 }
 
 func TestAnExportOfLostEntriesIsNotCalledWhole(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnExportOfLostEntriesIsNotCalledWhole)
+}
+
+func testAnExportOfLostEntriesIsNotCalledWhole(t *testing.T) {
 	w, store := folding(t)
 	w.documents = w.Seal()
 	w.startDesk()
@@ -62,7 +69,10 @@ func TestAnExportOfLostEntriesIsNotCalledWhole(t *testing.T) {
 }
 
 func TestASetUpThatIsRefusedMakesNoAccount(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASetUpThatIsRefusedMakesNoAccount)
+}
+
+func testASetUpThatIsRefusedMakesNoAccount(t *testing.T) {
 	mara := inCells(t, 1).laptop("mara").join()
 	invitation := strings.TrimPrefix(must.Get(desk.Key{1}.Invite("omar", false, time.Now()))(t), "/join/")
 	joining := screens.Joining{Invitation: invitation, Secret: authenticator, Code: must.Get(totp.GenerateCode(authenticator, time.Now()))(t)}
@@ -76,7 +86,10 @@ func TestASetUpThatIsRefusedMakesNoAccount(t *testing.T) {
 }
 
 func TestAClosedParentIsNotCalledMissing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAClosedParentIsNotCalledMissing)
+}
+
+func testAClosedParentIsNotCalledMissing(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	s := mara.tip(0)
 	mara.reply(s, "before")
@@ -89,7 +102,10 @@ func TestAClosedParentIsNotCalledMissing(t *testing.T) {
 }
 
 func TestAReplyCanBeRepeatedThroughAnotherFolder(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyCanBeRepeatedThroughAnotherFolder)
+}
+
+func testAReplyCanBeRepeatedThroughAnotherFolder(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	omar := mara.hire("omar", true)
 	s := mara.tip(0, "tip")
@@ -112,7 +128,10 @@ func TestAReplyCanBeRepeatedThroughAnotherFolder(t *testing.T) {
 }
 
 func TestASourceHasOneFingerprintOrNone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceHasOneFingerprintOrNone)
+}
+
+func testASourceHasOneFingerprintOrNone(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	mara.hire("omar", true)
@@ -132,7 +151,10 @@ func TestASourceHasOneFingerprintOrNone(t *testing.T) {
 }
 
 func TestOneChangeCanRespellALabel(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOneChangeCanRespellALabel)
+}
+
+func testOneChangeCanRespellALabel(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.laptop("mara").join()
 	mara.api = w.url

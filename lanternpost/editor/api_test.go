@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
@@ -93,6 +94,10 @@ func (l *laptop) runScript() (answers []string) {
 }
 
 func TestAScriptGetsWhatAnUnsealedDeskGives(t *testing.T) {
+	virtual.Test(t, testAScriptGetsWhatAnUnsealedDeskGives)
+}
+
+func testAScriptGetsWhatAnUnsealedDeskGives(t *testing.T) {
 	_, mara := sealed(t)
 	w := unsealed(t)
 	w.Seal()
@@ -108,6 +113,10 @@ func TestAScriptGetsWhatAnUnsealedDeskGives(t *testing.T) {
 }
 
 func TestARestrictionIsNotUnread(t *testing.T) {
+	virtual.Test(t, testARestrictionIsNotUnread)
+}
+
+func testARestrictionIsNotUnread(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "one", "two")
 	mara.restrict(s, "mara")
@@ -121,6 +130,10 @@ func TestARestrictionIsNotUnread(t *testing.T) {
 }
 
 func TestAnExportHasOneLineInTheAuditLogWithItsOutcome(t *testing.T) {
+	virtual.Test(t, testAnExportHasOneLineInTheAuditLogWithItsOutcome)
+}
+
+func testAnExportHasOneLineInTheAuditLogWithItsOutcome(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "a tip")
 	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)

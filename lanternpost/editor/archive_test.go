@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/filing"
@@ -59,7 +60,10 @@ func (w *world) folds(s *rig.Source) {
 }
 
 func TestADocumentThatIsDeletedInAnOutageLeavesTheIndex(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentThatIsDeletedInAnOutageLeavesTheIndex)
+}
+
+func testADocumentThatIsDeletedInAnOutageLeavesTheIndex(t *testing.T) {
 	w, store := folding(t)
 	mara := w.enrolling()
 	s := w.tip(0, padding)
@@ -80,7 +84,10 @@ func TestADocumentThatIsDeletedInAnOutageLeavesTheIndex(t *testing.T) {
 }
 
 func TestASearchFindsWhatWasLostOnceItIsMended(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASearchFindsWhatWasLostOnceItIsMended)
+}
+
+func testASearchFindsWhatWasLostOnceItIsMended(t *testing.T) {
 	w, store := folding(t)
 	mara := w.enrolling()
 	mara.stop()
@@ -96,7 +103,10 @@ func TestASearchFindsWhatWasLostOnceItIsMended(t *testing.T) {
 }
 
 func TestARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestrictionIsNotConfirmedWhileTheArchiveIsDown)
+}
+
+func testARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
 	w, store := folding(t)
 	mara := w.enrolling()
 	s := w.tip(0, "tip")

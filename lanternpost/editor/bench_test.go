@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -22,6 +21,7 @@ import (
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/remote"
 	"example.org/wick/lanternpost/desk/screens"
@@ -146,7 +146,7 @@ func BenchmarkInbox(b *testing.B) {
 		desk.logs = append(desk.logs, mara.invent(n, words))
 	}
 	handler := remote.Handler(desk, desk)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.ServeHTTP(w, r.WithContext(mara.context())) }))
+	server := virtual.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.ServeHTTP(w, r.WithContext(mara.context())) }))
 	b.Cleanup(server.Close)
 	for _, start := range []string{"the first start", "a later start"} {
 		mara.stop()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -23,7 +24,10 @@ func (l *laptop) shows(query, text string) bool {
 }
 
 func TestAProgramThatStartsWhileACellIsDownDropsWhatWasRestricted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProgramThatStartsWhileACellIsDownDropsWhatWasRestricted)
+}
+
+func testAProgramThatStartsWhileACellIsDownDropsWhatWasRestricted(t *testing.T) {
 	mara := inCells(t, 2).enrolling()
 	lena := mara.hire("lena", true)
 	s := mara.tipInFirstCell("harbour")
@@ -37,7 +41,10 @@ func TestAProgramThatStartsWhileACellIsDownDropsWhatWasRestricted(t *testing.T) 
 }
 
 func TestADeletionReachesProgramsWhileAnotherCellIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionReachesProgramsWhileAnotherCellIsDown)
+}
+
+func testADeletionReachesProgramsWhileAnotherCellIsDown(t *testing.T) {
 	mara := inCells(t, 2).enrolling()
 	s := mara.tipInFirstCell("harbour")
 	s.Close()

@@ -10,10 +10,14 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestAnEditorIsToldWhyNoViewComes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEditorIsToldWhyNoViewComes)
+}
+
+func testAnEditorIsToldWhyNoViewComes(t *testing.T) {
 	w := unsealed(t)
 	dir := t.TempDir()
 	must.Succeed(t, Create(dir, folderPassphrase))

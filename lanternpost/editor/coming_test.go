@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
@@ -31,6 +32,10 @@ func (l *lateKeys) KeyStore(ctx context.Context) (filing.KeyStore, error) {
 }
 
 func TestNothingIsClosedForWantOfKeysThatAreDue(t *testing.T) {
+	virtual.Test(t, testNothingIsClosedForWantOfKeysThatAreDue)
+}
+
+func testNothingIsClosedForWantOfKeysThatAreDue(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "tip")
 	omar := mara.hire("omar", false)
@@ -72,6 +77,10 @@ func (l *laptop) nextList(edit func(*sealing.List)) edition {
 }
 
 func TestAListIsRenewedWithNoSignInUnlessAnAccountHasGone(t *testing.T) {
+	virtual.Test(t, testAListIsRenewedWithNoSignInUnlessAnAccountHasGone)
+}
+
+func testAListIsRenewedWithNoSignInUnlessAnAccountHasGone(t *testing.T) {
 	w, mara := sealed(t)
 	mara.hire("omar", false)
 	mara.restartWith(mara.desks.Desks) // which forgets the sign-in

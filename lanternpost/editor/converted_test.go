@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -39,7 +40,10 @@ func (w *world) chooses(s *rig.Source, team uint16) {
 }
 
 func TestAnEarlierSourcesDocumentIsKeptToItsTeam(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEarlierSourcesDocumentIsKeptToItsTeam)
+}
+
+func testAnEarlierSourcesDocumentIsKeptToItsTeam(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	s.Resume()
 	mara.chooses(s, 1)
@@ -60,7 +64,10 @@ func TestAnEarlierSourcesDocumentIsKeptToItsTeam(t *testing.T) {
 }
 
 func TestATeamsDocumentFollowsOnlyAHandOver(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATeamsDocumentFollowsOnlyAHandOver)
+}
+
+func testATeamsDocumentFollowsOnlyAHandOver(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	s.Resume()
 	mara.chooses(s, 1)
@@ -90,7 +97,10 @@ func TestATeamsDocumentFollowsOnlyAHandOver(t *testing.T) {
 }
 
 func TestARestrictionFromBeforeSealingBindsItsSource(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestrictionFromBeforeSealingBindsItsSource)
+}
+
+func testARestrictionFromBeforeSealingBindsItsSource(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
 	s.Resume()
@@ -109,7 +119,10 @@ func TestARestrictionFromBeforeSealingBindsItsSource(t *testing.T) {
 }
 
 func TestAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut)
+}
+
+func testAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	s.Resume()
 	mara.chooses(s, 1)
@@ -135,7 +148,10 @@ func TestAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T)
 }
 
 func TestTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheSafeNamesAnEarlierConversationAsTheInboxDoes)
+}
+
+func testTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	omar.restrict(s, "omar")
 	mara.awaits("the desk has the list", func() bool { return mara.Rooms[0].Node().Card().DelegatedSerial == mara.keys().Serial })
@@ -152,7 +168,10 @@ func TestTheSafeNamesAnEarlierConversationAsTheInboxDoes(t *testing.T) {
 }
 
 func TestLiftingARestrictionFromBeforeSealingShowsNothingUnseen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testLiftingARestrictionFromBeforeSealingShowsNothingUnseen)
+}
+
+func testLiftingARestrictionFromBeforeSealingShowsNothingUnseen(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	must.Succeed(t, mara.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
 	seen := mara.version(s)
@@ -163,7 +182,10 @@ func TestLiftingARestrictionFromBeforeSealingShowsNothingUnseen(t *testing.T) {
 }
 
 func TestAnEditorLetsInATeamThatAnEarlierRestrictionShutsOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEditorLetsInATeamThatAnEarlierRestrictionShutsOut)
+}
+
+func testAnEditorLetsInATeamThatAnEarlierRestrictionShutsOut(t *testing.T) {
 	mara, omar, s := withEarlierSource(t)
 	s.Resume()
 	mara.chooses(s, 1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -29,6 +30,10 @@ func (l *laptop) opens(s *rig.Source) (texts []string) {
 }
 
 func TestHiringSharingAndRemoving(t *testing.T) {
+	virtual.Test(t, testHiringSharingAndRemoving)
+}
+
+func testHiringSharingAndRemoving(t *testing.T) {
 	w, mara := sealed(t)
 	old := w.tip(0, "before omar")
 	omar := w.laptop("omar").join()
@@ -71,6 +76,10 @@ func TestHiringSharingAndRemoving(t *testing.T) {
 }
 
 func TestTeamsAndRestrictions(t *testing.T) {
+	virtual.Test(t, testTeamsAndRestrictions)
+}
+
+func testTeamsAndRestrictions(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	mara.call(204, "POST", "/api/keys/team", object{"name": "Omar Aziz", "members": []string{"omar"}})
@@ -106,6 +115,10 @@ func TestTeamsAndRestrictions(t *testing.T) {
 }
 
 func TestWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
+	virtual.Test(t, testWhatComesAfterTheSharesCanBeSharedToo)
+}
+
+func testWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	s := w.tip(0, "tip")
@@ -144,6 +157,10 @@ func TestWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
 }
 
 func TestALostLaptop(t *testing.T) {
+	virtual.Test(t, testALostLaptop)
+}
+
+func testALostLaptop(t *testing.T) {
 	w, mara := sealed(t)
 	lost := mara.hire("omar", true)
 	mara.call(204, "POST", "/api/keys/team", object{"name": "Omar Aziz", "members": []string{"omar"}})
@@ -208,6 +225,10 @@ func TestALostLaptop(t *testing.T) {
 }
 
 func TestReplacingTheEnrolmentAndRecoveryKeys(t *testing.T) {
+	virtual.Test(t, testReplacingTheEnrolmentAndRecoveryKeys)
+}
+
+func testReplacingTheEnrolmentAndRecoveryKeys(t *testing.T) {
 	w, lost := sealed(t)
 	omar := lost.hire("omar", true)
 	thief := lost.hire("thief", true)
@@ -241,6 +262,10 @@ func TestReplacingTheEnrolmentAndRecoveryKeys(t *testing.T) {
 }
 
 func TestWhatARestoreLosesIsPutBack(t *testing.T) {
+	virtual.Test(t, testWhatARestoreLosesIsPutBack)
+}
+
+func testWhatARestoreLosesIsPutBack(t *testing.T) {
 	w, mara := sealed(t)
 	omar := w.laptop("omar").join()
 	lena := w.laptop("lena").join()

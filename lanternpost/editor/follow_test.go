@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 )
@@ -54,7 +55,10 @@ func (l *laptop) explains(word, reason string) {
 }
 
 func TestAClosedDocumentMakesNoSearchMiss(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAClosedDocumentMakesNoSearchMiss)
+}
+
+func testAClosedDocumentMakesNoSearchMiss(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	s := mara.tip(0, "tip")
 	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
@@ -80,7 +84,10 @@ func TestAClosedDocumentMakesNoSearchMiss(t *testing.T) {
 }
 
 func TestASearchWithoutTheKeysIsNotCalledComplete(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASearchWithoutTheKeysIsNotCalledComplete)
+}
+
+func testASearchWithoutTheKeysIsNotCalledComplete(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	mara.tip(0, "harbour")
 	omar := mara.hire("omar", false)
@@ -93,7 +100,10 @@ func TestASearchWithoutTheKeysIsNotCalledComplete(t *testing.T) {
 
 // A program that wakes may answer a request before its follower has run, so here only the follower stands still.
 func TestAProgramThatWasPausedKnowsThatItIsBehind(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProgramThatWasPausedKnowsThatItIsBehind)
+}
+
+func testAProgramThatWasPausedKnowsThatItIsBehind(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	var paused atomic.Bool
 	mara.restartWith(hooked{mara.desks.Desks, func() {}, func() {
@@ -111,7 +121,10 @@ func TestAProgramThatWasPausedKnowsThatItIsBehind(t *testing.T) {
 }
 
 func TestAReplacedKeysProgramDropsWhatIsDeleted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplacedKeysProgramDropsWhatIsDeleted)
+}
+
+func testAReplacedKeysProgramDropsWhatIsDeleted(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	first := mara.hire("omar", true)
@@ -129,7 +142,10 @@ func TestAReplacedKeysProgramDropsWhatIsDeleted(t *testing.T) {
 }
 
 func TestADocumentComesBackWithEachRestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentComesBackWithEachRestore)
+}
+
+func testADocumentComesBackWithEachRestore(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	s := w.tip(0, "tip")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -44,6 +45,10 @@ func TestAFullRecordStillTakesEveryRemoval(t *testing.T) {
 }
 
 func TestAnAccountThatHasStoredAllItMayCanStillRemove(t *testing.T) {
+	virtual.Test(t, testAnAccountThatHasStoredAllItMayCanStillRemove)
+}
+
+func testAnAccountThatHasStoredAllItMayCanStillRemove(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	lena := mara.hire("lena", true)

@@ -17,6 +17,7 @@ import (
 	"filippo.io/age"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -82,7 +83,7 @@ func (l *laptop) gainsNothing(entries []lanternpost.Entry) {
 
 func TestACopyWithAnotherAudienceIsGivenNothing(t *testing.T) {
 	for _, how := range []string{"open to all", "with a lost key", "with a lost key and no secrets", "in a new index"} {
-		t.Run(how, func(t *testing.T) {
+		virtual.Run(t, how, func(t *testing.T) {
 			w, mara := sealed(t)
 			mallory := mara.hire("mallory", true)
 			lost := mara.hire("lena", true)
@@ -128,6 +129,10 @@ func TestACopyWithAnotherAudienceIsGivenNothing(t *testing.T) {
 }
 
 func TestTheSafeGivesNothingToAnAudienceOfTheDesksChoosing(t *testing.T) {
+	virtual.Test(t, testTheSafeGivesNothingToAnAudienceOfTheDesksChoosing)
+}
+
+func testTheSafeGivesNothingToAnAudienceOfTheDesksChoosing(t *testing.T) {
 	w, mallory := sealed(t)
 	lost := mallory.hire("omar", true)
 	s := w.tip(0, "for all")
@@ -157,6 +162,10 @@ func TestTheSafeGivesNothingToAnAudienceOfTheDesksChoosing(t *testing.T) {
 }
 
 func TestAPageTakesNoNamesOrWordsFromADesk(t *testing.T) {
+	virtual.Test(t, testAPageTakesNoNamesOrWordsFromADesk)
+}
+
+func testAPageTakesNoNamesOrWordsFromADesk(t *testing.T) {
 	w, mara := sealed(t)
 	mara.hire("mallory", true)
 	s := w.tip(0, "one", "two", "three")
@@ -186,6 +195,10 @@ func TestAPageTakesNoNamesOrWordsFromADesk(t *testing.T) {
 }
 
 func TestWhatDoesNotOpenCostsOnlyItself(t *testing.T) {
+	virtual.Test(t, testWhatDoesNotOpenCostsOnlyItself)
+}
+
+func testWhatDoesNotOpenCostsOnlyItself(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "earlier")
 	must.Get(s.Upload(t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(t)
@@ -203,6 +216,10 @@ func TestWhatDoesNotOpenCostsOnlyItself(t *testing.T) {
 }
 
 func TestTheEnrollingFolderKeepsItsKey(t *testing.T) {
+	virtual.Test(t, testTheEnrollingFolderKeepsItsKey)
+}
+
+func testTheEnrollingFolderKeepsItsKey(t *testing.T) {
 	w, mara := sealed(t)
 	second := w.laptop("mara")
 	second.token = mara.token
@@ -211,7 +228,10 @@ func TestTheEnrollingFolderKeepsItsKey(t *testing.T) {
 }
 
 func TestARestrictionFromBeforeTheSourcesKeyIsSetAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestrictionFromBeforeTheSourcesKeyIsSetAgain)
+}
+
+func testARestrictionFromBeforeTheSourcesKeyIsSetAgain(t *testing.T) {
 	w := unsealed(t)
 	s := w.tip(0, "an old tip")
 	s.Close()
@@ -235,6 +255,10 @@ func TestARestrictionFromBeforeTheSourcesKeyIsSetAgain(t *testing.T) {
 
 // Voiding gives a conversation from before the spool's level 5 another ID.
 func TestARestrictedConversationUnderANewIDIsNoCopy(t *testing.T) {
+	virtual.Test(t, testARestrictedConversationUnderANewIDIsNoCopy)
+}
+
+func testARestrictedConversationUnderANewIDIsNoCopy(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "for all")
 	mara.restrict(s, "mara")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -63,7 +64,10 @@ func TestAFormerEditorsRestrictionOutlastsManyKeys(t *testing.T) {
 }
 
 func TestAKeyThatCameAndWentIsAnnounced(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAKeyThatCameAndWentIsAnnounced)
+}
+
+func testAKeyThatCameAndWentIsAnnounced(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	omar := mara.hire("omar", true)
 	omar.stop()
@@ -74,7 +78,10 @@ func TestAKeyThatCameAndWentIsAnnounced(t *testing.T) {
 }
 
 func TestAnAccountThatHasStoredAllThatItMay(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnAccountThatHasStoredAllThatItMay)
+}
+
+func testAnAccountThatHasStoredAllThatItMay(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	s := w.tip(0, "tip")
@@ -118,7 +125,10 @@ func (d wrapsFirst) PublishList(ctx context.Context, signed, personnel []byte) e
 }
 
 func TestAnAccountThatIsRemovedAtADeskLosesItsKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnAccountThatIsRemovedAtADeskLosesItsKey)
+}
+
+func testAnAccountThatIsRemovedAtADeskLosesItsKey(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	omar := mara.hire("omar", true)
 	mara.stop()
@@ -156,7 +166,10 @@ func TestANewEnrolmentKeyUsesNoNumberOfALostList(t *testing.T) {
 }
 
 func TestTheAuditLogSaysWhoseKeysWereChanged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheAuditLogSaysWhoseKeysWereChanged)
+}
+
+func testTheAuditLogSaysWhoseKeysWereChanged(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	code := mara.laptop("omar").join().keys().Code
 	lines := func() (naming int) {

@@ -5,9 +5,15 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestARefusedEnrolmentKeepsWhatWasTyped(t *testing.T) {
+	virtual.Test(t, testARefusedEnrolmentKeepsWhatWasTyped)
+}
+
+func testARefusedEnrolmentKeepsWhatWasTyped(t *testing.T) {
 	_, mara := sealed(t)
 	r := httptest.NewRequestWithContext(mara.context(), "POST", "/keys/enrol", nil)
 	r.SetPathValue("verb", "enrol")

@@ -10,10 +10,14 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestARestrictionFromANewIndexInAnOutageBindsTheSource(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestrictionFromANewIndexInAnOutageBindsTheSource)
+}
+
+func testARestrictionFromANewIndexInAnOutageBindsTheSource(t *testing.T) {
 	w, store := folding(t)
 	mara := w.enrolling()
 	omar := mara.hire("omar", true)

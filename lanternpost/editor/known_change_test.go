@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 )
 
@@ -16,7 +17,10 @@ type noChanges struct{ Desks }
 func (noChanges) Change(context.Context, screens.Change) error { return errSilent }
 
 func TestAChangeThatFailsLeavesTheReaders(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAChangeThatFailsLeavesTheReaders)
+}
+
+func testAChangeThatFailsLeavesTheReaders(t *testing.T) {
 	if known.Bug(t, "1016", "the readers have changed") {
 		return
 	}

@@ -13,7 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/remote"
 )
@@ -28,13 +30,16 @@ func (c slowConn) Read(p []byte) (int, error) {
 }
 
 func TestAProgramCatchesUpOverASlowLink(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProgramCatchesUpOverASlowLink)
+}
+
+func testAProgramCatchesUpOverASlowLink(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	mara.stop()
 	s := mara.tip(0, slices.Repeat([]string{strings.Repeat(".", lanternpost.MaxText)}, 5_000_000/lanternpost.MaxText)...)
 	mara.say(s, "harbour")
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := netio.Dial(ctx, network, address)
 		return slowConn{conn}, err
 	}
 	mara.restartWith(remote.NewClient(&http.Transport{DialContext: dial}, []string{mara.url}))

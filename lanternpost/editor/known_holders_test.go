@@ -7,13 +7,17 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
 )
 
 func TestASecondHoldersKeyGoesThoughAThirdHasTheName(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASecondHoldersKeyGoesThoughAThirdHasTheName)
+}
+
+func testASecondHoldersKeyGoesThoughAThirdHasTheName(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	remove := screens.AccountChange{Do: "remove", Of: "lena"}
 	mara.laptop("lena").join()

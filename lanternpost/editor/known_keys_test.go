@@ -7,11 +7,15 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 )
 
 func TestASourceWithNoHistoryIsAskedOnceTheirTeamHasEnded(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceWithNoHistoryIsAskedOnceTheirTeamHasEnded)
+}
+
+func testASourceWithNoHistoryIsAskedOnceTheirTeamHasEnded(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	mara.hire("omar", true)

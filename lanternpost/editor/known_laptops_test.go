@@ -6,10 +6,14 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestTheSafeGivesAnEditorWhatCameUnderTheirSilentRestriction(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheSafeGivesAnEditorWhatCameUnderTheirSilentRestriction)
+}
+
+func testTheSafeGivesAnEditorWhatCameUnderTheirSilentRestriction(t *testing.T) {
 	if known.Bug(t, "1024", "the safe withholds the editor's own conversation") {
 		return
 	}

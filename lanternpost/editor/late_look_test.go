@@ -6,10 +6,15 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 )
 
 func TestALookThatARestrictionOvertakesNamesReadersThatThereWere(t *testing.T) {
+	virtual.Test(t, testALookThatARestrictionOvertakesNamesReadersThatThereWere)
+}
+
+func testALookThatARestrictionOvertakesNamesReadersThatThereWere(t *testing.T) {
 	w, mara := sealed(t)
 	mara.hire("kim", true)
 	mara.hire("lena", true)

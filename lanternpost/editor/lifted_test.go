@@ -4,11 +4,16 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
 )
 
 func TestAChosenTeamIsNotShownNotesThatWereKeptFromIt(t *testing.T) {
+	virtual.Test(t, testAChosenTeamIsNotShownNotesThatWereKeptFromIt)
+}
+
+func testAChosenTeamIsNotShownNotesThatWereKeptFromIt(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	mara.staff("Courts", "mara", "omar")

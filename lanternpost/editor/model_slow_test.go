@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
 )
@@ -138,7 +139,7 @@ func (s *saga) check(hears func(*rig.Source, string)) {
 
 func TestWhoMayReadAtADesk(t *testing.T) {
 	for seed := range *newsrooms {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint(seed), func(t *testing.T) {
 			s := newSaga(t, seed)
 			acts := []string{"restrict", "restrict", "restrict", "lift", "staff", "staff", "second device", "second device", "back up", "restore"}
 			s.random.Shuffle(len(acts), func(i, j int) { acts[i], acts[j] = acts[j], acts[i] })

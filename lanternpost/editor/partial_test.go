@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
@@ -34,6 +35,10 @@ func (l *laptop) answerTo(request []byte, handOver bool) (file []byte, audiences
 }
 
 func TestTheSafeSignsNoAudienceThatTheSourceCannotOpen(t *testing.T) {
+	virtual.Test(t, testTheSafeSignsNoAudienceThatTheSourceCannotOpen)
+}
+
+func testTheSafeSignsNoAudienceThatTheSourceCannotOpen(t *testing.T) {
 	w, mara := sealed(t)
 	s := mara.hire("omar", true).sharedTip("omar")
 	omar := mara.hire("omar", true)
@@ -55,6 +60,10 @@ func TestTheSafeSignsNoAudienceThatTheSourceCannotOpen(t *testing.T) {
 }
 
 func TestTheSafeKeepsTheTeamOfADeletedDocument(t *testing.T) {
+	virtual.Test(t, testTheSafeKeepsTheTeamOfADeletedDocument)
+}
+
+func testTheSafeKeepsTheTeamOfADeletedDocument(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	mara.staff("Money", "omar")
@@ -72,6 +81,10 @@ func TestTheSafeKeepsTheTeamOfADeletedDocument(t *testing.T) {
 }
 
 func TestALateTipDoesNotStandForAnUnseenAudience(t *testing.T) {
+	virtual.Test(t, testALateTipDoesNotStandForAnUnseenAudience)
+}
+
+func testALateTipDoesNotStandForAnUnseenAudience(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "tip")
 	mara.restrict(s, "mara")
@@ -101,6 +114,10 @@ func TestALateTipDoesNotStandForAnUnseenAudience(t *testing.T) {
 }
 
 func TestAnAnswerFromTheSafeUndoesNoLaterRestriction(t *testing.T) {
+	virtual.Test(t, testAnAnswerFromTheSafeUndoesNoLaterRestriction)
+}
+
+func testAnAnswerFromTheSafeUndoesNoLaterRestriction(t *testing.T) {
 	_, mara := sealed(t)
 	mara.hire("lena", true)
 	s := mara.hire("omar", true).sharedTip("omar", "lena")
@@ -120,6 +137,10 @@ func TestAnAnswerFromTheSafeUndoesNoLaterRestriction(t *testing.T) {
 }
 
 func TestANewcomerFollowsTheAudiencesAfterTheSafes(t *testing.T) {
+	virtual.Test(t, testANewcomerFollowsTheAudiencesAfterTheSafes)
+}
+
+func testANewcomerFollowsTheAudiencesAfterTheSafes(t *testing.T) {
 	w, mara := sealed(t)
 	s := mara.hire("omar", true).sharedTip("omar")
 	omar := mara.hire("omar", true)

@@ -19,6 +19,7 @@ import (
 
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
@@ -27,6 +28,10 @@ import (
 )
 
 func TestADaysWork(t *testing.T) {
+	virtual.Test(t, testADaysWork)
+}
+
+func testADaysWork(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0)
 	mara.reply(s, "we are listening")
@@ -84,6 +89,10 @@ func TestADaysWork(t *testing.T) {
 }
 
 func TestEditorsWhoWriteAtOnceRaiseNoAlarm(t *testing.T) {
+	virtual.Test(t, testEditorsWhoWriteAtOnceRaiseNoAlarm)
+}
+
+func testEditorsWhoWriteAtOnceRaiseNoAlarm(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	s := w.tip(0, "tip")
@@ -107,6 +116,10 @@ func TestEditorsWhoWriteAtOnceRaiseNoAlarm(t *testing.T) {
 }
 
 func TestAReplyJustAfterAColleaguesRestrictionIsSealedToIt(t *testing.T) {
+	virtual.Test(t, testAReplyJustAfterAColleaguesRestrictionIsSealedToIt)
+}
+
+func testAReplyJustAfterAColleaguesRestrictionIsSealedToIt(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	lena := mara.hire("lena", true)
@@ -121,6 +134,10 @@ func TestAReplyJustAfterAColleaguesRestrictionIsSealedToIt(t *testing.T) {
 }
 
 func TestRepliesArriveOnceWhileTheDeskAndTheProgramRestart(t *testing.T) {
+	virtual.Test(t, testRepliesArriveOnceWhileTheDeskAndTheProgramRestart)
+}
+
+func testRepliesArriveOnceWhileTheDeskAndTheProgramRestart(t *testing.T) {
 	w, mara := sealed(t)
 	var restarting sync.RWMutex
 	var scripts sync.WaitGroup
@@ -182,6 +199,10 @@ func TestGoldenRecords(t *testing.T) {
 }
 
 func TestADeskThatTampersIsFoundOut(t *testing.T) {
+	virtual.Test(t, testADeskThatTampersIsFoundOut)
+}
+
+func testADeskThatTampersIsFoundOut(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "one", "two", "three")
 	others := must.Get(w.Rooms[0].History(t.Context(), w.tip(0, "another source").ID))(t)
@@ -234,7 +255,10 @@ func TestADeskThatTampersIsFoundOut(t *testing.T) {
 }
 
 func TestAConversationFromBeforeSealing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationFromBeforeSealing)
+}
+
+func testAConversationFromBeforeSealing(t *testing.T) {
 	w := unsealed(t)
 	s := w.tip(0, "an old tip")
 	s.Close()
@@ -254,7 +278,10 @@ func TestAConversationFromBeforeSealing(t *testing.T) {
 }
 
 func TestWhatTheDeskSealedIsSharedOnlyOnRequest(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatTheDeskSealedIsSharedOnlyOnRequest)
+}
+
+func testWhatTheDeskSealedIsSharedOnlyOnRequest(t *testing.T) {
 	w := unsealed(t)
 	s := w.tip(0, "an old tip")
 	s.Close()
@@ -273,6 +300,10 @@ func TestWhatTheDeskSealedIsSharedOnlyOnRequest(t *testing.T) {
 }
 
 func TestThePortIsOnlyForItsEditor(t *testing.T) {
+	virtual.Test(t, testThePortIsOnlyForItsEditor)
+}
+
+func testThePortIsOnlyForItsEditor(t *testing.T) {
 	w, mara := sealed(t)
 	api := must.Get(url.Parse(mara.api))(t)
 	pages := must.Get(url.Parse(mara.pages))(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
@@ -31,6 +32,10 @@ func (l *laptop) handOver(key, heir string) error {
 }
 
 func TestATeamStaysClosedUntilItsMemberHasANewKey(t *testing.T) {
+	virtual.Test(t, testATeamStaysClosedUntilItsMemberHasANewKey)
+}
+
+func testATeamStaysClosedUntilItsMemberHasANewKey(t *testing.T) {
 	w, mara := sealed(t)
 	lost := mara.hire("omar", true)
 	mara.staff("Omar", "omar")
@@ -61,7 +66,7 @@ func TestATeamsConversationIsHandedOverWithinTheTeam(t *testing.T) {
 			must.Succeed(mara.t, mara.program.ChangeAccount(mara.context(), screens.AccountChange{Do: "remove", Of: "omar"}))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			w, mara := sealed(t)
 			omar := mara.hire("omar", true)
 			lena := mara.hire("lena", true)
@@ -88,6 +93,10 @@ func TestATeamsConversationIsHandedOverWithinTheTeam(t *testing.T) {
 }
 
 func TestATeamsTipIsAssignedOnlyToAMember(t *testing.T) {
+	virtual.Test(t, testATeamsTipIsAssignedOnlyToAMember)
+}
+
+func testATeamsTipIsAssignedOnlyToAMember(t *testing.T) {
 	w, mara := sealed(t)
 	mara.hire("omar", true)
 	mara.staff("Courts", "mara", "omar")
@@ -102,6 +111,10 @@ func TestATeamsTipIsAssignedOnlyToAMember(t *testing.T) {
 }
 
 func TestANewcomerSignsNoAudienceBeforeKnowingTheTeam(t *testing.T) {
+	virtual.Test(t, testANewcomerSignsNoAudienceBeforeKnowingTheTeam)
+}
+
+func testANewcomerSignsNoAudienceBeforeKnowingTheTeam(t *testing.T) {
 	w, mara := sealed(t)
 	lena := mara.hire("lena", true)
 	mara.staff("Courts", "mara")
@@ -119,6 +132,10 @@ func TestANewcomerSignsNoAudienceBeforeKnowingTheTeam(t *testing.T) {
 }
 
 func TestAMembersProgramClosesWhatTheDesksShowToAll(t *testing.T) {
+	virtual.Test(t, testAMembersProgramClosesWhatTheDesksShowToAll)
+}
+
+func testAMembersProgramClosesWhatTheDesksShowToAll(t *testing.T) {
 	w, mara := sealed(t)
 	kim := mara.hire("kim", true)
 	mara.staff("Courts", "mara")
@@ -135,6 +152,10 @@ func TestAMembersProgramClosesWhatTheDesksShowToAll(t *testing.T) {
 }
 
 func TestARefusedChangeOpensNothing(t *testing.T) {
+	virtual.Test(t, testARefusedChangeOpensNothing)
+}
+
+func testARefusedChangeOpensNothing(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	s := w.tip(0, "tip")
@@ -160,6 +181,10 @@ func (l *laptop) sharedTip(editors ...string) *rig.Source {
 }
 
 func TestMendingOneLostLaptopShutsNoColleagueOut(t *testing.T) {
+	virtual.Test(t, testMendingOneLostLaptopShutsNoColleagueOut)
+}
+
+func testMendingOneLostLaptopShutsNoColleagueOut(t *testing.T) {
 	w, mara := sealed(t)
 	lost := mara.hire("omar", true)
 	mara.hire("lena", true)
@@ -188,6 +213,10 @@ func TestMendingOneLostLaptopShutsNoColleagueOut(t *testing.T) {
 }
 
 func TestTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
+	virtual.Test(t, testTheSafeGivesWhatASourceWroteAfterALaptopWasLost)
+}
+
+func testTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
 	w, mara := sealed(t)
 	s := mara.hire("omar", true).sharedTip("omar")
 	omar := mara.hire("omar", true)
@@ -201,7 +230,10 @@ func TestTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
 }
 
 func TestARestrictionSignedForTheWrongTeamEndsWithMembership(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestrictionSignedForTheWrongTeamEndsWithMembership)
+}
+
+func testARestrictionSignedForTheWrongTeamEndsWithMembership(t *testing.T) {
 	w := unsealed(t)
 	mara := w.laptop("mara")
 	w.name(mara)
@@ -225,7 +257,10 @@ func TestARestrictionSignedForTheWrongTeamEndsWithMembership(t *testing.T) {
 }
 
 func TestWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe)
+}
+
+func testWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	s := mara.hire("omar", true).sharedTip("omar")
@@ -240,7 +275,10 @@ func TestWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
 }
 
 func TestATeamAnswersASourceWhoseOnlyDocumentWasCancelled(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATeamAnswersASourceWhoseOnlyDocumentWasCancelled)
+}
+
+func testATeamAnswersASourceWhoseOnlyDocumentWasCancelled(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	mara.staff("Legal", "mara")
@@ -262,7 +300,10 @@ func TestATeamAnswersASourceWhoseOnlyDocumentWasCancelled(t *testing.T) {
 }
 
 func TestTheSafesHandOverOutlastsItsKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheSafesHandOverOutlastsItsKey)
+}
+
+func testTheSafesHandOverOutlastsItsKey(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	s := mara.hire("omar", true).sharedTip("omar")
@@ -294,7 +335,10 @@ func (l *laptop) signsUnchecked(s *rig.Source, named ...sealing.Person) {
 }
 
 func TestNobodyChangesTheReadersWithoutTellingTheSource(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNobodyChangesTheReadersWithoutTellingTheSource)
+}
+
+func testNobodyChangesTheReadersWithoutTellingTheSource(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	s := mara.tip(0, "tip")
 	nina := mara.hire("nina", false)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 )
@@ -24,6 +25,10 @@ func (w *world) awaitAudiences(s *rig.Source, count int) {
 }
 
 func TestARestrictionThatWasChangedTwiceIsPutBack(t *testing.T) {
+	virtual.Test(t, testARestrictionThatWasChangedTwiceIsPutBack)
+}
+
+func testARestrictionThatWasChangedTwiceIsPutBack(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	lena := mara.hire("lena", true)
@@ -41,6 +46,10 @@ func TestARestrictionThatWasChangedTwiceIsPutBack(t *testing.T) {
 }
 
 func TestAHandOverOutlastsARestore(t *testing.T) {
+	virtual.Test(t, testAHandOverOutlastsARestore)
+}
+
+func testAHandOverOutlastsARestore(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	lena := mara.hire("lena", true)

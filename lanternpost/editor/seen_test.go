@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -16,6 +17,10 @@ func (l *laptop) sees(s *rig.Source) *screens.Conversation {
 }
 
 func TestAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
+	virtual.Test(t, testAnotherSourcesFingerprintStopsEveryAct)
+}
+
+func testAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "the ledger")
 	must.Get(s.Upload(t.Context(), "", "memo", strings.NewReader("a memo")))(t)
@@ -32,6 +37,10 @@ func TestAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
 }
 
 func TestTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen(t *testing.T) {
+	virtual.Test(t, testTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen)
+}
+
+func testTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	s := w.tip(0, "the ledger")
@@ -52,6 +61,10 @@ func TestTheProgramLetsNobodyInOnWhatItsEditorHasNotSeen(t *testing.T) {
 }
 
 func TestAChangeWithAFreshVersionAndLengthIsMadeWhole(t *testing.T) {
+	virtual.Test(t, testAChangeWithAFreshVersionAndLengthIsMadeWhole)
+}
+
+func testAChangeWithAFreshVersionAndLengthIsMadeWhole(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "the ledger")
 	mara.reads(s, "the ledger")
@@ -63,6 +76,10 @@ func TestAChangeWithAFreshVersionAndLengthIsMadeWhole(t *testing.T) {
 
 // To the program, a request that was held up is one that was written earlier, and comes last.
 func TestALateOpeningWithNoVersionLiftsNoRestriction(t *testing.T) {
+	virtual.Test(t, testALateOpeningWithNoVersionLiftsNoRestriction)
+}
+
+func testALateOpeningWithNoVersionLiftsNoRestriction(t *testing.T) {
 	w, mara := sealed(t)
 	s := w.tip(0, "the ledger")
 	mara.restrict(s, "mara")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // keysForm loads the page of keys, and returns a way to send the form that has a button, with its hidden fields.
@@ -30,7 +31,10 @@ func (l *laptop) keysForm(button string) (send func(url.Values)) {
 }
 
 func TestThePageOfKeysChangesNoTeamUnasked(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testThePageOfKeysChangesNoTeamUnasked)
+}
+
+func testThePageOfKeysChangesNoTeamUnasked(t *testing.T) {
 	mara := inCells(t, 1).enrolling()
 	mara.hire("omar", true)
 	mara.staff("Legal", "omar")

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -18,7 +19,10 @@ import (
 )
 
 func TestEverySearchIsRightOrSaysThatItLacksSomething(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEverySearchIsRightOrSaysThatItLacksSomething)
+}
+
+func testEverySearchIsRightOrSaysThatItLacksSomething(t *testing.T) {
 	w, store := folding(t)
 	mara := w.enrolling()
 	saidBy := map[string]*rig.Source{} // nil once that is deleted
@@ -73,7 +77,10 @@ func TestEverySearchIsRightOrSaysThatItLacksSomething(t *testing.T) {
 }
 
 func TestTipsArriveAfterManyDeletionsWhileACellIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTipsArriveAfterManyDeletionsWhileACellIsDown)
+}
+
+func testTipsArriveAfterManyDeletionsWhileACellIsDown(t *testing.T) {
 	mara := inCells(t, 2).enrolling()
 	flood := make([]lanternpost.ID, 3*filing.MaxLogs)
 	var sources sync.WaitGroup

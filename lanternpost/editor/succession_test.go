@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -26,6 +27,10 @@ func (l *laptop) takeEnrolment() {
 }
 
 func TestANewEnrolmentKeyExtendsAListThatItsFolderNeverSaw(t *testing.T) {
+	virtual.Test(t, testANewEnrolmentKeyExtendsAListThatItsFolderNeverSaw)
+}
+
+func testANewEnrolmentKeyExtendsAListThatItsFolderNeverSaw(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	omar.keys()
@@ -48,6 +53,10 @@ func TestANewEnrolmentKeyExtendsAListThatItsFolderNeverSaw(t *testing.T) {
 }
 
 func TestANewEnrolmentKeyAsksForAKeyThatItsFolderNeverSaw(t *testing.T) {
+	virtual.Test(t, testANewEnrolmentKeyAsksForAKeyThatItsFolderNeverSaw)
+}
+
+func testANewEnrolmentKeyAsksForAKeyThatItsFolderNeverSaw(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
 	code := omar.keys().Code
@@ -66,6 +75,10 @@ func TestANewEnrolmentKeyAsksForAKeyThatItsFolderNeverSaw(t *testing.T) {
 }
 
 func TestANewEnrolmentKeyOffersNoTeamWithoutAKey(t *testing.T) {
+	virtual.Test(t, testANewEnrolmentKeyOffersNoTeamWithoutAKey)
+}
+
+func testANewEnrolmentKeyOffersNoTeamWithoutAKey(t *testing.T) {
 	_, mara := sealed(t)
 	mara.hire("lena", true).stop()
 	mara.call(204, "POST", "/api/keys/team", object{"name": "Lena", "members": []string{"lena"}})
@@ -83,6 +96,10 @@ func TestANewEnrolmentKeyOffersNoTeamWithoutAKey(t *testing.T) {
 }
 
 func TestTheSafeOpensWhatWasSealedToAKeyThatAListHasDropped(t *testing.T) {
+	virtual.Test(t, testTheSafeOpensWhatWasSealedToAKeyThatAListHasDropped)
+}
+
+func testTheSafeOpensWhatWasSealedToAKeyThatAListHasDropped(t *testing.T) {
 	w, mara := sealed(t)
 	stale := mara.folder.secrets().Verified
 	mara.hire("omar", false).stop()
@@ -115,7 +132,7 @@ func TestAListThatGoesPastTheDesksLeavesNoTipToOneLaptop(t *testing.T) {
 		},
 	} {
 		for _, lost := range []bool{true, false} {
-			t.Run(fmt.Sprint(name, ", lost ", lost), func(t *testing.T) {
+			virtual.Run(t, fmt.Sprint(name, ", lost ", lost), func(t *testing.T) {
 				w, mara := sealed(t)
 				omar := mara.hire("omar", true)
 				lena := mara.hire("lena", true)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/newsroom"
@@ -17,7 +18,10 @@ import (
 )
 
 func TestLiftingARestrictionLetsBackTheEditorsFromBeforeSealing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testLiftingARestrictionLetsBackTheEditorsFromBeforeSealing)
+}
+
+func testLiftingARestrictionLetsBackTheEditorsFromBeforeSealing(t *testing.T) {
 	w := unsealed(t)
 	s := w.tip(0, "plain")
 	w.converted = newsroom.DayOf(time.Now())
@@ -61,6 +65,10 @@ func (d heedless) Submit(ctx context.Context, s screens.Submission) ([]int, erro
 }
 
 func TestAProgramGoesOnClosingAConversationUntilTheDesksHave(t *testing.T) {
+	virtual.Test(t, testAProgramGoesOnClosingAConversationUntilTheDesksHave)
+}
+
+func testAProgramGoesOnClosingAConversationUntilTheDesksHave(t *testing.T) {
 	w, mara := sealed(t)
 	kim := mara.hire("kim", true)
 	mara.staff("Courts", "mara")
@@ -105,6 +113,10 @@ func (d teamless) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 }
 
 func TestAProgramTakesMembershipFromTheSignedList(t *testing.T) {
+	virtual.Test(t, testAProgramTakesMembershipFromTheSignedList)
+}
+
+func testAProgramTakesMembershipFromTheSignedList(t *testing.T) {
 	w, mara := sealed(t)
 	mara.hire("omar", true)
 	mara.hire("kim", true)
@@ -123,6 +135,10 @@ func TestAProgramTakesMembershipFromTheSignedList(t *testing.T) {
 }
 
 func TestADormantTeamKeepsItsPlaceInTheList(t *testing.T) {
+	virtual.Test(t, testADormantTeamKeepsItsPlaceInTheList)
+}
+
+func testADormantTeamKeepsItsPlaceInTheList(t *testing.T) {
 	_, mara := sealed(t)
 	mara.hire("omar", true)
 	mara.staff("Omar", "omar")

@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
@@ -34,7 +35,7 @@ func (l *laptop) glances(search, want string) {
 
 func TestWhatIsClosedOrDeletedLeavesTheListsBeforeTheIndex(t *testing.T) {
 	for _, restart := range []bool{false, true} {
-		t.Run(fmt.Sprint("after a start: ", restart), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint("after a start: ", restart), func(t *testing.T) {
 			w, mara := sealed(t)
 			omar := mara.hire("omar", true)
 			closed := w.tip(0, "closed tip")
@@ -73,7 +74,10 @@ func TestWhatIsClosedOrDeletedLeavesTheListsBeforeTheIndex(t *testing.T) {
 }
 
 func TestAllThatMatchReachesEveryCellOrNone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAllThatMatchReachesEveryCellOrNone)
+}
+
+func testAllThatMatchReachesEveryCellOrNone(t *testing.T) {
 	w := unsealedOn(t, func(t testing.TB, cfg newsroom.Config) *rig.Rig { return rig.StartCells(t, 2, 1, cfg) })
 	mara := w.laptop("mara")
 	w.name(mara)

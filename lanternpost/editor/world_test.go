@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -22,7 +21,9 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/desk/remote"
@@ -65,7 +66,7 @@ func unsealed(t testing.TB) *world { return unsealedOn(t, rig.StartWithRoster) }
 func unsealedOn(t testing.TB, start func(testing.TB, newsroom.Config) *rig.Rig) *world {
 	archive := newsroom.Folder(t.TempDir())
 	w := &world{Rig: start(t, newsroom.Config{Archive: archive}), archive: archive, t: t, recovery: sealing.NewSeed(), documents: must.Get(age.GenerateX25519Identity())(t), stopDesk: func() {}}
-	server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { w.desk.Load().ServeHTTP(rw, r) }))
+	server := virtual.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { w.desk.Load().ServeHTTP(rw, r) }))
 	t.Cleanup(server.Close)
 	w.url = server.URL
 	w.startDesk()
@@ -77,7 +78,6 @@ func unsealedOn(t testing.TB, start func(testing.TB, newsroom.Config) *rig.Rig) 
 
 // sealed also returns mara, who enrols.
 func sealed(t *testing.T) (*world, *laptop) {
-	t.Parallel()
 	w := unsealed(t)
 	mara := w.laptop("mara")
 	w.name(mara)
@@ -240,7 +240,7 @@ type laptop struct {
 }
 
 func (w *world) laptop(editor string) *laptop {
-	l := &laptop{world: w, editor: editor, dir: w.t.TempDir(), desks: &liar{Desks: remote.NewClient(&http.Transport{MaxIdleConnsPerHost: 64}, []string{w.url})}}
+	l := &laptop{world: w, editor: editor, dir: w.t.TempDir(), desks: &liar{Desks: remote.NewClient(&http.Transport{DialContext: netio.Dial, MaxIdleConnsPerHost: 64}, []string{w.url})}}
 	must.Succeed(w.t, Create(l.dir, folderPassphrase))
 	l.start()
 	w.t.Cleanup(func() { l.stop() })
@@ -278,7 +278,7 @@ func (l *laptop) context() context.Context {
 	return screens.WithCaller(l.t.Context(), screens.Caller{Token: l.token})
 }
 
-var scripts = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var scripts = &http.Client{Transport: &http.Transport{DialContext: netio.Dial, MaxIdleConnsPerHost: 64}}
 
 // try sends a body as it is if it is bytes, and else as JSON.
 func (l *laptop) try(method, path string, body any) (status int, answer []byte, err error) {

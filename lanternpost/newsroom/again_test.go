@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -16,7 +17,10 @@ import (
 
 // What is saved counts towards a conversation's limit, so a large document that is saved twice may never fit.
 func TestADocumentWhoseSessionEndsIsNotSavedTwice(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentWhoseSessionEndsIsNotSavedTwice)
+}
+
+func testADocumentWhoseSessionEndsIsNotSavedTwice(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := &interruptingFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -60,7 +64,10 @@ func (f *interruptingFolder) Put(ctx context.Context, name string, n int, part [
 }
 
 func TestADeletionSparesADocumentThatHasComeWholeSince(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionSparesADocumentThatHasComeWholeSince)
+}
+
+func testADeletionSparesADocumentThatHasComeWholeSince(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := &interruptingFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -81,7 +88,10 @@ func TestADeletionSparesADocumentThatHasComeWholeSince(t *testing.T) {
 }
 
 func TestASourceReturnsToACellThatTheRootHasRetiredWhileItRuns(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceReturnsToACellThatTheRootHasRetiredWhileItRuns)
+}
+
+func testASourceReturnsToACellThatTheRootHasRetiredWhileItRuns(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	s := r.BeginIn(1)

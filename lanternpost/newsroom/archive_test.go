@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +17,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -29,13 +29,16 @@ import (
 var realBucket = flag.String("bucket", "", "the URL of an empty bucket on a real server, whose keys are `access` and `secret`")
 
 func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABucketKeepsAConversationAndGetsBackWhatItLost)
+}
+
+func testABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	ctx := t.Context()
 	cfg := newsroom.BucketConfig{URL: *realBucket, AccessKey: "access", SecretKey: "secret"}
 	if cfg.URL == "" {
 		store := s3mem.New()
 		must.Succeed(t, store.CreateBucket("tips"))
-		server := httptest.NewServer(gofakes3.New(store).Server())
+		server := virtual.NewServer(gofakes3.New(store).Server())
 		t.Cleanup(server.Close)
 		cfg.URL = server.URL + "/tips"
 	}

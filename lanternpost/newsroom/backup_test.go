@@ -6,12 +6,16 @@ import (
 
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 )
 
 func TestABackupAfterADeletionHasNoReplyThatWasWaiting(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupAfterADeletionHasNoReplyThatWasWaiting)
+}
+
+func testABackupAfterADeletionHasNoReplyThatWasWaiting(t *testing.T) {
 	r := startLoneRoom(t)
 	spool := must.Get(spoolconfig.Of(r.service.Configs[0]))(t)
 	admin := must.Get(replica.NewAdmin(spool))(t)

@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
@@ -44,7 +45,10 @@ func (c census) count() int {
 }
 
 func TestAConversationIsReachedFromEveryCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationIsReachedFromEveryCell)
+}
+
+func testAConversationIsReachedFromEveryCell(t *testing.T) {
 	r := rig.StartCells(t, 3, 1, newsroom.Config{})
 	ctx := t.Context()
 	s := r.BeginIn(1)
@@ -88,7 +92,10 @@ func TestAConversationIsReachedFromEveryCell(t *testing.T) {
 }
 
 func TestASilentCellStallsOnlyItsOwnConversations(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASilentCellStallsOnlyItsOwnConversations)
+}
+
+func testASilentCellStallsOnlyItsOwnConversations(t *testing.T) {
 	r := rig.StartCells(t, 3, 1, newsroom.Config{})
 	ctx := t.Context()
 	stalled := r.BeginIn(2)
@@ -124,7 +131,10 @@ func TestASilentCellStallsOnlyItsOwnConversations(t *testing.T) {
 
 // A hello in a cell that the source then left would begin a second conversation under its codename.
 func TestASourceThatMayLeaveACellSaysNothingThere(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceThatMayLeaveACellSaysNothingThere)
+}
+
+func testASourceThatMayLeaveACellSaysNothingThere(t *testing.T) {
 	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	cfg := service.Source()
 	cfg.HandleEarly = true
@@ -144,7 +154,10 @@ func TestASourceThatMayLeaveACellSaysNothingThere(t *testing.T) {
 var cellState = intake.Method[fanout.None, cells.State](cells.MethodState)
 
 func TestAConversationIsFoundInASlowCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationIsFoundInASlowCell)
+}
+
+func testAConversationIsFoundInASlowCell(t *testing.T) {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	s := r.BeginIn(1)
 	s.Say("tip")
@@ -163,7 +176,10 @@ func TestAConversationIsFoundInASlowCell(t *testing.T) {
 
 // The return is still waiting in a cell that is not its own, when that goes down.
 func TestAReturnLeavesACellThatGoesDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnLeavesACellThatGoesDown)
+}
+
+func testAReturnLeavesACellThatGoesDown(t *testing.T) {
 	r := rig.StartCells(t, 3, 1, newsroom.Config{})
 	ctx := testservice.Context(t)
 	s := r.BeginIn(2)
@@ -181,7 +197,10 @@ func TestAReturnLeavesACellThatGoesDown(t *testing.T) {
 }
 
 func TestAReturnToAnEmptyConversationWaitsForNoOtherCell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnToAnEmptyConversationWaitsForNoOtherCell)
+}
+
+func testAReturnToAnEmptyConversationWaitsForNoOtherCell(t *testing.T) {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	s := r.BeginIn(0)
 	s.Close()
@@ -203,7 +222,10 @@ func backUpAConversation(t *testing.T) (r *rig.Rig, old *rig.Source, restore fun
 
 // Nor does a restart bring the wait back.
 func TestARestoredCellThatHasHeardFromTheOthersServesWithoutThem(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoredCellThatHasHeardFromTheOthersServesWithoutThem)
+}
+
+func testARestoredCellThatHasHeardFromTheOthersServesWithoutThem(t *testing.T) {
 	r, kept, restore := backUpAConversation(t)
 	ctx := testservice.Context(t)
 	kept.Close()
@@ -230,7 +252,10 @@ func beginAgainAfterABackup(t *testing.T) (r *rig.Rig, old, inUse *rig.Source, r
 }
 
 func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse)
+}
+
+func testAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
 	r, old, inUse, restore := beginAgainAfterABackup(t)
 	ctx := testservice.Context(t)
 	restore()
@@ -246,7 +271,10 @@ func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *te
 
 // The other cell is down, so that the two cannot yet compare.
 func TestAReturnToARestoredCellIsNotGivenADeletedConversationForTheOneInUse(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnToARestoredCellIsNotGivenADeletedConversationForTheOneInUse)
+}
+
+func testAReturnToARestoredCellIsNotGivenADeletedConversationForTheOneInUse(t *testing.T) {
 	r, old, inUse, restore := beginAgainAfterABackup(t)
 	ctx := testservice.Context(t)
 	r.Stop(0)
@@ -268,7 +296,10 @@ func TestAReturnToARestoredCellIsNotGivenADeletedConversationForTheOneInUse(t *t
 
 // The source's folder has its cell. So it waits, and no other cell comes to have its codename too.
 func TestASourceWhoseCellIsLostBeginsInNoOther(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceWhoseCellIsLostBeginsInNoOther)
+}
+
+func testASourceWhoseCellIsLostBeginsInNoOther(t *testing.T) {
 	r, s, restore := backUpAConversation(t)
 	ctx := testservice.Context(t)
 	expire(ctx, t, r, s)
@@ -294,7 +325,10 @@ func TestASourceWhoseCellIsLostBeginsInNoOther(t *testing.T) {
 }
 
 func TestAnIDNeverNamesAnotherConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnIDNeverNamesAnotherConversation)
+}
+
+func testAnIDNeverNamesAnotherConversation(t *testing.T) {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	ctx := testservice.Context(t)
 	old := r.BeginIn(1)
@@ -317,7 +351,10 @@ func TestAnIDNeverNamesAnotherConversation(t *testing.T) {
 
 // An earlier release's backup has a conversation in another box, if its source has returned since.
 func TestAConversationIsFoundThatARestoreHasPutInAnotherBox(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationIsFoundThatARestoreHasPutInAnotherBox)
+}
+
+func testAConversationIsFoundThatARestoreHasPutInAnotherBox(t *testing.T) {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	s := r.BeginIn(0)
 	former := s.Box()

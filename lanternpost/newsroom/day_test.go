@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/rigs/yesterday"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/internal/service/store/vault"
@@ -32,6 +32,10 @@ import (
 // TestLoadADay fills a cell's spools with conversations that are over, folded and packed. It then stands in for
 // their part of the bucket, and makes each segment up again when it is asked for.
 func TestLoadADay(t *testing.T) {
+	virtual.Test(t, testLoadADay)
+}
+
+func testLoadADay(t *testing.T) {
 	job := yesterday.Given(t)
 	spools := make([]*replica.Replica, len(job.Files))
 	var all sync.WaitGroup
@@ -50,7 +54,7 @@ func TestLoadADay(t *testing.T) {
 	}
 	all.Wait()
 
-	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	bucket := virtual.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c, loaded := names[path.Base(r.URL.Path)]
 		if !loaded {
 			http.NotFound(w, r)

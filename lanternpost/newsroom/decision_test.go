@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -43,8 +44,7 @@ func startSharing(t *testing.T, cells int, archive newsroom.Archive) *rig.Rig {
 func TestAChoiceHoldsForTheCodenamesEarlierConversation(t *testing.T) {
 	t.Parallel()
 	for cell := range wick.Cell(2) {
-		t.Run(fmt.Sprint("begun again in cell ", cell), func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, fmt.Sprint("begun again in cell ", cell), func(t *testing.T) {
 			ctx := testservice.Context(t)
 			folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
 			r := startSharing(t, 1+int(cell), folder)
@@ -77,7 +77,10 @@ func TestAChoiceHoldsForTheCodenamesEarlierConversation(t *testing.T) {
 }
 
 func TestAVoidingReachesACellThatWasRestoredBeforeItsMemoWasWritten(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingReachesACellThatWasRestoredBeforeItsMemoWasWritten)
+}
+
+func testAVoidingReachesACellThatWasRestoredBeforeItsMemoWasWritten(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := &shutFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := startSharing(t, 2, folder)
@@ -95,7 +98,10 @@ func TestAVoidingReachesACellThatWasRestoredBeforeItsMemoWasWritten(t *testing.T
 }
 
 func TestARestoreDoesNotVoidWhatACodenameBeganAfterItsVoiding(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreDoesNotVoidWhatACodenameBeganAfterItsVoiding)
+}
+
+func testARestoreDoesNotVoidWhatACodenameBeganAfterItsVoiding(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := startSharing(t, 1, newsroom.Folder(t.TempDir()))
 	first := r.Begin()
@@ -110,7 +116,10 @@ func TestARestoreDoesNotVoidWhatACodenameBeganAfterItsVoiding(t *testing.T) {
 }
 
 func TestASpoolForgetsTheKeysOfOldDecisionsButNotWhileItsMemosWait(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASpoolForgetsTheKeysOfOldDecisionsButNotWhileItsMemosWait)
+}
+
+func testASpoolForgetsTheKeysOfOldDecisionsButNotWhileItsMemosWait(t *testing.T) {
 	folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := startSharing(t, 1, folder)
 	_, restore := tipAndBackUp(t, r, 0)
@@ -129,7 +138,10 @@ func TestASpoolForgetsTheKeysOfOldDecisionsButNotWhileItsMemosWait(t *testing.T)
 }
 
 func TestAVoidingThatFollowsADeletionOutlastsARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingThatFollowsADeletionOutlastsARestore)
+}
+
+func testAVoidingThatFollowsADeletionOutlastsARestore(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := startSharing(t, 1, newsroom.Folder(t.TempDir()))
 	sources, restore := tipAndBackUp(t, r, 2)
@@ -151,7 +163,10 @@ func TestAVoidingThatFollowsADeletionOutlastsARestore(t *testing.T) {
 }
 
 func TestAChoiceHoldsInACellWhoseRatchetCameLate(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAChoiceHoldsInACellWhoseRatchetCameLate)
+}
+
+func testAChoiceHoldsInACellWhoseRatchetCameLate(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	r := startSharing(t, 2, folder)

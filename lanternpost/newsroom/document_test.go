@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -67,10 +67,13 @@ func files(dir string) (paths []string) {
 }
 
 func TestDocumentsResumeAfterCrashes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testDocumentsResumeAfterCrashes)
+}
+
+func testDocumentsResumeAfterCrashes(t *testing.T) {
 	store := s3mem.New()
 	must.Succeed(t, store.CreateBucket("tips"))
-	server := httptest.NewServer(gofakes3.New(store).Server())
+	server := virtual.NewServer(gofakes3.New(store).Server())
 	t.Cleanup(server.Close)
 	bucket, err := newsroom.NewBucket(newsroom.BucketConfig{URL: server.URL + "/tips", Region: "here", AccessKey: "a", SecretKey: "b"})
 	must.Succeed(t, err)
@@ -87,8 +90,7 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 			return len(slices.DeleteFunc(list.Contents, func(c *gofakes3.Content) bool { return strings.Contains(c.Key, "-memo/") }))
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Step(t, name, func(t *testing.T) {
 			r := rig.Start(t, 1, 0, newsroom.Config{Archive: c.archive})
 			s := r.Begin()
 			var contents [][]byte
@@ -122,7 +124,10 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 }
 
 func TestAClusterWithNoBucketKeepsDocumentsInTheSpool(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAClusterWithNoBucketKeepsDocumentsInTheSpool)
+}
+
+func testAClusterWithNoBucketKeepsDocumentsInTheSpool(t *testing.T) {
 	r := rig.Start(t, 3, 0, newsroom.Config{})
 	s := r.Begin()
 	content := upload(t, s, format.PartSize+1)
@@ -137,7 +142,10 @@ func TestAClusterWithNoBucketKeepsDocumentsInTheSpool(t *testing.T) {
 }
 
 func TestADocumentCrossesTheLogOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentCrossesTheLogOnce)
+}
+
+func testADocumentCrossesTheLogOnce(t *testing.T) {
 	const size = format.PartSize + 100_000
 	for _, archive := range []newsroom.Archive{nil, newsroom.Folder(t.TempDir())} {
 		r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
@@ -180,7 +188,10 @@ func (a *flakyArchive) Put(ctx context.Context, document string, n int, part []b
 }
 
 func TestNoReceiptUntilTheArchiveHasIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoReceiptUntilTheArchiveHasIt)
+}
+
+func testNoReceiptUntilTheArchiveHasIt(t *testing.T) {
 	archive := &flakyArchive{Folder: newsroom.Folder(t.TempDir())}
 	archive.down.Store(true)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
@@ -237,7 +248,10 @@ func (a slowArchive) Put(ctx context.Context, document string, n int, part []byt
 }
 
 func TestAPartThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPartThatLandsAfterItsDeletionIsRemoved)
+}
+
+func testAPartThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
 	archive := slowArchive{newsroom.Folder(t.TempDir()), make(chan struct{})}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
 	s := r.Begin()
@@ -257,7 +271,10 @@ func (a denyingArchive) Put(ctx context.Context, document string, n int, part []
 }
 
 func TestAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument)
+}
+
+func testAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument(t *testing.T) {
 	archive := denyingArchive{slowArchive{newsroom.Folder(t.TempDir()), make(chan struct{})}}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
 	s := r.Begin()
@@ -270,7 +287,10 @@ func TestAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument(t *testing.T) {
 }
 
 func TestBadDocuments(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBadDocuments)
+}
+
+func testBadDocuments(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	room := r.Rooms[0]
 	proof := format.Proof{1}

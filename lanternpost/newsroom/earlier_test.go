@@ -4,11 +4,15 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 )
 
 func TestNoOwnerIsAskedToTakeAwayUnderANameThatLeavesNoMemo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoOwnerIsAskedToTakeAwayUnderANameThatLeavesNoMemo)
+}
+
+func testNoOwnerIsAskedToTakeAwayUnderANameThatLeavesNoMemo(t *testing.T) {
 	r, _ := startArchivingRoom(t)
 	var secret lanternpost.Secret
 	id := r.tip(secret).ID()

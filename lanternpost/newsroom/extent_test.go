@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -65,7 +66,10 @@ func heededHistory(t *testing.T, r *rig.Rig, id lanternpost.ID) (texts string) {
 }
 
 func TestADeletionIsNotMadeAgainOverATipThatCameAfterTheRestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionIsNotMadeAgainOverATipThatCameAfterTheRestore)
+}
+
+func testADeletionIsNotMadeAgainOverATipThatCameAfterTheRestore(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
 	folder.listed.Store(true)
@@ -94,7 +98,10 @@ func TestADeletionIsNotMadeAgainOverATipThatCameAfterTheRestore(t *testing.T) {
 }
 
 func TestADeletionThatWasUndoneIsNotMadeAgainOnALaterBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionThatWasUndoneIsNotMadeAgainOnALaterBackup)
+}
+
+func testADeletionThatWasUndoneIsNotMadeAgainOnALaterBackup(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -126,7 +133,10 @@ func TestADeletionThatWasUndoneIsNotMadeAgainOnALaterBackup(t *testing.T) {
 }
 
 func TestADeletionIsNotMadeAgainOverATipThatOnlyAnotherBackupHas(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionIsNotMadeAgainOverATipThatOnlyAnotherBackupHas)
+}
+
+func testADeletionIsNotMadeAgainOverATipThatOnlyAnotherBackupHas(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -155,7 +165,10 @@ func TestADeletionIsNotMadeAgainOverATipThatOnlyAnotherBackupHas(t *testing.T) {
 
 // An owner of the last release leaves an empty memo.
 func TestADeletionOfUnknownExtentHidesAndDoesNotDestroy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionOfUnknownExtentHidesAndDoesNotDestroy)
+}
+
+func testADeletionOfUnknownExtentHidesAndDoesNotDestroy(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})

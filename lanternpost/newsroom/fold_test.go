@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -71,7 +72,10 @@ func kinds(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID) (initials s
 }
 
 func TestNobodyCanTellThatHistoryIsFolded(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNobodyCanTellThatHistoryIsFolded)
+}
+
+func testNobodyCanTellThatHistoryIsFolded(t *testing.T) {
 	r, archive := startFolding(t, 1)
 	room := r.Rooms[0]
 	ctx := t.Context()
@@ -111,7 +115,10 @@ func TestNobodyCanTellThatHistoryIsFolded(t *testing.T) {
 }
 
 func TestChatGoesOnWhileTheArchiveIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testChatGoesOnWhileTheArchiveIsDown)
+}
+
+func testChatGoesOnWhileTheArchiveIsDown(t *testing.T) {
 	r, archive := startFolding(t, 1)
 	room := r.Rooms[0]
 	c := &talk{Source: r.Begin(), t: t}
@@ -134,7 +141,10 @@ func TestChatGoesOnWhileTheArchiveIsDown(t *testing.T) {
 }
 
 func TestAReconnectionFetchesWhatAnOutageLeftOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReconnectionFetchesWhatAnOutageLeftOut)
+}
+
+func testAReconnectionFetchesWhatAnOutageLeftOut(t *testing.T) {
 	r, archive := startFolding(t, 1)
 	room := r.Rooms[0]
 	c := &talk{Source: r.Begin(), t: t}
@@ -155,7 +165,10 @@ func TestAReconnectionFetchesWhatAnOutageLeftOut(t *testing.T) {
 }
 
 func TestADamagedSegmentIsNamedAndCostsOnlyItself(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADamagedSegmentIsNamedAndCostsOnlyItself)
+}
+
+func testADamagedSegmentIsNamedAndCostsOnlyItself(t *testing.T) {
 	r, archive := startFolding(t, 1)
 	room := r.Rooms[0]
 	c := &talk{Source: r.Begin(), t: t}
@@ -184,7 +197,10 @@ func TestADamagedSegmentIsNamedAndCostsOnlyItself(t *testing.T) {
 }
 
 func TestNothingLeavesForAnArchiveThatForgets(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingLeavesForAnArchiveThatForgets)
+}
+
+func testNothingLeavesForAnArchiveThatForgets(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: forgetfulArchive{newsroom.Folder(t.TempDir())}, FoldAfter: time.Millisecond})
 	room := r.Rooms[0]
 	watch(t, room)
@@ -195,7 +211,10 @@ func TestNothingLeavesForAnArchiveThatForgets(t *testing.T) {
 }
 
 func TestASegmentThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASegmentThatLandsAfterItsDeletionIsRemoved)
+}
+
+func testASegmentThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
 	archive := slowArchive{newsroom.Folder(t.TempDir()), make(chan struct{})}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive, FoldAfter: time.Millisecond})
 	watch(t, r.Rooms[0])
@@ -210,7 +229,10 @@ func TestASegmentThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
 
 // Sources talk and return, editors write and read, and the nodes stop in turn, while all is folded as soon as it can be.
 func TestFoldingThroughFailoversAndReturns(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testFoldingThroughFailoversAndReturns)
+}
+
+func testFoldingThroughFailoversAndReturns(t *testing.T) {
 	r, archive := startFolding(t, 3)
 	talks := make([]*talk, 8)
 	for down := range 3 {
@@ -258,7 +280,10 @@ func (f denyingFolder) Put(ctx context.Context, name string, n int, part []byte)
 }
 
 func TestAFirstSegmentThatWasNeverListedGoesWithItsConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFirstSegmentThatWasNeverListedGoesWithItsConversation)
+}
+
+func testAFirstSegmentThatWasNeverListedGoesWithItsConversation(t *testing.T) {
 	folder := t.TempDir()
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: denyingFolder{newsroom.Folder(folder)}, FoldAfter: time.Millisecond})
 	watch(t, r.Rooms[0])
@@ -271,7 +296,10 @@ func TestAFirstSegmentThatWasNeverListedGoesWithItsConversation(t *testing.T) {
 }
 
 func TestManySegmentsAreReadInOrderFromAnyPosition(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testManySegmentsAreReadInOrderFromAnyPosition)
+}
+
+func testManySegmentsAreReadInOrderFromAnyPosition(t *testing.T) {
 	r, archive := startFolding(t, 1)
 	c := &talk{Source: r.Begin(), t: t}
 	for i := range 48 {

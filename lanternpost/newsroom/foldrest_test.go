@@ -4,12 +4,16 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
 func TestAFoldThatAlwaysFailsEndsNoRound(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFoldThatAlwaysFailsEndsNoRound)
+}
+
+func testAFoldThatAlwaysFailsEndsNoRound(t *testing.T) {
 	r, _ := startArchivingRoom(t)
 	callGather.serve(r.Newsroom, func(*step, none) (g conversation.Gathering, _ error) { return g, lanternpost.ErrFull })
 	box := boxOf(r.tip(lanternpost.Secret{}))

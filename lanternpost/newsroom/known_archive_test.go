@@ -12,12 +12,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive)
+}
+
+func testADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T) {
 	if known.Bug(t, "K7", "the document is gone") {
 		return
 	}
@@ -46,7 +50,10 @@ func TestADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T)
 }
 
 func TestAReplyThatWaitedForAWithheldHistoryOutlastsARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatWaitedForAWithheldHistoryOutlastsARestore)
+}
+
+func testAReplyThatWaitedForAWithheldHistoryOutlastsARestore(t *testing.T) {
 	if known.Bug(t, "1459", "the reply has been given up") {
 		return
 	}

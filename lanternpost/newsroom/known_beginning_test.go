@@ -6,12 +6,16 @@ import (
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAUsedSecretBeginsNothingWhileItsCellIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAUsedSecretBeginsNothingWhileItsCellIsDown)
+}
+
+func testAUsedSecretBeginsNothingWhileItsCellIsDown(t *testing.T) {
 	if known.Bug(t, "220", "the secret has a second conversation") {
 		return
 	}

@@ -12,13 +12,17 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestACopyThatTakesOverInARehearsalDeletesNothingNewerThanItsBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACopyThatTakesOverInARehearsalDeletesNothingNewerThanItsBackup)
+}
+
+func testACopyThatTakesOverInARehearsalDeletesNothingNewerThanItsBackup(t *testing.T) {
 	if known.Bug(t, "K16", "the copy has deleted what the live desk kept") {
 		return
 	}

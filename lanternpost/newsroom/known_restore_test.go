@@ -11,13 +11,17 @@ import (
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestATipThatWasSavedAfterTheBackupOutlastsARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATipThatWasSavedAfterTheBackupOutlastsARestore)
+}
+
+func testATipThatWasSavedAfterTheBackupOutlastsARestore(t *testing.T) {
 	if known.Bug(t, "K10", "the later tip is gone") {
 		return
 	}
@@ -36,7 +40,10 @@ func TestATipThatWasSavedAfterTheBackupOutlastsARestore(t *testing.T) {
 }
 
 func TestAVoidingHoldsAfterARestoreToAnArchiveThatWasPutBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingHoldsAfterARestoreToAnArchiveThatWasPutBack)
+}
+
+func testAVoidingHoldsAfterARestoreToAnArchiveThatWasPutBack(t *testing.T) {
 	if known.Bug(t, "1456", `the codename brings back "tip"`) {
 		return
 	}
@@ -58,7 +65,10 @@ func TestAVoidingHoldsAfterARestoreToAnArchiveThatWasPutBack(t *testing.T) {
 }
 
 func TestACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown)
+}
+
+func testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
 	if known.Bug(t, "K39", "the codename is called unknown") {
 		return
 	}

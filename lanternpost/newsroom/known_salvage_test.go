@@ -10,11 +10,16 @@ import (
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
 func TestARestrictionOutlastsASalvageThatTakesBackEveryCopyOfIt(t *testing.T) {
+	virtual.Test(t, testARestrictionOutlastsASalvageThatTakesBackEveryCopyOfIt)
+}
+
+func testARestrictionOutlastsASalvageThatTakesBackEveryCopyOfIt(t *testing.T) {
 	if known.Bug(t, "K69", "the editor who was shut out is let in") {
 		return
 	}
@@ -42,6 +47,10 @@ func TestARestrictionOutlastsASalvageThatTakesBackEveryCopyOfIt(t *testing.T) {
 }
 
 func TestACodenameLeadsToAConversationThatLostItsHeadAndItsSpare(t *testing.T) {
+	virtual.Test(t, testACodenameLeadsToAConversationThatLostItsHeadAndItsSpare)
+}
+
+func testACodenameLeadsToAConversationThatLostItsHeadAndItsSpare(t *testing.T) {
 	if known.Bug(t, "K12", "the codename is called unknown") {
 		return
 	}

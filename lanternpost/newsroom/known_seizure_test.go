@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -26,7 +27,10 @@ func inTheClear(t *testing.T, r *rig.Rig, s *rig.Source, text string) bool {
 }
 
 func TestASealedDeskCannotReadALabel(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASealedDeskCannotReadALabel)
+}
+
+func testASealedDeskCannotReadALabel(t *testing.T) {
 	if known.Bug(t, "K48", `the desk can read "cabinet"`) {
 		return
 	}
@@ -54,7 +58,10 @@ func turnSealingOn(t *testing.T, r *rig.Rig) {
 }
 
 func TestSealingWhatIsStoredReachesAReplyToASourceThatStaysAway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSealingWhatIsStoredReachesAReplyToASourceThatStaysAway)
+}
+
+func testSealingWhatIsStoredReachesAReplyToASourceThatStaysAway(t *testing.T) {
 	if known.Bug(t, "K45", `the desk can read "on Friday"`) {
 		return
 	}
@@ -73,7 +80,10 @@ func TestSealingWhatIsStoredReachesAReplyToASourceThatStaysAway(t *testing.T) {
 }
 
 func TestSealingWhatIsStoredReachesAPlainDocument(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSealingWhatIsStoredReachesAPlainDocument)
+}
+
+func testSealingWhatIsStoredReachesAPlainDocument(t *testing.T) {
 	if known.Bug(t, "K46", "the desk can read the document") {
 		return
 	}

@@ -6,13 +6,17 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 )
 
 func TestOneStepFilesAWindowOfTinyMessagesCheaply(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOneStepFilesAWindowOfTinyMessagesCheaply)
+}
+
+func testOneStepFilesAWindowOfTinyMessagesCheaply(t *testing.T) {
 	const messages = 8_000
 	ctx := t.Context()
 	text := func(i int) string { return strconv.Itoa(i % 7) }

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
@@ -76,7 +77,10 @@ func initials(entries []lanternpost.Entry) (s string) {
 }
 
 func TestAMissingRecordCostsOnlyItself(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMissingRecordCostsOnlyItself)
+}
+
+func testAMissingRecordCostsOnlyItself(t *testing.T) {
 	r := startLoneRoom(t)
 	for i, c := range []struct{ key, editors, source string }{
 		{conversation.PageKey(2), "1l3d", "13d"},
@@ -105,7 +109,10 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 }
 
 func TestALostReplyIsNeverSkippedInSilence(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALostReplyIsNeverSkippedInSilence)
+}
+
+func testALostReplyIsNeverSkippedInSilence(t *testing.T) {
 	r := startLoneRoom(t)
 	chat := r.rawChat(format.Hello{})
 	id := r.rawID()
@@ -155,7 +162,10 @@ func (r *loneRoom) rawID() lanternpost.ID {
 }
 
 func TestAReturnThatIsGivenUpLosesNoReply(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnThatIsGivenUpLosesNoReply)
+}
+
+func testAReturnThatIsGivenUpLosesNoReply(t *testing.T) {
 	r := startLoneRoom(t)
 	first := r.rawChat(format.Hello{})
 	id := r.rawID()
@@ -180,7 +190,10 @@ func TestAReturnThatIsGivenUpLosesNoReply(t *testing.T) {
 }
 
 func TestADeletedDocumentTakesItsSizeWithIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletedDocumentTakesItsSizeWithIt)
+}
+
+func testADeletedDocumentTakesItsSizeWithIt(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	source := r.open(secret, false)
@@ -198,7 +211,10 @@ func TestADeletedDocumentTakesItsSizeWithIt(t *testing.T) {
 }
 
 func TestAnInterruptedDocumentCountsOnlyAsMuchAsArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnInterruptedDocumentCountsOnlyAsMuchAsArrived)
+}
+
+func testAnInterruptedDocumentCountsOnlyAsMuchAsArrived(t *testing.T) {
 	r := startLoneRoom(t)
 	source := r.open(lanternpost.Secret{}, false)
 	id := source.ID()

@@ -20,6 +20,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
@@ -28,7 +29,10 @@ import (
 )
 
 func TestAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt)
+}
+
+func testAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder, FoldAfter: time.Millisecond})
@@ -138,7 +142,10 @@ func startMarked(t *testing.T, store newsroom.Archive) *newsroom.Newsroom {
 }
 
 func TestAnotherNewsroomsArchiveIsRefused(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnotherNewsroomsArchiveIsRefused)
+}
+
+func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	ctx := t.Context()
 	ours := newsroom.Folder(t.TempDir())
 	theirs := newsroom.Folder(t.TempDir())
@@ -163,7 +170,10 @@ func TestAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 
 // The two copies take turns to run here, since they have one identity.
 func TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo)
+}
+
+func testWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
 	ctx := t.Context()
 	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
 	store := newsroom.Folder(t.TempDir())
@@ -194,7 +204,10 @@ func TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t 
 }
 
 func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives)
+}
+
+func testARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 	ctx := t.Context()
 	original := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
 	restored := original
@@ -289,7 +302,10 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 }
 
 func TestAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory)
+}
+
+func testAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
 	ctx := testservice.Context(t)
 	var failing, hanging atomic.Bool
 	over := make(chan struct{})
@@ -335,7 +351,10 @@ func TestAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
 }
 
 func TestADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeskThatStillRunsReliesOnNothingThatAMoveMisses)
+}
+
+func testADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
 	ctx := t.Context()
 	old := newsroom.Folder(t.TempDir())
 	successor := newsroom.Folder(t.TempDir())
@@ -361,7 +380,10 @@ func TestADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
 }
 
 func TestARemovalFromAFolderThatIsNotMountedIsNotDone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARemovalFromAFolderThatIsNotMountedIsNotDone)
+}
+
+func testARemovalFromAFolderThatIsNotMountedIsNotDone(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	room := startMarked(t, folder)
 	key := must.Get(room.Archive().Keep(t.Context(), []byte("history")))(t)
@@ -411,7 +433,10 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 }
 
 func TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMoveLeavesBehindWhatWasDeletedBetweenItsRuns)
+}
+
+func testAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
 	ctx := t.Context()
 	old := newsroom.Folder(t.TempDir())
 	successor := newsroom.Folder(t.TempDir())
@@ -478,7 +503,10 @@ func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {
 
 // The bucket was lost with another cell, whose restore is run twice. This cell has yet to write its tenancy again.
 func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive)
+}
+
+func testARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	room := startMarked(t, folder)
@@ -497,7 +525,10 @@ func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
 }
 
 func TestAnOldVisitLocksNoCellOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnOldVisitLocksNoCellOut)
+}
+
+func testAnOldVisitLocksNoCellOut(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	must.Succeed(t, folder.Put(ctx, "mark", 0, []byte("lanternpost\n")))
@@ -513,7 +544,10 @@ func TestAnOldVisitLocksNoCellOut(t *testing.T) {
 }
 
 func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy)
+}
+
+func testARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) {
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -534,7 +568,10 @@ func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) 
 }
 
 func TestAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMoveTakesAMemoThatChangedBetweenItsRuns)
+}
+
+func testAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
 	ctx := t.Context()
 	old := newsroom.Folder(t.TempDir())
 	successor := newsroom.Folder(t.TempDir())
@@ -570,7 +607,10 @@ func startReadOnly(t *testing.T) newsroom.Archive {
 }
 
 func TestAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMoveEndsThoughTheOldArchiveTakesNoWrites)
+}
+
+func testAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
 	successor := newsroom.Folder(t.TempDir())
 	old := startReadOnly(t)
 	if copied := must.Get(archive.MoveFromReadOnly(t.Context(), successor, old))(t); copied != 1 {
@@ -582,7 +622,10 @@ func TestAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
 }
 
 func TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMoveThatCannotCloseTheOldArchiveSaysWhatToDo)
+}
+
+func testAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
 	_, err := archive.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t))
 	if !strings.Contains(fmt.Sprint(err), "move --read-only") {
 		t.Errorf("the operator is told: %v", err)
@@ -590,7 +633,10 @@ func TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
 }
 
 func TestAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMoveThatWasKilledSaysHowToGiveItUp)
+}
+
+func testAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
 	ctx := t.Context()
 	old := newsroom.Folder(t.TempDir())
 	successor := newsroom.Folder(t.TempDir())

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/rig"
@@ -50,7 +51,10 @@ func replyAndBackUp(t *testing.T, r *rig.Rig) (s *rig.Source, restore func()) {
 }
 
 func TestARestoreGivesBackNoReplyOfAWithheldHistory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreGivesBackNoReplyOfAWithheldHistory)
+}
+
+func testARestoreGivesBackNoReplyOfAWithheldHistory(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
 	s, restore := replyAndBackUp(t, r)
@@ -70,7 +74,10 @@ func TestARestoreGivesBackNoReplyOfAWithheldHistory(t *testing.T) {
 }
 
 func TestARestoreWithNoArchiveOpensNoHistoryThatItsSourceClosed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreWithNoArchiveOpensNoHistoryThatItsSourceClosed)
+}
+
+func testARestoreWithNoArchiveOpensNoHistoryThatItsSourceClosed(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	watch(t, r.Rooms[0])
@@ -93,7 +100,10 @@ func TestARestoreWithNoArchiveOpensNoHistoryThatItsSourceClosed(t *testing.T) {
 }
 
 func TestAVoidingHoldsAfterARestoreThoughTheArchiveWasOnceMended(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingHoldsAfterARestoreThoughTheArchiveWasOnceMended)
+}
+
+func testAVoidingHoldsAfterARestoreThoughTheArchiveWasOnceMended(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	kept := newsroom.Folder(t.TempDir())
@@ -121,7 +131,10 @@ func TestAVoidingHoldsAfterARestoreThoughTheArchiveWasOnceMended(t *testing.T) {
 }
 
 func TestARestoreAfterARevocationLosesNoKeys(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreAfterARevocationLosesNoKeys)
+}
+
+func testARestoreAfterARevocationLosesNoKeys(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "ben"}})
@@ -139,7 +152,10 @@ func TestARestoreAfterARevocationLosesNoKeys(t *testing.T) {
 }
 
 func TestARestoreThatCannotOpenADecisionWithholdsEveryHistory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreThatCannotOpenADecisionWithholdsEveryHistory)
+}
+
+func testARestoreThatCannotOpenADecisionWithholdsEveryHistory(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := startSharing(t, 1, newsroom.Folder(t.TempDir()))
 	sources, restore := tipAndBackUp(t, r, 1)
@@ -151,7 +167,10 @@ func TestARestoreThatCannotOpenADecisionWithholdsEveryHistory(t *testing.T) {
 }
 
 func TestAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory)
+}
+
+func testAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory(t *testing.T) {
 	if known.Bug(t, "318", `the codename brings back "tip"`) {
 		return
 	}
@@ -173,7 +192,10 @@ func TestAnArchiveThatIsFirstGivenAtARestoreVouchesForNoHistory(t *testing.T) {
 
 // A desk that went back to the last release leaves such a memo.
 func TestAnEmptyMemoOfARestrictionIsMendedByTheCellThatKnowsBetter(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEmptyMemoOfARestrictionIsMendedByTheCellThatKnowsBetter)
+}
+
+func testAnEmptyMemoOfARestrictionIsMendedByTheCellThatKnowsBetter(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})

@@ -20,6 +20,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -41,7 +42,6 @@ func (r *salvagedRoom) loseLog(dir string) {
 }
 
 func startSalvagedRoom(t *testing.T) *salvagedRoom {
-	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*testservice.Patience) // it starts three nodes in turn
 	t.Cleanup(cancel)
 	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir()), nil, false}
@@ -191,7 +191,7 @@ func (r *salvagedRoom) survives(harms map[string]harm) {
 	r.salvage(left)
 	for name, c := range tips {
 		all.Go(func() {
-			t.Run(name, func(t *testing.T) {
+			virtual.Step(t, name, func(t *testing.T) {
 				own := *r
 				own.t = t
 				own.goOn(harms[name], c)
@@ -245,6 +245,10 @@ func (r *salvagedRoom) goOn(h harm, c *tip) {
 }
 
 func TestASalvageThatLosesAHeadHarmsNothingSound(t *testing.T) {
+	virtual.Test(t, testASalvageThatLosesAHeadHarmsNothingSound)
+}
+
+func testASalvageThatLosesAHeadHarmsNothingSound(t *testing.T) {
 	startSalvagedRoom(t).survives(map[string]harm{
 		"no harm":                 {editors: "d1234", returned: "d12345"},
 		"the head":                {records: map[string]int{conversation.HeadKey: gone}, size: minStored, editors: "d1234n", returned: "d1234"},
@@ -256,6 +260,10 @@ func TestASalvageThatLosesAHeadHarmsNothingSound(t *testing.T) {
 }
 
 func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
+	virtual.Test(t, testASalvageThatLeavesARecordBehindSkipsNothingInSilence)
+}
+
+func testASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
 	startSalvagedRoom(t).survives(map[string]harm{
 		"the head":          {records: map[string]int{conversation.HeadKey: 3}, editors: "d1234n", returned: "d1234"},
 		"the open page":     {records: map[string]int{conversation.OpenKey: 3}, editors: "d123ln", returned: "d123"},
@@ -266,6 +274,10 @@ func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
 }
 
 func TestADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
+	virtual.Test(t, testADocumentThatASalvageLosesWithItsEntryShowsAsLost)
+}
+
+func testADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	must.Get(c.Upload(r.ctx, "", "accounts", strings.NewReader("secret")))(t)

@@ -8,12 +8,16 @@ import (
 	"filippo.io/age"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestADocumentChosenOfflineIsSealedToThePresentKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentChosenOfflineIsSealedToThePresentKey)
+}
+
+func testADocumentChosenOfflineIsSealedToThePresentKey(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	sawNoKey := r.Begin()
 	sawNoKey.Close()

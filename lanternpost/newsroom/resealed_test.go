@@ -7,12 +7,16 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestWhatWasTakenAwayStaysAwayHoweverOftenItsConversationWasSealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatWasTakenAwayStaysAwayHoweverOftenItsConversationWasSealed)
+}
+
+func testWhatWasTakenAwayStaysAwayHoweverOftenItsConversationWasSealed(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, _ := tipAndBackUp(t, r, 2)

@@ -11,12 +11,16 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAConversationThatHasEndedKeepsNoKeyOfItsOwn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationThatHasEndedKeepsNoKeyOfItsOwn)
+}
+
+func testAConversationThatHasEndedKeepsNoKeyOfItsOwn(t *testing.T) {
 	ctx := t.Context()
 	archive := &switchedArchive{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.StartCells(t, 2, 1, newsroom.Config{Archive: archive, FoldAfter: time.Millisecond})

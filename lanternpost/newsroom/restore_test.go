@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/fanout"
@@ -67,7 +68,10 @@ func comeBack(t *testing.T, r *rig.Rig, s *rig.Source) (*rig.Source, error) {
 }
 
 func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourcesChoicesHoldAfterARestore)
+}
+
+func testASourcesChoicesHoldAfterARestore(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -102,7 +106,10 @@ func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
 }
 
 func TestAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive)
+}
+
+func testAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	watch(t, r.Rooms[0])
@@ -139,7 +146,10 @@ func (f *shutFolder) Put(ctx context.Context, name string, n int, part []byte) e
 }
 
 func TestAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt)
+}
+
+func testAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := &shutFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -163,7 +173,10 @@ func TestAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T)
 
 // The backup has a session that is open, and a thief has that session's folder.
 func TestAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingThatIsHeededLateEndsTheOpenSession)
+}
+
+func testAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
 	ctx := testservice.Context(t)
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
@@ -183,7 +196,10 @@ func TestAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
 }
 
 func TestARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreTellsEditorsAndSourcesOnAnyDevice)
+}
+
+func testARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, restore := tipAndBackUp(t, r, 2)
@@ -218,7 +234,10 @@ func TestARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
 }
 
 func TestAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatIsSentAgainAfterARestoreShowsOnce)
+}
+
+func testAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, restore := tipAndBackUp(t, r, 1)
@@ -233,7 +252,10 @@ func TestAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
 }
 
 func TestARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster)
+}
+
+func testARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *testing.T) {
 	r := rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
 	_, restore := tipAndBackUp(t, r, 0)
 	leave := r.AddCell()
@@ -261,7 +283,10 @@ func TestARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *tes
 }
 
 func TestARowTellsOfARestoreAsItsConversationDoes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARowTellsOfARestoreAsItsConversationDoes)
+}
+
+func testARowTellsOfARestoreAsItsConversationDoes(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	s := r.Begin()

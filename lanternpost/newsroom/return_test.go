@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -82,7 +83,10 @@ func (r *loneRoom) awaitClaiming() (box wick.SessionID) {
 
 // No fence guards a pointer. So a job that ran before its step was saved could name a box that has no head.
 func TestNoJobStartsForAStepThatIsNotSaved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoJobStartsForAStepThatIsNotSaved)
+}
+
+func testNoJobStartsForAStepThatIsNotSaved(t *testing.T) {
 	ctx := testservice.Context(t)
 	n, service := startWithHandlerPutOff(t)
 	session := must.Get(service.Dial(service.Source()))(t)
@@ -103,7 +107,10 @@ func TestNoJobStartsForAStepThatIsNotSaved(t *testing.T) {
 }
 
 func TestAPointerWithNoConversationKeepsNoCodename(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPointerWithNoConversationKeepsNoCodename)
+}
+
+func testAPointerWithNoConversationKeepsNoCodename(t *testing.T) {
 	r := startLoneRoom(t)
 	other := r.tip(lanternpost.Secret{9})
 	for i, box := range []wick.SessionID{{1}, boxOf(other)} {
@@ -118,7 +125,10 @@ func TestAPointerWithNoConversationKeepsNoCodename(t *testing.T) {
 }
 
 func TestADeletionThatEndsLateLeavesTheCodenameToANewConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionThatEndsLateLeavesTheCodenameToANewConversation)
+}
+
+func testADeletionThatEndsLateLeavesTheCodenameToANewConversation(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	first := r.tip(secret)
@@ -134,7 +144,10 @@ func TestADeletionThatEndsLateLeavesTheCodenameToANewConversation(t *testing.T) 
 
 // The hello of a first try came, though its source had given it up.
 func TestABeginningThatWasGivenUpIsTakenUpByTheNext(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABeginningThatWasGivenUpIsTakenUpByTheNext)
+}
+
+func testABeginningThatWasGivenUpIsTakenUpByTheNext(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	r.open(secret, false).Close()
@@ -143,7 +156,10 @@ func TestABeginningThatWasGivenUpIsTakenUpByTheNext(t *testing.T) {
 
 // Until then the codename is unknown, and a return would be told so.
 func TestNoTipIsCalledSavedBeforeItsCodenameLeadsToIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoTipIsCalledSavedBeforeItsCodenameLeadsToIt)
+}
+
+func testNoTipIsCalledSavedBeforeItsCodenameLeadsToIt(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	release := r.holdJobs()
@@ -163,7 +179,10 @@ func TestNoTipIsCalledSavedBeforeItsCodenameLeadsToIt(t *testing.T) {
 
 // The job has written the pointer, and its node is paused.
 func TestAReturnFinishesABeginningThatHasItsPointer(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnFinishesABeginningThatHasItsPointer)
+}
+
+func testAReturnFinishesABeginningThatHasItsPointer(t *testing.T) {
 	r := startLoneRoom(t)
 	defer r.holdJobs()()
 	first := r.rawHello(format.Hello{})
@@ -177,7 +196,10 @@ func TestAReturnFinishesABeginningThatHasItsPointer(t *testing.T) {
 
 // The node dies with a tip acknowledged and its job not yet run, and the source is not heard from again.
 func TestATipWhoseBeginningWasCutShortIsFoundAfterARestart(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATipWhoseBeginningWasCutShortIsFoundAfterARestart)
+}
+
+func testATipWhoseBeginningWasCutShortIsFoundAfterARestart(t *testing.T) {
 	r := startLoneRoom(t)
 	r.holdJobs()
 	chat := r.rawHello(format.Hello{})
@@ -195,7 +217,10 @@ func TestATipWhoseBeginningWasCutShortIsFoundAfterARestart(t *testing.T) {
 
 // A job has read a head, and is paused. By the time that it wakes, the conversation is void.
 func TestALateClaimLeavesNoPointerToAVoidConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALateClaimLeavesNoPointerToAVoidConversation)
+}
+
+func testALateClaimLeavesNoPointerToAVoidConversation(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	c := r.tip(secret)
@@ -209,7 +234,10 @@ func TestALateClaimLeavesNoPointerToAVoidConversation(t *testing.T) {
 
 // The source gave a return up, and then opened the session that it uses.
 func TestAReturnThatWasGivenUpEndsNoLiveSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnThatWasGivenUpEndsNoLiveSession)
+}
+
+func testAReturnThatWasGivenUpEndsNoLiveSession(t *testing.T) {
 	r := startLoneRoom(t)
 	inUse := r.rawChat(format.Hello{}).Session()
 	defer r.holdJobs()()
@@ -226,7 +254,10 @@ func TestAReturnThatWasGivenUpEndsNoLiveSession(t *testing.T) {
 
 // The source answered while another session had the conversation. It gave up before its job went on, and returned again.
 func TestAnAnswerToAProbeEndsNoSessionThatOpenedAfterIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnAnswerToAProbeEndsNoSessionThatOpenedAfterIt)
+}
+
+func testAnAnswerToAProbeEndsNoSessionThatOpenedAfterIt(t *testing.T) {
 	r := startLoneRoom(t)
 	first := r.rawChat(format.Hello{}).Session().ID()
 	id := r.rawID()
@@ -253,7 +284,10 @@ func TestAnAnswerToAProbeEndsNoSessionThatOpenedAfterIt(t *testing.T) {
 
 // The node dies between the two commits of a return.
 func TestAConversationWhoseSessionHasYieldedIsWholeAndCanBeReturnedTo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationWhoseSessionHasYieldedIsWholeAndCanBeReturnedTo)
+}
+
+func testAConversationWhoseSessionHasYieldedIsWholeAndCanBeReturnedTo(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	c := r.tip(secret)
@@ -268,7 +302,10 @@ func TestAConversationWhoseSessionHasYieldedIsWholeAndCanBeReturnedTo(t *testing
 
 // A full line begins 900,000 conversations a day, and nothing is deleted by default. This counts only their heads.
 func TestAMonthOfAFullLineFitsTheDefaultSpool(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMonthOfAFullLineFitsTheDefaultSpool)
+}
+
+func testAMonthOfAFullLineFitsTheDefaultSpool(t *testing.T) {
 	if known.Bug(t, "418", "in the spool for good") {
 		return
 	}
@@ -289,7 +326,10 @@ func TestAMonthOfAFullLineFitsTheDefaultSpool(t *testing.T) {
 
 // If they did, each message would in the end be a segment of its own, until the head was too large to save.
 func TestReturnsDoNotCountTowardsAFullFold(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReturnsDoNotCountTowardsAFullFold)
+}
+
+func testReturnsDoNotCountTowardsAFullFold(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	box := boxOf(r.tip(secret))
@@ -303,7 +343,10 @@ func TestReturnsDoNotCountTowardsAFullFold(t *testing.T) {
 
 // Its source may have gone on, and voided the codename. The memo of that is named by a key that this head does not have.
 func TestABeginningThatARestoreBringsBackUnclaimedGetsNoCodename(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABeginningThatARestoreBringsBackUnclaimedGetsNoCodename)
+}
+
+func testABeginningThatARestoreBringsBackUnclaimedGetsNoCodename(t *testing.T) {
 	r := startLoneRoom(t)
 	var secret lanternpost.Secret
 	release := r.holdJobs()

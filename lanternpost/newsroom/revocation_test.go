@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
@@ -50,7 +51,10 @@ func startArchivingRoom(t *testing.T) (*loneRoom, Folder) {
 }
 
 func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatIsSaidAfterARevocationIsNotUnderAStolenKey)
+}
+
+func testWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 	r, store := startArchivingRoom(t)
 	var secret lanternpost.Secret
 	c := r.open(secret, false)
@@ -85,7 +89,10 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 
 // As a rule a source has left before its last words are folded.
 func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey)
+}
+
+func testWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 	r, store := startArchivingRoom(t)
 	var secret lanternpost.Secret
 	c := r.open(secret, false)
@@ -121,7 +128,10 @@ func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
 }
 
 func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheRestOfADocumentIsNotUnderAStolenKey)
+}
+
+func testTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	r, store := startArchivingRoom(t)
 	const rest = 100
 	content := make([]byte, format.PartSize+rest)
@@ -172,8 +182,7 @@ func (f stuckFolder) Put(ctx context.Context, name string, number int, part []by
 func TestARehearsalAfterARevocationSpoilsNoLiveDocument(t *testing.T) {
 	t.Parallel()
 	for name, ends := range map[string]bool{"from the stream": false, "from the records of a session that has ended": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			rehearseAfterRevocation(t, ends)
 		})
 	}
@@ -253,7 +262,10 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 
 // The first cluster had put the same bytes there under the same key, but no two sealings are alike.
 func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreWithNoRevocationHoldsNoPartBack)
+}
+
+func testARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	r, store := startArchivingRoom(t)
 	must.Succeed(t, r.archive.Claim(r.ctx))
 	var secret lanternpost.Secret
@@ -308,7 +320,10 @@ func withOtherKey(t *testing.T) (r *loneRoom, needed []archive.Part, live, other
 }
 
 func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoCopySucceedsWithAPartThatItsSpoolCannotOpen)
+}
+
+func testNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 	r, needed, live, other := withOtherKey(t)
 	last := needed[len(needed)-1]
 	before := must.Get(other.Get(r.ctx, last.Name, last.Number))(t)
@@ -329,7 +344,10 @@ func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 
 // The live desks may put their own at any moment after a rehearsal has looked.
 func TestARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut)
+}
+
+func testARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut(t *testing.T) {
 	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
 	live := Folder(t.TempDir())
 	r.startOn(stuckFolder{live})

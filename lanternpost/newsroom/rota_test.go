@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 )
@@ -38,6 +39,10 @@ func (a *stubborn) Delete(ctx context.Context, name string) error {
 
 // A purge leaves a chore for each of a stranger's documents. It is not parallel, since it counts the process's goroutines.
 func TestChoresWaitWithoutGoroutinesAndNoneHoldsUpTheRest(t *testing.T) {
+	virtual.Test(t, testChoresWaitWithoutGoroutinesAndNoneHoldsUpTheRest)
+}
+
+func testChoresWaitWithoutGoroutinesAndNoneHoldsUpTheRest(t *testing.T) {
 	const chores = 500
 	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
 	archive := &stubborn{Folder: Folder(t.TempDir())}

@@ -13,11 +13,16 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
 func TestEditorsAreToldOfASalvageThatLeavesNoTraceOfAConversation(t *testing.T) {
+	virtual.Test(t, testEditorsAreToldOfASalvageThatLeavesNoTraceOfAConversation)
+}
+
+func testEditorsAreToldOfASalvageThatLeavesNoTraceOfAConversation(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	must.Succeed(t, c.End(r.ctx))
@@ -59,6 +64,10 @@ func TestTheNoteOfASalvageIsInItsOwnCell(t *testing.T) {
 }
 
 func TestASpareLosesItsTimeOfDayWithTheHead(t *testing.T) {
+	virtual.Test(t, testASpareLosesItsTimeOfDayWithTheHead)
+}
+
+func testASpareLosesItsTimeOfDayWithTheHead(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	must.Succeed(t, r.Change(r.ctx, c.ID(), Change{Editors: &[]string{"ada"}}))
@@ -92,6 +101,10 @@ const editorsKey = conversation.IDTable + "editors"
 
 // Each conversation was open to all, and then kept from Bob. Some of its records are lost, or as they were before that.
 func TestASalvageShowsNoRestrictedConversationToOthers(t *testing.T) {
+	virtual.Test(t, testASalvageShowsNoRestrictedConversationToOthers)
+}
+
+func testASalvageShowsNoRestrictedConversationToOthers(t *testing.T) {
 	r := startSalvagedRoom(t)
 	r.damage = r.loseLog
 	const head = conversation.HeadKey
@@ -142,6 +155,10 @@ func TestASalvageShowsNoRestrictedConversationToOthers(t *testing.T) {
 
 // No editor has opened it, and the checks have yet to reach it.
 func TestAHeadThatASalvageMayHaveLeftBehindIsNotReadUntilItIsChecked(t *testing.T) {
+	virtual.Test(t, testAHeadThatASalvageMayHaveLeftBehindIsNotReadUntilItIsChecked)
+}
+
+func testAHeadThatASalvageMayHaveLeftBehindIsNotReadUntilItIsChecked(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	r.end(c)
@@ -157,6 +174,10 @@ func TestAHeadThatASalvageMayHaveLeftBehindIsNotReadUntilItIsChecked(t *testing.
 
 // Nothing else has such a conversation take a step, and an editor has no reason to open it.
 func TestATipIsListedThoughItsSessionIsGoneAndItsHeadBehind(t *testing.T) {
+	virtual.Test(t, testATipIsListedThoughItsSessionIsGoneAndItsHeadBehind)
+}
+
+func testATipIsListedThoughItsSessionIsGoneAndItsHeadBehind(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := &tip{Conversation: r.open(lanternpost.Secret{}, false)}
 	c.box = boxOf(c.Conversation)
@@ -178,7 +199,7 @@ func TestAConversationThatLosesItsHeadAndItsPointerIsFound(t *testing.T) {
 		"by its spare": {records{conversation.HeadKey: nil}, harm{editors: "d1234n", returned: "d1234"}},
 		"by its pages": {records{conversation.HeadKey: nil, conversation.OpenKey: nil}, harm{editors: "d12ln"}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			r := startSalvagedRoom(t)
 			source := r.tip(lanternpost.Secret{}, 0)
 			r.end(source)
@@ -194,6 +215,10 @@ func TestAConversationThatLosesItsHeadAndItsPointerIsFound(t *testing.T) {
 
 // The node has started, and has yet to check the cell.
 func TestALostPointerIsNotTakenForAnUnusedCodename(t *testing.T) {
+	virtual.Test(t, testALostPointerIsNotTakenForAnUnusedCodename)
+}
+
+func testALostPointerIsNotTakenForAnUnusedCodename(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	c.Close()
@@ -218,6 +243,10 @@ func TestALostPointerIsNotTakenForAnUnusedCodename(t *testing.T) {
 
 // Its restriction was deleted with it, and only the deletion of some other records is undone.
 func TestScrapsOfADeletedConversationAreNotShownToThoseItWasKeptFrom(t *testing.T) {
+	virtual.Test(t, testScrapsOfADeletedConversationAreNotShownToThoseItWasKeptFrom)
+}
+
+func testScrapsOfADeletedConversationAreNotShownToThoseItWasKeptFrom(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	id := c.ID()
@@ -241,7 +270,7 @@ func TestScrapsOfADeletedConversationAreNotShownToThoseItWasKeptFrom(t *testing.
 
 func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOne(t *testing.T) {
 	for _, name := range []string{"that is whole", "that has lost its head", "that has lost its pointer"} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			r := startSalvagedRoom(t)
 			deleted := r.tip(lanternpost.Secret{}, 0)
 			must.Succeed(t, r.Change(r.ctx, deleted.ID(), Change{Editors: &[]string{"bob"}}))
@@ -270,6 +299,10 @@ func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOne(t *testing.T) 
 }
 
 func TestASalvageThatUndoesAVoidingHeedsItsMemo(t *testing.T) {
+	virtual.Test(t, testASalvageThatUndoesAVoidingHeedsItsMemo)
+}
+
+func testASalvageThatUndoesAVoidingHeedsItsMemo(t *testing.T) {
 	r := startSalvagedRoom(t)
 	must.Succeed(t, r.Archive().Claim(r.ctx))
 	c := r.tip(lanternpost.Secret{}, 0)
@@ -286,6 +319,10 @@ func TestASalvageThatUndoesAVoidingHeedsItsMemo(t *testing.T) {
 
 // The head is from before the return, and so names a session that is gone.
 func TestAHeadFromBeforeAReturnTakesNothingOfTheLaterSessionForItsOwn(t *testing.T) {
+	virtual.Test(t, testAHeadFromBeforeAReturnTakesNothingOfTheLaterSessionForItsOwn)
+}
+
+func testAHeadFromBeforeAReturnTakesNothingOfTheLaterSessionForItsOwn(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	before := r.saved(c.box)

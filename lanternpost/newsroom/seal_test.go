@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -75,7 +76,10 @@ func TestASealedDocumentOpensWithAge(t *testing.T) {
 
 // Whoever has seized a node may also have its key file from before there was a masthead.
 func TestANodeCannotUnsealDocuments(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeCannotUnsealDocuments)
+}
+
+func testANodeCannotUnsealDocuments(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	early := r.Begin()
 	plain := upload(t, early, 100)

@@ -13,6 +13,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -152,7 +153,10 @@ func (c *caller) awaitFolded(entries int) {
 }
 
 func TestSealedEntriesOfEveryKindOutlastFolding(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSealedEntriesOfEveryKindOutlastFolding)
+}
+
+func testSealedEntriesOfEveryKindOutlastFolding(t *testing.T) {
 	r, _ := startFolding(t, 1)
 	office := r.SealMessages(false)
 	watch(t, r.Rooms[0])
@@ -188,7 +192,10 @@ func TestSealedEntriesOfEveryKindOutlastFolding(t *testing.T) {
 }
 
 func TestASealedNewsroomRefusesWhatItShould(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASealedNewsroomRefusesWhatItShould)
+}
+
+func testASealedNewsroomRefusesWhatItShould(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	old := call(t, r, nil)
 	office := r.SealMessages(true)
@@ -228,7 +235,10 @@ func (c *caller) keysAtRest() (head, spare conversation.Masks) {
 }
 
 func TestAChoiceErasesTheSourcesWayIntoItsHistory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAChoiceErasesTheSourcesWayIntoItsHistory)
+}
+
+func testAChoiceErasesTheSourcesWayIntoItsHistory(t *testing.T) {
 	r, _ := startFolding(t, 1)
 	office := r.SealMessages(false)
 	watch(t, r.Rooms[0])
@@ -267,7 +277,10 @@ func TestAChoiceErasesTheSourcesWayIntoItsHistory(t *testing.T) {
 }
 
 func TestOnlyATeamSeesItsConversations(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyATeamSeesItsConversations)
+}
+
+func testOnlyATeamSeesItsConversations(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "ben"}, 3: {"ben"}})
@@ -303,7 +316,10 @@ func TestOnlyATeamSeesItsConversations(t *testing.T) {
 }
 
 func TestWhatWasStoredIsSealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatWasStoredIsSealed)
+}
+
+func testWhatWasStoredIsSealed(t *testing.T) {
 	const phrase = "the minister's yacht"
 	long := phrase + strings.Repeat(".", 1500)
 	r, archive := startFolding(t, 1)

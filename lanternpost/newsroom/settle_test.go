@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -53,7 +54,10 @@ func beginByHand(t *testing.T, n *Newsroom, session wick.SessionID) (box wick.Se
 }
 
 func TestASessionThatYieldsFirstFilesWhatItAcknowledged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASessionThatYieldsFirstFilesWhatItAcknowledged)
+}
+
+func testASessionThatYieldsFirstFilesWhatItAcknowledged(t *testing.T) {
 	ctx := t.Context()
 	n, service := startWithHandlerPutOff(t)
 	c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source()}))(t)
@@ -68,7 +72,10 @@ func TestASessionThatYieldsFirstFilesWhatItAcknowledged(t *testing.T) {
 }
 
 func TestATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATipIsFiledThoughItsSessionEndedFirst)
+}
+
+func testATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
 	ctx := t.Context()
 	n, service := startWithHandlerPutOff(t)
 	c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source()}))(t)
@@ -84,7 +91,10 @@ func TestATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
 
 // What a deleted conversation left unread must not begin another.
 func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPurgedSessionSaysHelloNoMore)
+}
+
+func testAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	r := startLoneRoom(t)
 	chat := r.rawChat(format.Hello{})
 	id := r.rawID()
@@ -99,7 +109,10 @@ func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 
 // A session is forgotten once the archive has taken its last parts, and can then be given no chore.
 func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten)
+}
+
+func testADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T) {
 	ctx := t.Context()
 	n, _ := startWithHandlerPutOff(t)
 	n.useArchive(Folder(t.TempDir()))
@@ -115,7 +128,10 @@ func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 
 // The document is declined, since the conversation is spam. Its bytes must not then be read as a second offer.
 func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletionIsJudgedByAllThatWasAcknowledged)
+}
+
+func testADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 	ctx := testservice.Context(t)
 	n, service := startWithHandlerPutOff(t)
 	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
@@ -154,7 +170,10 @@ func (a overtaken) Put(ctx context.Context, name string, n int, part []byte) err
 }
 
 func TestTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive)
+}
+
+func testTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive(t *testing.T) {
 	n, _ := startWithHandlerPutOff(t)
 	key := format.NewDocumentKey()
 	folder := Folder(t.TempDir())
@@ -171,7 +190,10 @@ func TestTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive(t *testing.T) {
 }
 
 func TestTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwoNodesThatFoldAtOnceDoNotBlameTheArchive)
+}
+
+func testTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
 	n, _ := startWithHandlerPutOff(t)
 	key := format.NewDocumentKey()
 	folder := Folder(t.TempDir())

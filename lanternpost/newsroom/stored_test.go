@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/rigs/yesterday"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
@@ -76,7 +77,10 @@ func awaitSealable(t testing.TB, room *newsroom.Newsroom) {
 }
 
 func TestSealingWhatIsStoredOutlastsCrashes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSealingWhatIsStoredOutlastsCrashes)
+}
+
+func testSealingWhatIsStoredOutlastsCrashes(t *testing.T) {
 	const count = 200
 	r, office, folder := convertedDay(t, count)
 	for range 3 {
@@ -117,7 +121,10 @@ func TestSealingWhatIsStoredOutlastsCrashes(t *testing.T) {
 }
 
 func TestSealingLeavesALossThatABackupCanMend(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSealingLeavesALossThatABackupCanMend)
+}
+
+func testSealingLeavesALossThatABackupCanMend(t *testing.T) {
 	r, office, folder := convertedDay(t, 1)
 	backup := maps.Collect(folder.day.Range)
 	folder.day.Clear()
@@ -139,7 +146,10 @@ func TestSealingLeavesALossThatABackupCanMend(t *testing.T) {
 }
 
 func TestASegmentThatAnotherSealingHasReplacedIsNotCalledLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASegmentThatAnotherSealingHasReplacedIsNotCalledLost)
+}
+
+func testASegmentThatAnotherSealingHasReplacedIsNotCalledLost(t *testing.T) {
 	r, _, folder := convertedDay(t, 1)
 	folder.onGet.Store(new(func() {
 		r.Rooms[0].SealStored(t.Context())
@@ -151,15 +161,22 @@ func TestASegmentThatAnotherSealingHasReplacedIsNotCalledLost(t *testing.T) {
 }
 
 func TestSealingWaitsForAHistoryThatIsOnItsWayInTheClear(t *testing.T) {
+	virtual.Test(t, testSealingWaitsForAHistoryThatIsOnItsWayInTheClear)
+}
+
+func testSealingWaitsForAHistoryThatIsOnItsWayInTheClear(t *testing.T) {
 	sealWhileAHistoryWaits(t, false)
 }
 
 func TestSealingWaitsForAHistoryThatAnEarlierReleasePassedOver(t *testing.T) {
+	virtual.Test(t, testSealingWaitsForAHistoryThatAnEarlierReleasePassedOver)
+}
+
+func testSealingWaitsForAHistoryThatAnEarlierReleasePassedOver(t *testing.T) {
 	sealWhileAHistoryWaits(t, true)
 }
 
 func sealWhileAHistoryWaits(t *testing.T, markedEarlier bool) {
-	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	c := call(t, r, nil)
 	for range 20 { // more than a source that reads nothing can save
@@ -198,7 +215,10 @@ func sealWhileAHistoryWaits(t *testing.T, markedEarlier bool) {
 
 // The reader has the old head, and its segment is gone by the time that it asks for it.
 func TestNothingShowsAsLostWhileItIsBeingSealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingShowsAsLostWhileItIsBeingSealed)
+}
+
+func testNothingShowsAsLostWhileItIsBeingSealed(t *testing.T) {
 	r, _, folder := convertedDay(t, 1)
 	room := r.Rooms[0]
 	folder.onGet.Store(new(func() {

@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 )
 
@@ -43,7 +44,10 @@ func (r *loneRoom) expectHolder(holder *lanternpost.Conversation) {
 }
 
 func TestAHeavyStrangersReturnsRest(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAHeavyStrangersReturnsRest)
+}
+
+func testAHeavyStrangersReturnsRest(t *testing.T) {
 	r, holder := restingFor(t, longestRest-time.Second)
 	third := r.dial(lanternpost.Secret{}, true).Session()
 	r.awaitVisit(third.ID(), anyVisit)
@@ -55,7 +59,10 @@ func TestAHeavyStrangersReturnsRest(t *testing.T) {
 
 // A flood of such returns would otherwise keep the nodes asking for a minute after it had ended.
 func TestAReturnDoesNotWaitForARestThatOutlastsIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnDoesNotWaitForARestThatOutlastsIt)
+}
+
+func testAReturnDoesNotWaitForARestThatOutlastsIt(t *testing.T) {
 	r, holder := restingFor(t, 3*longestRest)
 	defer r.holdJobs()()
 	third := r.dial(lanternpost.Secret{}, true).Session()
@@ -66,7 +73,10 @@ func TestAReturnDoesNotWaitForARestThatOutlastsIt(t *testing.T) {
 }
 
 func TestAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset)
+}
+
+func testAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset(t *testing.T) {
 	ctx := testservice.Context(t)
 	service := testservice.New(t, testnet.Options{}, intake.Config{})
 	room := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)

@@ -8,6 +8,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
 )
 
@@ -19,7 +20,10 @@ func openMarked(t *testing.T, cfg intake.Config, a Archive) *Newsroom {
 }
 
 func TestACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere)
+}
+
+func testACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
 	ctx := t.Context()
 	service := testservice.New(t, testnet.Options{Cells: 2}, intake.Config{})
 	shared := Folder(t.TempDir())
@@ -55,7 +59,10 @@ func TestACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
 }
 
 func TestACellIsNewUntilItHasUsedTheArchive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellIsNewUntilItHasUsedTheArchive)
+}
+
+func testACellIsNewUntilItHasUsedTheArchive(t *testing.T) {
 	ctx := t.Context()
 	folder := Folder(t.TempDir())
 	room := openMarked(t, testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0], folder)

@@ -8,6 +8,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -15,7 +16,10 @@ import (
 
 // A thief who ran a node has seen the proofs of the sources who began or returned meanwhile.
 func TestAProofFromBeforeARevocationOpensNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProofFromBeforeARevocationOpensNothing)
+}
+
+func testAProofFromBeforeARevocationOpensNothing(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	next := format.Proof{1}
 	seen := next.Earlier(1)

@@ -5,13 +5,17 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/sealing"
 )
 
 func TestAConversationStaysReadHoweverManyReadIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationStaysReadHoweverManyReadIt)
+}
+
+func testAConversationStaysReadHoweverManyReadIt(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	s := r.Begin()
 	s.Say("a tip")

@@ -7,6 +7,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -37,7 +38,10 @@ func wantNoneUnseen(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID) {
 }
 
 func TestAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatWasReadStaysSeenAfterARestore)
+}
+
+func testAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
 	s, restore := replyAndBackUp(t, r)
@@ -49,7 +53,10 @@ func TestAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
 }
 
 func TestAReplyThatWasReadStaysSeenIfAnotherDeviceVoids(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatWasReadStaysSeenIfAnotherDeviceVoids)
+}
+
+func testAReplyThatWasReadStaysSeenIfAnotherDeviceVoids(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	room := r.Rooms[0]
 	ctx := testservice.Context(t)
@@ -68,7 +75,10 @@ func TestAReplyThatWasReadStaysSeenIfAnotherDeviceVoids(t *testing.T) {
 }
 
 func TestAReplyThatWasReadStaysSeenOnceWhatIsStoredIsSealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatWasReadStaysSeenOnceWhatIsStoredIsSealed)
+}
+
+func testAReplyThatWasReadStaysSeenOnceWhatIsStoredIsSealed(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	s := r.Begin()
 	reply(t, r.Rooms[0], s.ID, "one")

@@ -13,6 +13,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
@@ -78,7 +79,10 @@ func (f *follower) await(room *newsroom.Newsroom, ids ...lanternpost.ID) {
 }
 
 func TestChangesCanBeFollowedThroughAnyNode(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testChangesCanBeFollowedThroughAnyNode)
+}
+
+func testChangesCanBeFollowedThroughAnyNode(t *testing.T) {
 	r := rig.Start(t, 3, 0, newsroom.Config{})
 	for _, room := range r.Rooms {
 		watch(t, room)
@@ -109,7 +113,10 @@ func TestChangesCanBeFollowedThroughAnyNode(t *testing.T) {
 }
 
 func TestChangesNameNothingThatIsRestrictedToOthers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testChangesNameNothingThatIsRestrictedToOthers)
+}
+
+func testChangesNameNothingThatIsRestrictedToOthers(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	room := r.Rooms[0]
 	watch(t, room)
@@ -131,7 +138,10 @@ func TestChangesNameNothingThatIsRestrictedToOthers(t *testing.T) {
 }
 
 func TestNoCensusEndsWhileACellIsSilent(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoCensusEndsWhileACellIsSilent)
+}
+
+func testNoCensusEndsWhileACellIsSilent(t *testing.T) {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	watch(t, r.Rooms[0])
 	watch(t, r.Rooms[1])
@@ -157,7 +167,10 @@ func keyStore(t *testing.T, room *newsroom.Newsroom) filing.KeyStore {
 }
 
 func TestACellThatWasDownFetchesTheKeys(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACellThatWasDownFetchesTheKeys)
+}
+
+func testACellThatWasDownFetchesTheKeys(t *testing.T) {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	office := r.SealMessages(false)
 	r.Stop(1)
@@ -171,10 +184,12 @@ func TestACellThatWasDownFetchesTheKeys(t *testing.T) {
 }
 
 func TestARestoreLosesNoKeys(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreLosesNoKeys)
+}
+
+func testARestoreLosesNoKeys(t *testing.T) {
 	for name, archive := range map[string]newsroom.Archive{"the archive has them": newsroom.Folder(t.TempDir()), "an editor has them": nil} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Step(t, name, func(t *testing.T) {
 			r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
 			office := r.SealMessages(false)
 			office.Publish(map[uint16][]string{0: {"ana", "ben"}})
@@ -194,7 +209,10 @@ func TestARestoreLosesNoKeys(t *testing.T) {
 }
 
 func TestTheKeyStoreTakesOnlyWhatBelongsInIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheKeyStoreTakesOnlyWhatBelongsInIt)
+}
+
+func testTheKeyStoreTakesOnlyWhatBelongsInIt(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	room := r.Rooms[0]

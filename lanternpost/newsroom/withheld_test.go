@@ -8,12 +8,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup)
+}
+
+func testARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, _ := tipAndBackUp(t, r, 1)
 	s := sources[0]
@@ -29,7 +33,10 @@ func TestARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup(t *tes
 }
 
 func TestARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack)
+}
+
+func testARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, restore := tipAndBackUp(t, r, 1)
@@ -58,7 +65,10 @@ func TestARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack(t *te
 }
 
 func TestAReplyThatTheReturningDeviceHasIsNotCalledFailedAfterARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplyThatTheReturningDeviceHasIsNotCalledFailedAfterARestore)
+}
+
+func testAReplyThatTheReturningDeviceHasIsNotCalledFailedAfterARestore(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	sources, _ := tipAndBackUp(t, r, 1)

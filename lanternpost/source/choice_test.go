@@ -17,6 +17,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -31,7 +32,10 @@ func failSession(t *testing.T, c *Client) {
 }
 
 func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReconnectSendsASealedDocumentAsItIs)
+}
+
+func testReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	key := r.Seal()
@@ -73,7 +77,10 @@ func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 
 // A seized server can end a session whenever it likes, and must gain nothing by the new one.
 func TestReconnectNeverGoesBackToAnEarlierMasthead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReconnectNeverGoesBackToAnEarlierMasthead)
+}
+
+func testReconnectNeverGoesBackToAnEarlierMasthead(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	unsealed := must.Get(os.ReadFile(r.KeyFile()))(t)
@@ -93,7 +100,10 @@ func TestReconnectNeverGoesBackToAnEarlierMasthead(t *testing.T) {
 }
 
 func TestReconnectKeepsAWithheldHistoryHere(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReconnectKeepsAWithheldHistoryHere)
+}
+
+func testReconnectKeepsAWithheldHistoryHere(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	c := New(t.TempDir(), r.Network)
@@ -124,8 +134,7 @@ func TestCancellingADocumentDeletesWhatAnEarlierSessionSentOfIt(t *testing.T) {
 		"after, no history":  {noHistory: true},
 		"before, no history": {noHistory: true, beforeReconnecting: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := t.Context()
 			archive := t.TempDir()
 			parts := func() (n int) {
@@ -170,7 +179,10 @@ func TestCancellingADocumentDeletesWhatAnEarlierSessionSentOfIt(t *testing.T) {
 
 // All of it has left, and the session has ended with no receipt.
 func TestCancellingADocumentThatHasLeftSaysThatItMayHaveArrivedUntilTheNewsroomAnswers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCancellingADocumentThatHasLeftSaysThatItMayHaveArrivedUntilTheNewsroomAnswers)
+}
+
+func testCancellingADocumentThatHasLeftSaysThatItMayHaveArrivedUntilTheNewsroomAnswers(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{NoHistory: true})
@@ -197,7 +209,10 @@ func TestCancellingADocumentThatHasLeftSaysThatItMayHaveArrivedUntilTheNewsroomA
 }
 
 func TestASourceIsToldThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceIsToldThatTheNewsroomHasNotHeardOfACancellation)
+}
+
+func testASourceIsToldThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
 	ctx := t.Context()
 	s := newSender(t, newsroom.Config{})
 	s.upload(8 << 20)
@@ -219,8 +234,7 @@ func TestASourceIsToldThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
 func TestADocumentThatIsCancelledAroundAReconnectionDoesNotGo(t *testing.T) {
 	t.Parallel()
 	for name, during := range map[string]bool{"before": false, "during": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := t.Context()
 			r := rig.Start(t, 1, 0, newsroom.Config{})
 			p := newPerson(t, r.Network, r.Address)
@@ -255,7 +269,10 @@ func TestADocumentThatIsCancelledAroundAReconnectionDoesNotGo(t *testing.T) {
 
 // The source may send a document again because the editors' copy has been damaged.
 func TestASecondSendingIsHandedOverThoughTheFirstArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASecondSendingIsHandedOverThoughTheFirstArrived)
+}
+
+func testASecondSendingIsHandedOverThoughTheFirstArrived(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
@@ -271,7 +288,10 @@ func TestASecondSendingIsHandedOverThoughTheFirstArrived(t *testing.T) {
 }
 
 func TestReconnectingBeginsNothingUnderACodenameThatWasVoidedElsewhere(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReconnectingBeginsNothingUnderACodenameThatWasVoidedElsewhere)
+}
+
+func testReconnectingBeginsNothingUnderACodenameThatWasVoidedElsewhere(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
@@ -302,7 +322,10 @@ func TestReconnectingBeginsNothingUnderACodenameThatWasVoidedElsewhere(t *testin
 }
 
 func TestOnlyASourceWhoHasBeenToldBeginsADeletedConversationAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyASourceWhoHasBeenToldBeginsADeletedConversationAgain)
+}
+
+func testOnlyASourceWhoHasBeenToldBeginsADeletedConversationAgain(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
@@ -334,8 +357,7 @@ func TestOnlyASourceWhoHasBeenToldBeginsADeletedConversationAgain(t *testing.T) 
 func TestAVoidingThatWasGivenUpGoesOnAndSaysHowItEnded(t *testing.T) {
 	t.Parallel()
 	for name, ends := range map[string]bool{"in its session": false, "after a restart and a reconnection": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			r := rig.Start(t, 1, 0, newsroom.Config{})
 			p := newPerson(t, r.Network, r.Address)
 			dir := t.TempDir()
@@ -364,7 +386,10 @@ func TestAVoidingThatWasGivenUpGoesOnAndSaysHowItEnded(t *testing.T) {
 }
 
 func TestEditorsAreToldOfAReplyThatAVoidingErasedUnseen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEditorsAreToldOfAReplyThatAVoidingErasedUnseen)
+}
+
+func testEditorsAreToldOfAReplyThatAVoidingErasedUnseen(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)

@@ -6,9 +6,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestTwoCopiesNeverHoldOneClaim(t *testing.T) {
+	virtual.Test(t, testTwoCopiesNeverHoldOneClaim)
+}
+
+func testTwoCopiesNeverHoldOneClaim(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "folder")
 	var in, both, all atomic.Int32
 	var wg sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -12,7 +13,10 @@ import (
 
 // The list of words has both spellings.
 func TestACodenameWorksWithYoYoTypedAsOneWord(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACodenameWorksWithYoYoTypedAsOneWord)
+}
+
+func testACodenameWorksWithYoYoTypedAsOneWord(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	enter := func(word string, returning bool) error {
 		c := New(t.TempDir(), r.Network)

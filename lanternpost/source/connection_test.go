@@ -8,13 +8,17 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/words"
 )
 
 // An earlier release's desk fails a session whose hello it cannot read. That must not suggest that someone has the codename.
 func TestASessionThatFailsAtItsHelloIsCalledNotTaken(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASessionThatFailsAtItsHelloIsCalledNotTaken)
+}
+
+func testASessionThatFailsAtItsHelloIsCalledNotTaken(t *testing.T) {
 	ctx := testservice.Context(t)
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		if status := tx.Status(); len(status.Streams) > 0 && status.State != wick.Failed {

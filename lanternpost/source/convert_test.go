@@ -2,7 +2,6 @@ package source
 
 import (
 	"fmt"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 )
 
@@ -40,7 +40,7 @@ func newOldFolder(t *testing.T, w *fixture.World, name string) oldFolder {
 func (f oldFolder) copy() *Client {
 	dir := f.t.TempDir()
 	must.Succeed(f.t, os.CopyFS(dir, os.DirFS(f.world.Folder(f.name))))
-	deadEnd := httptest.NewServer(nil)
+	deadEnd := virtual.NewServer(nil)
 	f.t.Cleanup(deadEnd.Close)
 	c := New(dir, must.Get(wick.LoadNetwork(f.world.NetworkFile()))(f.t))
 	c.Proxy = strings.Replace(deadEnd.URL, "http", "socks5", 1)

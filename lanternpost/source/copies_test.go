@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -16,7 +17,10 @@ import (
 
 // Stretching a codename takes seconds, in which another copy may reconnect, or erase.
 func TestUnlockingGoesByTheFolderAsItIsOnceTheCodenameIsStretched(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testUnlockingGoesByTheFolderAsItIsOnceTheCodenameIsStretched)
+}
+
+func testUnlockingGoesByTheFolderAsItIsOnceTheCodenameIsStretched(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -47,7 +51,10 @@ func TestUnlockingGoesByTheFolderAsItIsOnceTheCodenameIsStretched(t *testing.T) 
 }
 
 func TestASecondCopyThatOpensDuringAReconnectionCarriesItOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASecondCopyThatOpensDuringAReconnectionCarriesItOn)
+}
+
+func testASecondCopyThatOpensDuringAReconnectionCarriesItOn(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	dir := t.TempDir()
@@ -67,7 +74,10 @@ func TestASecondCopyThatOpensDuringAReconnectionCarriesItOn(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoCopiesBeginsInAFolder(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyOneOfTwoCopiesBeginsInAFolder)
+}
+
+func testOnlyOneOfTwoCopiesBeginsInAFolder(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := filepath.Join(t.TempDir(), "folder")
 	entered := make(chan error)
@@ -97,7 +107,10 @@ func TestSettingsThatAreSavedTooLateDoNotOutliveErasing(t *testing.T) {
 }
 
 func TestAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder)
+}
+
+func testAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	link := filepath.Join(t.TempDir(), "link")
 	must.Succeed(t, os.Symlink(t.TempDir(), link))
@@ -114,7 +127,10 @@ func TestAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder(t *testing.T) {
 
 // A codename that was not drawn here first asks whether it has begun. Clearing that question away must not let another copy in.
 func TestASecondTryAtBeginningKeepsOtherCopiesOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASecondTryAtBeginningKeepsOtherCopiesOut)
+}
+
+func testASecondTryAtBeginningKeepsOtherCopiesOut(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := filepath.Join(t.TempDir(), "folder")
 	var copies []*Client

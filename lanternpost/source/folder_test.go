@@ -17,6 +17,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -119,7 +120,10 @@ func strand(t *testing.T, r *rig.Rig, c *Client) {
 }
 
 func TestAReconnectionThatIsGivenUpLosesNoReply(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReconnectionThatIsGivenUpLosesNoReply)
+}
+
+func testAReconnectionThatIsGivenUpLosesNoReply(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	dir := t.TempDir()
@@ -152,7 +156,10 @@ func TestAReconnectionThatIsGivenUpLosesNoReply(t *testing.T) {
 }
 
 func TestAReturnThatCrashesLosesNoReply(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReturnThatCrashesLosesNoReply)
+}
+
+func testAReturnThatCrashesLosesNoReply(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	failSession(t, p.enter(t.TempDir(), Entrance{NoHistory: true}))
@@ -169,7 +176,10 @@ func TestAReturnThatCrashesLosesNoReply(t *testing.T) {
 }
 
 func TestErasingLocksAProgramThatIsRunning(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testErasingLocksAProgramThatIsRunning)
+}
+
+func testErasingLocksAProgramThatIsRunning(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	for name, act := range map[string]func(c *Client, erase func()) error{
@@ -201,7 +211,10 @@ func TestErasingLocksAProgramThatIsRunning(t *testing.T) {
 }
 
 func TestAProgramNeverActsOnSettingsThatAnotherCopyHasChanged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProgramNeverActsOnSettingsThatAnotherCopyHasChanged)
+}
+
+func testAProgramNeverActsOnSettingsThatAnotherCopyHasChanged(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	for name, change := range map[string]func(*Client) error{
@@ -226,7 +239,10 @@ func TestAProgramNeverActsOnSettingsThatAnotherCopyHasChanged(t *testing.T) {
 
 // There is one subfolder for all sessions, so a copy that reconnects takes the conversation as it now is.
 func TestACopyThatTakesTheFolderBackLosesNothingOfAnothersReconnection(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACopyThatTakesTheFolderBackLosesNothingOfAnothersReconnection)
+}
+
+func testACopyThatTakesTheFolderBackLosesNothingOfAnothersReconnection(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -250,7 +266,10 @@ func TestACopyThatTakesTheFolderBackLosesNothingOfAnothersReconnection(t *testin
 }
 
 func TestVoidingOvertakesNoMessage(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testVoidingOvertakesNoMessage)
+}
+
+func testVoidingOvertakesNoMessage(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
@@ -280,7 +299,10 @@ func TestVoidingOvertakesNoMessage(t *testing.T) {
 }
 
 func TestTheScreenIsNotGreenWhileAVoidingIsOnItsWay(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheScreenIsNotGreenWhileAVoidingIsOnItsWay)
+}
+
+func testTheScreenIsNotGreenWhileAVoidingIsOnItsWay(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
 	r.Stop(0)
@@ -298,7 +320,10 @@ func TestTheScreenIsNotGreenWhileAVoidingIsOnItsWay(t *testing.T) {
 }
 
 func TestNoMessageIsTakenBehindAVoiding(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoMessageIsTakenBehindAVoiding)
+}
+
+func testNoMessageIsTakenBehindAVoiding(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
 	r.Stop(0)
@@ -311,7 +336,10 @@ func TestNoMessageIsTakenBehindAVoiding(t *testing.T) {
 }
 
 func TestANameThatIsNotUTF8EndsNoConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANameThatIsNotUTF8EndsNoConversation)
+}
+
+func testANameThatIsNotUTF8EndsNoConversation(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	conversation := r.Begin()
 	name := strings.Repeat("\xce\xf2\xf7\xe5\xf2 ", 17) + ".doc" // 106 bytes of Windows-1251
@@ -320,7 +348,10 @@ func TestANameThatIsNotUTF8EndsNoConversation(t *testing.T) {
 }
 
 func TestASlowUploadKeepsLittleInTheSessionsLog(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASlowUploadKeepsLittleInTheSessionsLog)
+}
+
+func testASlowUploadKeepsLittleInTheSessionsLog(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
 	const size = 8 << 20
@@ -339,7 +370,10 @@ func TestASlowUploadKeepsLittleInTheSessionsLog(t *testing.T) {
 }
 
 func TestNothingIsCalledSentThatHasNotArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingIsCalledSentThatHasNotArrived)
+}
+
+func testNothingIsCalledSentThatHasNotArrived(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -391,7 +425,10 @@ func TestAFileThatHasChangedSinceItsCheckIsNotRead(t *testing.T) {
 }
 
 func TestTwoRepliesOfTheSameWordsStayTwo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwoRepliesOfTheSameWordsStayTwo)
+}
+
+func testTwoRepliesOfTheSameWordsStayTwo(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
@@ -407,7 +444,10 @@ func TestTwoRepliesOfTheSameWordsStayTwo(t *testing.T) {
 }
 
 func TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn)
+}
+
+func testTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
@@ -425,7 +465,10 @@ func TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T)
 }
 
 func TestAFolderWithNoRoomToOpenCanDropItsDocuments(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFolderWithNoRoomToOpenCanDropItsDocuments)
+}
+
+func testAFolderWithNoRoomToOpenCanDropItsDocuments(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	dir := t.TempDir()
@@ -451,7 +494,10 @@ func TestAFolderWithNoRoomToOpenCanDropItsDocuments(t *testing.T) {
 
 // Another copy erases while this one is reserving room, which is the last thing before the document is copied.
 func TestErasingJustAfterASendLeavesNoCopy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testErasingJustAfterASendLeavesNoCopy)
+}
+
+func testErasingJustAfterASendLeavesNoCopy(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	dir := filepath.Join(t.TempDir(), "folder")

@@ -11,12 +11,16 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/format"
 )
 
 // The process that draws a view also keeps the clock of constant pacing.
 func TestAFloodOfRepliesDoesNotMakeAGlanceDearer(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFloodOfRepliesDoesNotMakeAGlanceDearer)
+}
+
+func testAFloodOfRepliesDoesNotMakeAGlanceDearer(t *testing.T) {
 	const flood = 3000
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
 		streams := tx.Status().Streams

@@ -8,12 +8,16 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAVoidCodenameOpensNoCopyOnAnotherDevice(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidCodenameOpensNoCopyOnAnotherDevice)
+}
+
+func testAVoidCodenameOpensNoCopyOnAnotherDevice(t *testing.T) {
 	if known.Bug(t, "K59", "the void codename opens the tip") {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -15,7 +16,10 @@ func (s sender) elsewhere() sender {
 }
 
 func TestEveryDeviceMissesADocumentThatWasDeclined(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEveryDeviceMissesADocumentThatWasDeclined)
+}
+
+func testEveryDeviceMissesADocumentThatWasDeclined(t *testing.T) {
 	if known.Bug(t, "K29", "the other device misses nothing") {
 		return
 	}

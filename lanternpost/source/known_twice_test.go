@@ -8,13 +8,17 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestADeletedDocumentDoesNotComeAgainFromTheDeviceWhereItWaited(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletedDocumentDoesNotComeAgainFromTheDeviceWhereItWaited)
+}
+
+func testADeletedDocumentDoesNotComeAgainFromTheDeviceWhereItWaited(t *testing.T) {
 	if known.Bug(t, "1602", "the deleted document has come again") {
 		return
 	}
@@ -30,7 +34,10 @@ func TestADeletedDocumentDoesNotComeAgainFromTheDeviceWhereItWaited(t *testing.T
 }
 
 func TestADocumentFromTwoDevicesArrivesOnceThoughTheHistoryIsWithheld(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentFromTwoDevicesArrivesOnceThoughTheHistoryIsWithheld)
+}
+
+func testADocumentFromTwoDevicesArrivesOnceThoughTheHistoryIsWithheld(t *testing.T) {
 	if known.Bug(t, "K24", "the newsroom has it 2 times") {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func listed(t *testing.T, chosen ...string) (lines []string) {
@@ -78,6 +79,10 @@ func TestASearchStopsWithinAFile(t *testing.T) {
 }
 
 func TestAFileThatIsReplacedAfterTheReviewStopsTheBundle(t *testing.T) {
+	virtual.Test(t, testAFileThatIsReplacedAfterTheReviewStopsTheBundle)
+}
+
+func testAFileThatIsReplacedAfterTheReviewStopsTheBundle(t *testing.T) {
 	for by, replace := range map[string]func(string) error{
 		"nothing":  func(string) error { return nil },
 		"a pipe":   func(path string) error { return syscall.Mkfifo(path, 0o600) },

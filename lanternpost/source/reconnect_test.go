@@ -15,6 +15,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -49,7 +50,10 @@ func settle(t *testing.T, c *Client) {
 }
 
 func TestWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatIsLostStaysUntilItIsItselfSentAgain)
+}
+
+func testWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -86,7 +90,10 @@ func TestWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
 }
 
 func TestADocumentIsHandedOverThoughAnotherHasItsBytes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentIsHandedOverThoughAnotherHasItsBytes)
+}
+
+func testADocumentIsHandedOverThoughAnotherHasItsBytes(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -154,7 +161,10 @@ func TestADeclinedDocumentDoesNotSayThatNoOtherIsTaken(t *testing.T) {
 }
 
 func TestAViewThatAReconnectionOvertakesHasTheWholeConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAViewThatAReconnectionOvertakesHasTheWholeConversation)
+}
+
+func testAViewThatAReconnectionOvertakesHasTheWholeConversation(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
@@ -170,7 +180,10 @@ func TestAViewThatAReconnectionOvertakesHasTheWholeConversation(t *testing.T) {
 
 // Each session that was cut off has left its remains in the history. Then the newsroom loses all of them.
 func TestADocumentThatWasCutOffBeforeIsLeftBehindOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentThatWasCutOffBeforeIsLeftBehindOnce)
+}
+
+func testADocumentThatWasCutOffBeforeIsLeftBehindOnce(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -204,7 +217,10 @@ func strandMessage(t *testing.T, r *rig.Rig, c *Client, text string) {
 
 // A withheld history counts from nothing, and a restore then undoes the choice.
 func TestAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived)
+}
+
+func testAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -224,7 +240,10 @@ func TestAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived(t *testing.T
 }
 
 func TestAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack)
+}
+
+func testAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -308,7 +327,10 @@ func (s sender) want(sees string, told error) {
 }
 
 func TestADeclinedDocumentThatWasTakenLaterIsNotCalledUndelivered(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeclinedDocumentThatWasTakenLaterIsNotCalledUndelivered)
+}
+
+func testADeclinedDocumentThatWasTakenLaterIsNotCalledUndelivered(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	for _, declined := range []bool{true, true, false} {
 		s.spam(declined)
@@ -320,7 +342,10 @@ func TestADeclinedDocumentThatWasTakenLaterIsNotCalledUndelivered(t *testing.T) 
 }
 
 func TestASealedDocumentThatCameBackAndWasLostCanBeSentAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASealedDocumentThatCameBackAndWasLostCanBeSentAgain)
+}
+
+func testASealedDocumentThatCameBackAndWasLostCanBeSentAgain(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	s.upload(10)
 	s.settle()
@@ -345,7 +370,10 @@ func (a fullArchive) Put(ctx context.Context, name string, n int, part []byte) e
 }
 
 func TestADocumentThatArrivedAndWasDeletedDoesNotGoAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentThatArrivedAndWasDeletedDoesNotGoAgain)
+}
+
+func testADocumentThatArrivedAndWasDeletedDoesNotGoAgain(t *testing.T) {
 	s := newSender(t, newsroom.Config{Archive: fullArchive{newsroom.Folder(t.TempDir())}})
 	s.upload(10_000)
 	testnet.Eventually(t, "all of it to be saved", func() bool { return must.Get(s.View(t.Context()))(t).Items[0].Percent == 100 })
@@ -356,7 +384,10 @@ func TestADocumentThatArrivedAndWasDeletedDoesNotGoAgain(t *testing.T) {
 }
 
 func TestAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived)
+}
+
+func testAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	strand(t, s.rig, s.Client)
 	other := sender{s.person, s.enter(t.TempDir(), Entrance{Return: true}), s.rig}
@@ -370,7 +401,10 @@ func TestAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived(t *testi
 }
 
 func TestADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletedDocumentMakesUpOnlyForSendingsBeforeIt)
+}
+
+func testADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	s.upload(300 << 10)
 	testnet.Eventually(t, "its offer to arrive", func() bool { return len(s.filed()) > 0 })
@@ -390,7 +424,10 @@ func TestADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
 
 // The copy of the folder stands for a source that was closed before it heard anything of its document.
 func TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain)
+}
+
+func testADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	dir := s.dir
 	unaware := t.TempDir()
@@ -411,7 +448,10 @@ func TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain(t *testing.T) {
 }
 
 func TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain)
+}
+
+func testASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	s.upload(10)
 	s.settle()
@@ -426,7 +466,10 @@ func TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain(t *testing.T)
 
 // The conversation is deleted and begun again, so its numbers are used twice with no restore.
 func TestADocumentThatWasCutOffIsNotTakenForADeletedOneOfItsNumber(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentThatWasCutOffIsNotTakenForADeletedOneOfItsNumber)
+}
+
+func testADocumentThatWasCutOffIsNotTakenForADeletedOneOfItsNumber(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	s.upload(900 << 10)
 	testnet.Eventually(t, "some of it to be saved", func() bool { return must.Get(s.View(t.Context()))(t).Items[0].Percent > 0 })
@@ -450,7 +493,10 @@ func TestADocumentThatWasCutOffIsNotTakenForADeletedOneOfItsNumber(t *testing.T)
 }
 
 func TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost)
+}
+
+func testAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	restore := s.rig.BackUp(0)
 	s.upload(10)
@@ -465,7 +511,10 @@ func TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.
 }
 
 func TestASourceIsToldOfADeletedDocumentWithinItsSession(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASourceIsToldOfADeletedDocumentWithinItsSession)
+}
+
+func testASourceIsToldOfADeletedDocumentWithinItsSession(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	s.upload(10)
 	s.settle()
@@ -480,8 +529,7 @@ func TestASourceIsToldOfADeletedDocumentWithinItsSession(t *testing.T) {
 func TestADocumentThatWasSentAgainFromAnotherDeviceDoesNotGoAgain(t *testing.T) {
 	t.Parallel()
 	for name, offered := range map[string]bool{"it was cut off": true, "nothing of it had arrived": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			const size = 900 << 10
 			s := newSender(t, newsroom.Config{})
 			if !offered {
@@ -514,7 +562,10 @@ func TestADocumentThatWasSentAgainFromAnotherDeviceDoesNotGoAgain(t *testing.T) 
 }
 
 func TestACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACancelledAndADeclinedDocumentReadTheSameAfterAReturn)
+}
+
+func testACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	states := func(c *Client) (states []string) {
 		for _, item := range must.Get(c.View(t.Context()))(t).Items {
@@ -547,7 +598,10 @@ func TestACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
 }
 
 func TestACoveringMessageIsFiledAfterItsDocuments(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoveringMessageIsFiledAfterItsDocuments)
+}
+
+func testACoveringMessageIsFiledAfterItsDocuments(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	const documents = format.MaxUploads + 2
 	s.rig.Stop(0)
@@ -563,7 +617,10 @@ func TestACoveringMessageIsFiledAfterItsDocuments(t *testing.T) {
 }
 
 func TestAWaitingDocumentGoesThoughAnotherDeviceSentItsBytesUnderAnotherName(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAWaitingDocumentGoesThoughAnotherDeviceSentItsBytesUnderAnotherName)
+}
+
+func testAWaitingDocumentGoesThoughAnotherDeviceSentItsBytesUnderAnotherName(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
 	p := newPerson(t, r.Network, r.Address)
@@ -585,7 +642,10 @@ func TestAWaitingDocumentGoesThoughAnotherDeviceSentItsBytesUnderAnotherName(t *
 }
 
 func TestAWaitingDocumentThatAnotherDeviceHasSealedAndSentDoesNotGo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAWaitingDocumentThatAnotherDeviceHasSealedAndSentDoesNotGo)
+}
+
+func testAWaitingDocumentThatAnotherDeviceHasSealedAndSentDoesNotGo(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	r.SealMessages(false).Publish(map[uint16][]string{0: {"ana"}})
 	p := newPerson(t, r.Network, r.Address)
@@ -608,7 +668,10 @@ func TestAWaitingDocumentThatAnotherDeviceHasSealedAndSentDoesNotGo(t *testing.T
 }
 
 func TestEveryDeviceMissesADocumentThatWasDeletedAsItArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEveryDeviceMissesADocumentThatWasDeletedAsItArrived)
+}
+
+func testEveryDeviceMissesADocumentThatWasDeletedAsItArrived(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
 	awaitSendings := func(count int) {
 		testnet.Eventually(t, "the document to be arriving", func() bool { return len(s.filed()) == count })

@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -34,8 +35,7 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 		"archive down": {},
 	} {
 		withheld := story.withheld
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := t.Context()
 			folder := t.TempDir()
 			options := testnet.Options{Relays: 3, Intakes: 1}
@@ -117,7 +117,10 @@ func keepFirstEra() func(link.Key, []directory.Entry, map[link.Key]*directory.De
 }
 
 func TestWithNoRestoreAWithheldHistoryIsNotDoubted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWithNoRestoreAWithheldHistoryIsNotDoubted)
+}
+
+func testWithNoRestoreAWithheldHistoryIsNotDoubted(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
@@ -139,8 +142,7 @@ func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
 		"the restore undoes the choice":    {choiceUndone: true},
 		"a reconnection is given up after": {byItself: true, givenUp: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			ctx := t.Context()
 			r := rig.Start(t, 1, 0, newsroom.Config{})
 			p := newPerson(t, r.Network, r.Address)
@@ -190,7 +192,10 @@ func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
 
 // The newsroom goes back to an old backup, and then finds a later one.
 func TestWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatWasLostAndHasComeBackIsNoLongerCalledLost)
+}
+
+func testWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
@@ -218,7 +223,10 @@ func TestWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
 
 // A source who has closed a private window has only the codename, and so cannot be told what exactly is gone.
 func TestEveryDeviceIsToldOfARestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEveryDeviceIsToldOfARestore)
+}
+
+func testEveryDeviceIsToldOfARestore(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	go r.Rooms[0].Watch(ctx) // as a desk does, which notes the cell's first era

@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -30,7 +31,10 @@ func (p person) beginWithNoHistory() *Client {
 }
 
 func TestAWaitingDocumentOutlastsTheQuestionOfItsTeam(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAWaitingDocumentOutlastsTheQuestionOfItsTeam)
+}
+
+func testAWaitingDocumentOutlastsTheQuestionOfItsTeam(t *testing.T) {
 	r, _, p := withTeams(t)
 	c := p.beginWithNoHistory()
 	strand(t, r, c)
@@ -47,7 +51,10 @@ func TestAWaitingDocumentOutlastsTheQuestionOfItsTeam(t *testing.T) {
 }
 
 func TestAVoidingErasesNoMessageThatAwaitsItsTeam(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAVoidingErasesNoMessageThatAwaitsItsTeam)
+}
+
+func testAVoidingErasesNoMessageThatAwaitsItsTeam(t *testing.T) {
 	ctx := t.Context()
 	r, office, p := withTeams(t)
 	c := p.beginWithNoHistory()
@@ -70,7 +77,10 @@ func TestAVoidingErasesNoMessageThatAwaitsItsTeam(t *testing.T) {
 }
 
 func TestChoosingATeamBeginsNoConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testChoosingATeamBeginsNoConversation)
+}
+
+func testChoosingATeamBeginsNoConversation(t *testing.T) {
 	ctx := t.Context()
 	r, office, p := withTeams(t)
 	c := p.enter(t.TempDir(), Entrance{})
@@ -97,7 +107,10 @@ func TestChoosingATeamBeginsNoConversation(t *testing.T) {
 }
 
 func TestAConversationOfAllTheEditorsTakesNoTeam(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAConversationOfAllTheEditorsTakesNoTeam)
+}
+
+func testAConversationOfAllTheEditorsTakesNoTeam(t *testing.T) {
 	ctx := t.Context()
 	_, _, p := withTeams(t)
 	c := p.enter(t.TempDir(), Entrance{})

@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/intakeport"
 	"example.org/wick/sphinx"
 )
@@ -106,7 +107,10 @@ func (s *source) send(block *sphinx.Block) error { return s.Send(append(block[:]
 func (s *source) ping(block *sphinx.Block) error { return s.Ping(block, []byte(greeting)) }
 
 func TestThereAndBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testThereAndBack)
+}
+
+func testThereAndBack(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{Intakes: 1, Service: service, Loss: 0.1, Authorities: 3})
 	echo(t, net.Tiers[directory.IntakeTier][0])
 	for _, padded := range []bool{false, true} {
@@ -123,7 +127,10 @@ func TestThereAndBack(t *testing.T) {
 }
 
 func TestPaddedClientKeepsTimeByItself(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testPaddedClientKeepsTimeByItself)
+}
+
+func testPaddedClientKeepsTimeByItself(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{Intakes: 1, Service: service})
 	echo(t, net.Tiers[directory.IntakeTier][0])
 	s := newSource(t, port.ClientConfig{Network: net.Network, Padded: true})
@@ -133,7 +140,10 @@ func TestPaddedClientKeepsTimeByItself(t *testing.T) {
 }
 
 func TestPaddedClientKeepsTimeWhileItsServiceIsAway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testPaddedClientKeepsTimeWhileItsServiceIsAway)
+}
+
+func testPaddedClientKeepsTimeWhileItsServiceIsAway(t *testing.T) {
 	var sent [2]atomic.Int64 // by sources, to each gateway
 	net := testnet.Start(t, testnet.Options{Relays: 1, Hooks: func(nd *testnet.Node) node.Hooks {
 		return node.Hooks{In: func(next node.Sink) node.Sink {
@@ -150,7 +160,10 @@ func TestPaddedClientKeepsTimeWhileItsServiceIsAway(t *testing.T) {
 }
 
 func TestWholeLayerComesBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWholeLayerComesBack)
+}
+
+func testWholeLayerComesBack(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{})
 	s := newSource(t, port.ClientConfig{Network: net.Network})
 	for _, relay := range net.Tiers[1] {
@@ -162,7 +175,10 @@ func TestWholeLayerComesBack(t *testing.T) {
 }
 
 func TestSourceKeepsItsGateways(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSourceKeepsItsGateways)
+}
+
+func testSourceKeepsItsGateways(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{Gateways: 4, Relays: 1})
 	gateways := net.Tiers[directory.GatewayTier]
 	saved := []directory.Peer{gateways[1].Peer(), gateways[3].Peer(), gateways[0].Peer()}

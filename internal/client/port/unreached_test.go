@@ -11,11 +11,15 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/intakeport"
 )
 
 func TestSourcesAvoidANodeThatTheLastLayerCannotReach(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSourcesAvoidANodeThatTheLastLayerCannotReach)
+}
+
+func testSourcesAvoidANodeThatTheLastLayerCannotReach(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{Intakes: 2, Service: service})
 	nodes := net.Tiers[directory.IntakeTier]
 	var cut [2]atomic.Bool

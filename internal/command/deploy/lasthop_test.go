@@ -10,21 +10,26 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/deploy"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestStatusFailsWhileTheLastHopIsCut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusFailsWhileTheLastHopIsCut)
+}
+
+func testStatusFailsWhileTheLastHopIsCut(t *testing.T) {
 	var closed atomic.Value
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if closed.Load() == address {
 			return nil, errors.New("a firewall is in the way")
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	s := testservice.New(t, testnet.Options{Authorities: 3, Hooks: func(*testnet.Node) node.Hooks { return node.Hooks{Dial: dial} }}, intake.Config{})
 	desk := s.Net.Tiers[directory.IntakeTier][0]

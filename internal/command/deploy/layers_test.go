@@ -11,11 +11,15 @@ import (
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // No probe can blame any one relay of a layer that drops everything, so all stay in the view.
 func TestNothingIsGreenWhileNothingPassesTheLayers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingIsGreenWhileNothingPassesTheLayers)
+}
+
+func testNothingIsGreenWhileNothingPassesTheLayers(t *testing.T) {
 	var cut atomic.Bool
 	hooks := func(nd *testnet.Node) node.Hooks {
 		return node.Hooks{In: func(next node.Sink) node.Sink {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/testnet"
 )
 
@@ -17,7 +18,7 @@ func joinProgram(t *testing.T) (get func(route string) []byte) {
 	said := regexp.MustCompile(`api: (\S+)\nset up your account at: (\S+)`).FindStringSubmatch(do(t, "cat ~/editor.said"))
 	onLoopback := func(ctx context.Context, network, address string) (net.Conn, error) {
 		_, port, _ := net.SplitHostPort(address)
-		return new(net.Dialer).DialContext(ctx, network, "127.0.0.1:"+port)
+		return netio.Dial(ctx, network, "127.0.0.1:"+port)
 	}
 	return join(t, &http.Client{Transport: &http.Transport{DialContext: onLoopback}}, "yourname", said[2], said[1])
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/deploy"
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/hop/node"
@@ -17,6 +18,7 @@ import (
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // awaitStatus waits for a status in which each node's row, after its address and role, begins with its text.
@@ -38,14 +40,17 @@ func awaitStatus(t *testing.T, network *testnet.Net, want map[*testnet.Node]stri
 }
 
 func TestStatusSaysWhy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusSaysWhy)
+}
+
+func testStatusSaysWhy(t *testing.T) {
 	var cutOff, silent atomic.Pointer[testnet.Node]
 	network := testnet.Start(t, testnet.Options{Authorities: 3, Relays: 3, Hooks: func(nd *testnet.Node) node.Hooks {
 		dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
 			if cutOff.Load() == nd {
 				return nil, errors.New("a firewall")
 			}
-			return new(net.Dialer).DialContext(ctx, kind, address)
+			return netio.Dial(ctx, kind, address)
 		}
 		in := func(next node.Sink) node.Sink {
 			return func(p *node.Packet) {
@@ -86,7 +91,10 @@ func TestStatusSaysWhy(t *testing.T) {
 }
 
 func TestStatusOfAnUnfinishedNetwork(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusOfAnUnfinishedNetwork)
+}
+
+func testStatusOfAnUnfinishedNetwork(t *testing.T) {
 	network := must.Get(testnet.New(t.TempDir(), testnet.Options{Relays: 1}))(t)
 	t.Cleanup(func() { network.Close() })
 	relay := network.Tiers[0][0]

@@ -14,11 +14,15 @@ import (
 	"example.org/wick/internal/network/netfile"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/sphinx"
 )
 
 func TestTheRosterIsReloaded(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheRosterIsReloaded)
+}
+
+func testTheRosterIsReloaded(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Authorities: 1})
 	authority := network.Authorities[0]
 	host, _, _ := net.SplitHostPort(authority.Address)
@@ -58,7 +62,10 @@ func TestTheRosterIsReloaded(t *testing.T) {
 }
 
 func TestNamingSitesMovesNoNodeOutOfTheView(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNamingSitesMovesNoNodeOutOfTheView)
+}
+
+func testNamingSitesMovesNoNodeOutOfTheView(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Authorities: 3})
 	roster := must.Get(netfile.LoadRoster(network.RosterFile()))(t)
 	domain := func(n directory.Node) directory.Domain {

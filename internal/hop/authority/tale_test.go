@@ -3,12 +3,12 @@ package authority_test
 import (
 	"context"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/hop/agent"
 	"example.org/wick/internal/hop/lobby"
@@ -17,11 +17,15 @@ import (
 	"example.org/wick/internal/network/update"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // With the second authority down, the first gateway must take the third's own word.
 func TestWhatALiarTellsOneGatewayIsPassedOnToAnother(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatALiarTellsOneGatewayIsPassedOnToAnother)
+}
+
+func testWhatALiarTellsOneGatewayIsPassedOnToAnother(t *testing.T) {
 	n := testnet.Start(t, testnet.Options{Authorities: 3, Relays: 1})
 	gateways := n.Tiers[directory.GatewayTier]
 	for _, stopped := range []*testnet.Node{n.Authorities[1], n.Authorities[2], gateways[1]} {
@@ -34,7 +38,7 @@ func TestWhatALiarTellsOneGatewayIsPassedOnToAnother(t *testing.T) {
 
 	liar := must.Get(netplan.Identity(n.Authorities[2].Config.Identity))(t)
 	tale := agent.Sign(n.Network, liar, time.Now().Add(time.Second), 0, nil, nil)
-	ln := must.Get(net.Listen("tcp", n.Authorities[2].Address))(t)
+	ln := must.Get(netio.Listen("tcp", n.Authorities[2].Address))(t)
 	chosen := func(key link.Key) bool { return key == gateways[0].Identity }
 	tell := func(c *link.Conn) {
 		defer c.Close()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/hop/gateway"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
@@ -18,6 +19,7 @@ import (
 	"example.org/wick/internal/network/web"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/sphinx"
 )
 
@@ -30,7 +32,6 @@ type rig struct {
 }
 
 func newRig(t *testing.T) rig {
-	t.Parallel()
 	options := testnet.Options{Relays: 1, Gateways: 1}
 	if overTheWeb(t) {
 		options.Web = new(node.Web)
@@ -44,7 +45,7 @@ func (r rig) dial() *link.Conn {
 	var source link.Endpoint
 	address := r.gateway.Address
 	if r.web != "" {
-		source.Dialer = web.Dialer(new(net.Dialer).DialContext)
+		source.Dialer = web.Dialer(netio.Dial)
 		address = r.web
 	}
 	c, err := source.Dial(r.Context(), address, r.gateway.Identity)
@@ -114,6 +115,10 @@ func (r rig) hungUp(c *link.Conn) {
 func (r rig) dropped(why node.Drop) int64 { return r.gateway.Counters.Dropped[why].Load() }
 
 func TestOnlyTheOwnerCollects(t *testing.T) {
+	virtual.Test(t, testOnlyTheOwnerCollects)
+}
+
+func testOnlyTheOwnerCollects(t *testing.T) {
 	r := newRig(t)
 	owner := mixnet.Hello{Secret: [32]byte{1}}
 	// The thief knows the mailbox's name, and tries it as the secret.
@@ -135,6 +140,10 @@ func TestOnlyTheOwnerCollects(t *testing.T) {
 }
 
 func TestRateLimit(t *testing.T) {
+	virtual.Test(t, testRateLimit)
+}
+
+func testRateLimit(t *testing.T) {
 	r := newRig(t)
 	honest := mixnet.Hello{Secret: [32]byte{1}}
 	flooder := r.greet(mixnet.Hello{})
@@ -167,6 +176,10 @@ func TestRateLimit(t *testing.T) {
 }
 
 func TestRepliesKeepToTheRateThatTheSourceAsksFor(t *testing.T) {
+	virtual.Test(t, testRepliesKeepToTheRateThatTheSourceAsksFor)
+}
+
+func testRepliesKeepToTheRateThatTheSourceAsksFor(t *testing.T) {
 	r := newRig(t)
 	hello := mixnet.Hello{Replies: 1}
 	began := time.Now()
@@ -183,6 +196,10 @@ func TestRepliesKeepToTheRateThatTheSourceAsksFor(t *testing.T) {
 }
 
 func TestMisbehavingSources(t *testing.T) {
+	virtual.Test(t, testMisbehavingSources)
+}
+
+func testMisbehavingSources(t *testing.T) {
 	r := newRig(t)
 	rude := r.dial()
 	oversized := r.greet(mixnet.Hello{})
@@ -209,7 +226,10 @@ func TestMisbehavingSources(t *testing.T) {
 // A gateway with no view reads no link. If it took them, each source that tried again would cost
 // it another open file, until it had none left with which to reach an authority.
 func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testGatewayWithNoViewTakesNoLinks)
+}
+
+func testGatewayWithNoViewTakesNoLinks(t *testing.T) {
 	net, err := testnet.New(t.TempDir(), testnet.Options{Relays: 1, Gateways: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -255,6 +275,10 @@ func (r rig) pull(c *link.Conn) link.Kind {
 }
 
 func TestPaddedWayDown(t *testing.T) {
+	virtual.Test(t, testPaddedWayDown)
+}
+
+func testPaddedWayDown(t *testing.T) {
 	r := newRig(t)
 	hello := mixnet.Hello{Padded: true}
 	c := r.greet(hello)
@@ -291,10 +315,14 @@ func (c timedConn) Read(p []byte) (int, error) {
 }
 
 func TestAnAnswerGoesAtARandomTimeAndEndsOnTheClock(t *testing.T) {
+	virtual.Test(t, testAnAnswerGoesAtARandomTimeAndEndsOnTheClock)
+}
+
+func testAnAnswerGoesAtARandomTimeAndEndsOnTheClock(t *testing.T) {
 	r := newRig(t)
 	var bulkAt time.Time
 	timed := link.Endpoint{Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
-		c, err := new(net.Dialer).DialContext(ctx, network, address)
+		c, err := netio.Dial(ctx, network, address)
 		return timedConn{c, &bulkAt}, err
 	}}
 	c := must.Get(mixnet.Hello{Padded: true}.Open(t.Context(), timed, r.gateway.Peer()))(t)
@@ -318,6 +346,10 @@ func TestAnAnswerGoesAtARandomTimeAndEndsOnTheClock(t *testing.T) {
 
 // Four bytes up bring a whole reply's size down.
 func TestPullsAreRationed(t *testing.T) {
+	virtual.Test(t, testPullsAreRationed)
+}
+
+func testPullsAreRationed(t *testing.T) {
 	r := newRig(t)
 	c := r.greet(mixnet.Hello{Padded: true})
 	for range 100 {
@@ -356,6 +388,10 @@ func TestPullsAreNotAnsweredWhileTheSourceDoesNotRead(t *testing.T) {
 }
 
 func TestAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {
+	virtual.Test(t, testAPaddedLinkDelaysEachWayAsAsked)
+}
+
+func testAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {
 	r := newRig(t)
 	plain := mixnet.Hello{Secret: [32]byte{1}}
 	plains := r.greet(plain)
@@ -379,6 +415,10 @@ func TestAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {
 }
 
 func TestRepliesThatAreNeverPulledExpire(t *testing.T) {
+	virtual.Test(t, testRepliesThatAreNeverPulledExpire)
+}
+
+func testRepliesThatAreNeverPulledExpire(t *testing.T) {
 	r := newRig(t)
 	hello := mixnet.Hello{Padded: true}
 	r.post(r.greet(hello), hello.Mailbox())
@@ -386,6 +426,10 @@ func TestRepliesThatAreNeverPulledExpire(t *testing.T) {
 }
 
 func TestPingsAreRationed(t *testing.T) {
+	virtual.Test(t, testPingsAreRationed)
+}
+
+func testPingsAreRationed(t *testing.T) {
 	r := newRig(t)
 	c := r.greet(mixnet.Hello{})
 	for range 100 {
@@ -396,6 +440,10 @@ func TestPingsAreRationed(t *testing.T) {
 }
 
 func TestAPacketEarnsOneEcho(t *testing.T) {
+	virtual.Test(t, testAPacketEarnsOneEcho)
+}
+
+func testAPacketEarnsOneEcho(t *testing.T) {
 	r := newRig(t)
 	c := r.greet(mixnet.Hello{})
 	for _, earned := range []string{"1st.", "2nd."} {

@@ -10,12 +10,16 @@ import (
 	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/sphinx"
 )
 
 // Blocks from before a restart work by their stubs, whichever comes first, and each works once.
 func TestAStubLetsOneReplyThroughAfterARestart(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStubLetsOneReplyThroughAfterARestart)
+}
+
+func testAStubLetsOneReplyThroughAfterARestart(t *testing.T) {
 	var early sphinx.Stub
 	var earlyCopies atomic.Int64
 	replay := func(next node.Sink) node.Sink {
@@ -74,6 +78,10 @@ func TestAStubLetsOneReplyThroughAfterARestart(t *testing.T) {
 
 // Each frame of stubs has the gateway go through all the replies that are waiting.
 func TestStubsAreRationed(t *testing.T) {
+	virtual.Test(t, testStubsAreRationed)
+}
+
+func testStubsAreRationed(t *testing.T) {
 	r := newRig(t)
 	c := r.greet(mixnet.Hello{})
 	for range 100 {

@@ -11,16 +11,17 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // TestOverTheWeb runs the tests of a source's limits again, with every link inside a WebSocket.
 func TestOverTheWeb(t *testing.T) {
 	t.Parallel()
-	t.Run("mailboxes", TestOnlyTheOwnerCollects)
-	t.Run("rate", TestRateLimit)
-	t.Run("misbehaviour", TestMisbehavingSources)
-	t.Run("pulls", TestPullsAreRationed)
-	t.Run("pings", TestPingsAreRationed)
+	virtual.Run(t, "mailboxes", testOnlyTheOwnerCollects)
+	virtual.Run(t, "rate", testRateLimit)
+	virtual.Run(t, "misbehaviour", testMisbehavingSources)
+	virtual.Run(t, "pulls", testPullsAreRationed)
+	virtual.Run(t, "pings", testPingsAreRationed)
 }
 
 func overTheWeb(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestOverTheWeb/") }

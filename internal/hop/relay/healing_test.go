@@ -7,11 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestALinkThatHealsCarriesNothingStale(t *testing.T) {
+	virtual.Test(t, testALinkThatHealsCarriesNothingStale)
+}
+
+func testALinkThatHealsCarriesNothingStale(t *testing.T) {
 	var healed atomic.Bool
 	var middle atomic.Pointer[testnet.Node]
 	known := make(chan struct{})
@@ -25,7 +31,7 @@ func TestALinkThatHealsCarriesNothingStale(t *testing.T) {
 			if address == middle.Load().Address && !healed.Load() {
 				return nil, net.ErrClosed
 			}
-			return new(net.Dialer).DialContext(ctx, network, address)
+			return netio.Dial(ctx, network, address)
 		}}
 	}})
 	path := r.path(r.net.First)

@@ -16,6 +16,7 @@ import (
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/sphinx"
 )
 
@@ -30,7 +31,6 @@ type rig struct {
 }
 
 func newRig(t *testing.T, options testnet.Options) *rig {
-	t.Parallel()
 	// The rig's own packets ask for no hold. A short mean would only have every relay make loops and
 	// tick as fast as it may, which overloads a busy machine, and an overloaded relay drops packets.
 	options.Intakes = 1
@@ -118,6 +118,10 @@ func (r *rig) drops(what string, why node.Drop, do func()) {
 }
 
 func TestHostileInput(t *testing.T) {
+	virtual.Test(t, testHostileInput)
+}
+
+func testHostileInput(t *testing.T) {
 	r := newRig(t, testnet.Options{})
 	v := r.net.First
 	for _, c := range []struct {
@@ -156,6 +160,10 @@ func TestHostileInput(t *testing.T) {
 }
 
 func TestOnlyTheTierBeforeIsAdmitted(t *testing.T) {
+	virtual.Test(t, testOnlyTheTierBeforeIsAdmitted)
+}
+
+func testOnlyTheTierBeforeIsAdmitted(t *testing.T) {
 	r := newRig(t, testnet.Options{})
 	for _, as := range []*testnet.Node{nil, r.net.Authorities[0], r.net.Tiers[0][1], r.net.Tiers[1][0], r.net.Tiers[2][0]} {
 		c := r.dial(as)
@@ -167,6 +175,10 @@ func TestOnlyTheTierBeforeIsAdmitted(t *testing.T) {
 }
 
 func TestLinksFollowTheRoster(t *testing.T) {
+	virtual.Test(t, testLinksFollowTheRoster)
+}
+
+func testLinksFollowTheRoster(t *testing.T) {
 	var struck atomic.Pointer[testnet.Node]
 	r := newRig(t, testnet.Options{Authorities: 1, Liars: 1, Lie: func(_ link.Key, entries []directory.Entry, _ map[link.Key]*directory.Descriptor) {
 		if nd := struck.Load(); nd != nil {
@@ -182,6 +194,10 @@ func TestLinksFollowTheRoster(t *testing.T) {
 }
 
 func TestReplayAcrossRestart(t *testing.T) {
+	virtual.Test(t, testReplayAcrossRestart)
+}
+
+func testReplayAcrossRestart(t *testing.T) {
 	r := newRig(t, testnet.Options{})
 	p := r.reply(r.path(r.net.First))
 	r.passes(p)
@@ -200,6 +216,10 @@ func TestReplayAcrossRestart(t *testing.T) {
 // The keys last 4 s, so a machine that stalls can bring a packet to a node after its key has rightly expired.
 // Such a round shows nothing, and only then is there another.
 func TestKeysRotateWithAnOverlap(t *testing.T) {
+	virtual.Test(t, testKeysRotateWithAnOverlap)
+}
+
+func testKeysRotateWithAnOverlap(t *testing.T) {
 	const lifetime = 4 * time.Second
 	r := newRig(t, testnet.Options{Relays: 1, KeyLifetime: lifetime})
 	var sent, arrived sync.Map
@@ -268,6 +288,7 @@ func TestKeysRotateWithAnOverlap(t *testing.T) {
 }
 
 func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
+	t.Parallel()
 	// The second relay of the middle layer stops reading, but stays in the view.
 	var frozen atomic.Pointer[testnet.Node]
 	var copies atomic.Int64
@@ -310,6 +331,7 @@ func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
 }
 
 func TestSheddingOneLinkSparesTheOthers(t *testing.T) {
+	t.Parallel()
 	// The relay is slow to take the flood's packets, and quick with the rest.
 	r := newRig(t, testnet.Options{Hooks: func(*testnet.Node) node.Hooks {
 		return node.Hooks{In: func(next node.Sink) node.Sink {
@@ -340,6 +362,7 @@ func TestSheddingOneLinkSparesTheOthers(t *testing.T) {
 // A relay that cannot keep up with a link sheds its backlog, counts each packet that it sheds, and
 // then carries on.
 func TestALaggingRelayShedsAndRecovers(t *testing.T) {
+	t.Parallel()
 	const burst = 4096
 	r := newRig(t, testnet.Options{Hooks: func(*testnet.Node) node.Hooks {
 		return node.Hooks{In: func(next node.Sink) node.Sink {
@@ -370,6 +393,10 @@ func TestALaggingRelayShedsAndRecovers(t *testing.T) {
 }
 
 func TestLoopsComeHome(t *testing.T) {
+	virtual.Test(t, testLoopsComeHome)
+}
+
+func testLoopsComeHome(t *testing.T) {
 	r := newRig(t, testnet.Options{Relays: 1, Hold: 5 * time.Millisecond})
 	counters := &r.relay.Counters
 	testnet.Eventually(t, "loops to come home", func() bool { return counters.LoopsBack.Load() >= 3 })

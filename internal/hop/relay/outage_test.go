@@ -14,9 +14,14 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestRestartsWithNoAuthority(t *testing.T) {
+	virtual.Test(t, testRestartsWithNoAuthority)
+}
+
+func testRestartsWithNoAuthority(t *testing.T) {
 	r := newRig(t, testnet.Options{Relays: 1, Authorities: 3})
 	old := r.reply(r.path(r.net.First))
 	r.passes(old)
@@ -47,7 +52,6 @@ func TestRestartsWithNoAuthority(t *testing.T) {
 
 // startOutage returns a network with short epochs whose authorities have stopped, and the file in which its gateway keeps their word.
 func startOutage(t *testing.T) (net *testnet.Net, gateway *testnet.Node, kept string) {
-	t.Parallel()
 	net = testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1, Authorities: 3, KeyLifetime: 4 * time.Second})
 	for _, a := range net.Authorities {
 		a.Stop()
@@ -64,6 +68,10 @@ func exists(path string) bool {
 }
 
 func TestTheViewOutlastsARestartOfEveryGatewayWithNoAuthority(t *testing.T) {
+	virtual.Test(t, testTheViewOutlastsARestartOfEveryGatewayWithNoAuthority)
+}
+
+func testTheViewOutlastsARestartOfEveryGatewayWithNoAuthority(t *testing.T) {
 	net, gateway, kept := startOutage(t)
 	gateway.Stop()
 	later := time.Now().Add(2 * net.Network.KeyLifetime)
@@ -79,6 +87,10 @@ func TestTheViewOutlastsARestartOfEveryGatewayWithNoAuthority(t *testing.T) {
 }
 
 func TestNoClockIsBlamedForAViewThatHasLapsed(t *testing.T) {
+	virtual.Test(t, testNoClockIsBlamedForAViewThatHasLapsed)
+}
+
+func testNoClockIsBlamedForAViewThatHasLapsed(t *testing.T) {
 	net, gateway, kept := startOutage(t)
 	gateway.Stop()
 	must.Succeed(t, os.Remove(kept))

@@ -141,6 +141,9 @@ func pair(from, to netip.AddrPort) (near, far *conn) {
 	return near, &conn{in: near.out, out: near.in, local: near.remote, remote: near.local}
 }
 
+// Pipe stands in for [os.Pipe].
+func Pipe() (io.ReadCloser, io.WriteCloser) { return pair(netip.AddrPort{}, netip.AddrPort{}) }
+
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.in.read(b)
 	return n, c.failure("read", err)

@@ -8,17 +8,22 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.org/wick/internal/base/netio"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/health"
 )
 
 // The node can still dial out, and so keeps its vote and its fence.
 func TestANodeThatCannotBeCalledGivesUpItsShards(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatCannotBeCalledGivesUpItsShards)
+}
+
+func testANodeThatCannotBeCalledGivesUpItsShards(t *testing.T) {
 	configs := create(t, 3)
 	var closed atomic.Bool
 	for i := range configs {
 		configs[i].Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			conn, err := netio.Dial(ctx, network, address)
 			if err == nil && address == configs[0].Address {
 				conn = firewalled{conn, &closed}
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/replica"
 )
@@ -22,7 +23,10 @@ func (n *testNode) keysUnder(t *testing.T, prefix string) []Entry {
 }
 
 func TestAnHeirPostsWhatItInheritsAndItsFormerOwnerNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnHeirPostsWhatItInheritsAndItsFormerOwnerNothing)
+}
+
+func testAnHeirPostsWhatItInheritsAndItsFormerOwnerNothing(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	nodes[2].halt()
@@ -70,7 +74,10 @@ func TestAnHeirPostsWhatItInheritsAndItsFormerOwnerNothing(t *testing.T) {
 }
 
 func TestABackupAndASalvageHaveWhatIsNotYetPosted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupAndASalvageHaveWhatIsNotYetPosted)
+}
+
+func testABackupAndASalvageHaveWhatIsNotYetPosted(t *testing.T) {
 	cfg := create(t, 1)[0]
 	n := start(t, cfg)[0]
 	sh := n.anyShard(t)

@@ -8,19 +8,24 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.org/wick/internal/base/netio"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/storetest"
 )
 
 func TestCallsAndPacketsGoRoundABrokenLink(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCallsAndPacketsGoRoundABrokenLink)
+}
+
+func testCallsAndPacketsGoRoundABrokenLink(t *testing.T) {
 	configs := create(t, 3)
 	var link storetest.Cutter
 	configs[0].Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == configs[1].Address {
 			return link.Dial(ctx, network, address)
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	nodes := start(t, configs...)
 	nodes[1].anyShard(t)

@@ -16,13 +16,18 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/replica"
 )
 
 func TestCommitsSurviveARestart(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCommitsSurviveARestart)
+}
+
+func testCommitsSurviveARestart(t *testing.T) {
 	cfg := lone(t)
 	secret := []byte("the minister took the money")
 	n := start(t, cfg)[0]
@@ -76,7 +81,10 @@ func TestCommitsSurviveARestart(t *testing.T) {
 
 // Package replica tests where the limits are. This shows that a shard's commits are held to them.
 func TestAShardGoesOnAfterACommitIsRefused(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAShardGoesOnAfterACommitIsRefused)
+}
+
+func testAShardGoesOnAfterACommitIsRefused(t *testing.T) {
 	cfg := lone(t)
 	cfg.Cap = 4 << 20
 	sh := start(t, cfg)[0].anyShard(t)
@@ -97,7 +105,10 @@ func TestAShardGoesOnAfterACommitIsRefused(t *testing.T) {
 }
 
 func TestAnyNodeReachesAnyShard(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnyNodeReachesAnyShard)
+}
+
+func testAnyNodeReachesAnyShard(t *testing.T) {
 	nodes := start(t, create(t, 3)...)
 	ctx := patient(t)
 	eventually(t, "an even spread", func() bool {
@@ -155,7 +166,10 @@ func TestAnyNodeReachesAnyShard(t *testing.T) {
 }
 
 func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnIsolatedOwnerSavesNothing)
+}
+
+func testAnIsolatedOwnerSavesNothing(t *testing.T) {
 	configs := create(t, 3)
 	var c cutter
 	c.hook(&configs[0])
@@ -188,7 +202,10 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 }
 
 func TestANodeThatReturnsIsHandedNoShardUntilItIsReady(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatReturnsIsHandedNoShardUntilItIsReady)
+}
+
+func testANodeThatReturnsIsHandedNoShardUntilItIsReady(t *testing.T) {
 	configs := create(t, 3)
 	var c cutter
 	c.hook(&configs[0])
@@ -271,7 +288,10 @@ func TestAShardIsLostBeforeAReadSaysThatTheStoreHasStopped(t *testing.T) {
 }
 
 func TestReplacingANode(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReplacingANode)
+}
+
+func testReplacingANode(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	l := &ledger{t: t}
@@ -311,7 +331,10 @@ func TestReplacingANode(t *testing.T) {
 }
 
 func TestBackupAndRestore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testBackupAndRestore)
+}
+
+func testBackupAndRestore(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	l := &ledger{t: t}
@@ -368,13 +391,16 @@ func FuzzPackets(f *testing.F) {
 }
 
 func TestABurstOfCallsSharesOneConnection(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABurstOfCallsSharesOneConnection)
+}
+
+func testABurstOfCallsSharesOneConnection(t *testing.T) {
 	cfg := create(t, 1)[0]
 	start(t, cfg)[0].anyShard(t)
 	var dials atomic.Int64
 	cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		dials.Add(1)
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return netio.Dial(ctx, network, address)
 	}
 	p, err := replica.NewClient(cfg)
 	must.Succeed(t, err)
@@ -402,7 +428,10 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 // A node that was cut off can copy what the next owner wrote before it learns that it was replaced.
 // If it read that, a handler would be given new records beside old streams.
 func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFormerOwnerReadsNothingOfTheNext)
+}
+
+func testAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
 	must.Succeed(t, save(sh, Change{Key: "k", Value: []byte("mine")}))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/health"
 )
 
@@ -73,7 +74,10 @@ func TestNoShardIsHandedToANodeThatHasYetToEndItsEarlierTenure(t *testing.T) {
 
 // It may have handed a shard over meanwhile, which would then be dealt to a second owner.
 func TestATakeoverSparesATenureThatHasSavedSinceTheTableWasRead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATakeoverSparesATenureThatHasSavedSinceTheTableWasRead)
+}
+
+func testATakeoverSparesATenureThatHasSavedSinceTheTableWasRead(t *testing.T) {
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
 	old := must.Get(n.readTable())(t)

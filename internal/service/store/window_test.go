@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -93,7 +94,10 @@ func TestNoGroupFollowsAHandOverUntilThatIsSaved(t *testing.T) {
 }
 
 func TestCommitsAreSavedOnceAndInOrderWhileTheLeadMoves(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCommitsAreSavedOnceAndInOrderWhileTheLeadMoves)
+}
+
+func testCommitsAreSavedOnceAndInOrderWhileTheLeadMoves(t *testing.T) {
 	nodes := start(t, create(t, 3)...)
 	eventually(t, "an even spread", func() bool { return len(nodes[0].shards()) == Shards/3 })
 	sh := nodes[0].anyShard(t)

@@ -24,6 +24,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
@@ -155,7 +156,7 @@ type linkWatcher struct {
 }
 
 func watchLink(t *testing.T) *linkWatcher {
-	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	ln := must.Get(netio.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { ln.Close() })
 	w := &linkWatcher{url: "socks5://" + ln.Addr().String()}
 	go func() {

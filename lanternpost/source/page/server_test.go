@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -50,7 +51,10 @@ func TestOnlyTheSourceCanDriveThePage(t *testing.T) {
 }
 
 func TestStoppingWithSomethingUnsentIsAnError(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStoppingWithSomethingUnsentIsAnError)
+}
+
+func testStoppingWithSomethingUnsentIsAnError(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	client := source.New(t.TempDir(), r.Network)
 	client.NeedsLink = true // for one stretch fewer
@@ -65,7 +69,10 @@ func TestStoppingWithSomethingUnsentIsAnError(t *testing.T) {
 }
 
 func TestErasingLocksAProgramThatHasNoTabOpen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testErasingLocksAProgramThatHasNoTabOpen)
+}
+
+func testErasingLocksAProgramThatHasNoTabOpen(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := t.TempDir()
 	client := source.New(dir, r.Network)

@@ -7,6 +7,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -14,7 +15,10 @@ import (
 )
 
 func TestTheRepliesThatConstantPacingLeavesOutCanBeShown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheRepliesThatConstantPacingLeavesOutCanBeShown)
+}
+
+func testTheRepliesThatConstantPacingLeavesOutCanBeShown(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	v := visit(t, r, t.TempDir(), "")
 	codename := lanternpost.NewCodename()

@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -39,7 +40,10 @@ func (v visitor) wantSent(want ...string) {
 }
 
 func TestOnlyWhatWasMeantGoesOut(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyWhatWasMeantGoesOut)
+}
+
+func testOnlyWhatWasMeantGoesOut(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	r.Seal()
 	v := visit(t, r, t.TempDir(), r.Address.String())
@@ -86,7 +90,10 @@ func TestOnlyWhatWasMeantGoesOut(t *testing.T) {
 }
 
 func TestAFormBelongsToOneConversation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFormBelongsToOneConversation)
+}
+
+func testAFormBelongsToOneConversation(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := t.TempDir()
 	v := visit(t, r, dir, r.Address.String())
@@ -114,6 +121,10 @@ func TestAFormBelongsToOneConversation(t *testing.T) {
 }
 
 func TestAChoiceOfSafetyStandsUntilItIsCleared(t *testing.T) {
+	virtual.Test(t, testAChoiceOfSafetyStandsUntilItIsCleared)
+}
+
+func testAChoiceOfSafetyStandsUntilItIsCleared(t *testing.T) {
 	address := wick.Address{9}.String()
 	v := visitor{New(source.New(t.TempDir(), nil), Host{Link: address}), t}
 	ticked := []string{`name="constant" checked`, `name="no-history" checked`}

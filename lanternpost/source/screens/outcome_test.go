@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -45,7 +46,10 @@ func (k talker) filed() []lanternpost.Entry {
 }
 
 func TestThePageSaysHowAVoidingEndedAfterStopTrying(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testThePageSaysHowAVoidingEndedAfterStopTrying)
+}
+
+func testThePageSaysHowAVoidingEndedAfterStopTrying(t *testing.T) {
 	k := newTalker(t)
 	k.rig.Stop(0)
 	k.Do(t.Context(), "void", Form{})
@@ -58,7 +62,10 @@ func TestThePageSaysHowAVoidingEndedAfterStopTrying(t *testing.T) {
 }
 
 func TestThePageSaysThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testThePageSaysThatTheNewsroomHasNotHeardOfACancellation)
+}
+
+func testThePageSaysThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
 	k := newTalker(t)
 	d := must.Get(k.client.Stage("payroll", strings.NewReader(strings.Repeat("x", 8<<20))))(t)
 	defer d.Close()
@@ -71,7 +78,10 @@ func TestThePageSaysThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
 }
 
 func TestACoveringMessageFollowsItsDocumentsAndADeletionShowsAtOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoveringMessageFollowsItsDocumentsAndADeletionShowsAtOnce)
+}
+
+func testACoveringMessageFollowsItsDocumentsAndADeletionShowsAtOnce(t *testing.T) {
 	k := newTalker(t)
 	k.rig.Stop(0)
 	page := k.chooseEach("these two", "a.txt", "b.txt")
@@ -89,7 +99,10 @@ func TestACoveringMessageFollowsItsDocumentsAndADeletionShowsAtOnce(t *testing.T
 }
 
 func TestOnlyAReplyThatABrowserHasDisplayedCountsAsSeenAtAVoiding(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyAReplyThatABrowserHasDisplayedCountsAsSeenAtAVoiding)
+}
+
+func testOnlyAReplyThatABrowserHasDisplayedCountsAsSeenAtAVoiding(t *testing.T) {
 	k := newTalker(t)
 	reply := func(text string) (thread string) {
 		must.Get(k.rig.Rooms[0].Send(t.Context(), k.id, newsroom.Message{Text: []byte(text)}))(t)

@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -15,7 +16,10 @@ import (
 )
 
 func TestNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingGoesToOthersThanThoseOnTheScreen)
+}
+
+func testNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
@@ -52,7 +56,10 @@ func TestNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 }
 
 func TestOnlySendingChoosesATeam(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlySendingChoosesATeam)
+}
+
+func testOnlySendingChoosesATeam(t *testing.T) {
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
@@ -84,7 +91,10 @@ func (v *visitor) awaitInThread(text string) {
 }
 
 func TestADocumentIsHeldToTheTeamThatWasTicked(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentIsHeldToTheTeamThatWasTicked)
+}
+
+func testADocumentIsHeldToTheTeamThatWasTicked(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
@@ -104,7 +114,10 @@ func TestADocumentIsHeldToTheTeamThatWasTicked(t *testing.T) {
 }
 
 func TestATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATeamThatComesOrGoesIsAskedAbout)
+}
+
+func testATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}})
@@ -132,7 +145,10 @@ func TestATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
 }
 
 func TestADocumentThatWasReviewedAsSealedNeverGoesUnsealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADocumentThatWasReviewedAsSealedNeverGoesUnsealed)
+}
+
+func testADocumentThatWasReviewedAsSealedNeverGoesUnsealed(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	r.Seal()
 	v := visit(t, r, t.TempDir(), "")

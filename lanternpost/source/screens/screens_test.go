@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/client/proxy/proxytest"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -83,7 +84,10 @@ func documentOn(page string) string {
 }
 
 func TestFromTheLinkToTheNewsroom(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testFromTheLinkToTheNewsroom)
+}
+
+func testFromTheLinkToTheNewsroom(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := t.TempDir()
 	r.Seal()
@@ -131,7 +135,10 @@ func TestFromTheLinkToTheNewsroom(t *testing.T) {
 }
 
 func TestAProxyIsAskedNothingBeforeACodenameAndIsNeverForgotten(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAProxyIsAskedNothingBeforeACodenameAndIsNeverForgotten)
+}
+
+func testAProxyIsAskedNothingBeforeACodenameAndIsNeverForgotten(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := t.TempDir()
 	proxy := proxytest.Start(t)
@@ -184,6 +191,10 @@ func TestThereIsNoHTTP(t *testing.T) {
 }
 
 func TestAReturnWithNoProxyAsksBeforeItDials(t *testing.T) {
+	virtual.Test(t, testAReturnWithNoProxyAsksBeforeItDials)
+}
+
+func testAReturnWithNoProxyAsksBeforeItDials(t *testing.T) {
 	address := wick.Address{9}.String()
 	for proxy, asks := range map[string]bool{"": true, wick.NoProxy: false, "socks5://127.0.0.1:9050": false} {
 		client := source.New(t.TempDir(), nil)
@@ -214,7 +225,10 @@ func (f *slowFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestSecondThoughtsHold(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSecondThoughtsHold)
+}
+
+func testSecondThoughtsHold(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
 	dir := t.TempDir()
@@ -255,7 +269,10 @@ func TestSecondThoughtsHold(t *testing.T) {
 }
 
 func TestAnotherTabDoesNotChangeTheMessageThatGoesWithADocument(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnotherTabDoesNotChangeTheMessageThatGoesWithADocument)
+}
+
+func testAnotherTabDoesNotChangeTheMessageThatGoesWithADocument(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	v := visit(t, r, t.TempDir(), r.Address.String())
 	v.client.NeedsLink = true // for one stretch fewer
@@ -288,7 +305,10 @@ func TestVoidingWarnsOfWhatHasNotArrived(t *testing.T) {
 }
 
 func TestVoidingFirstShowsAReplyThatCameDuringItsQuestion(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testVoidingFirstShowsAReplyThatCameDuringItsQuestion)
+}
+
+func testVoidingFirstShowsAReplyThatCameDuringItsQuestion(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	v := visit(t, r, t.TempDir(), r.Address.String())
 	v.press("begin", "address", r.Address.String())

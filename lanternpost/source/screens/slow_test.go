@@ -6,12 +6,16 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestOnASlowLinkNothingOpensUntilTheSourceAgrees(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnASlowLinkNothingOpensUntilTheSourceAgrees)
+}
+
+func testOnASlowLinkNothingOpensUntilTheSourceAgrees(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := t.TempDir()
 	proxy, network := r.SlowWay(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -21,7 +22,10 @@ func writeFiles(t *testing.T, names ...string) (dir string) {
 }
 
 func TestABundleTakesOneAnswer(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABundleTakesOneAnswer)
+}
+
+func testABundleTakesOneAnswer(t *testing.T) {
 	dir := writeFiles(t, "a.pdf", "b.pdf", "sub/c.pdf", ".DS_Store", "~$a.pdf")
 	v := begin(t, rig.Start(t, 1, 0, newsroom.Config{}), filepath.Join(t.TempDir(), "folder"))
 	v.noteCodename()

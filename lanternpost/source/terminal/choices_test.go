@@ -6,6 +6,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -21,7 +22,10 @@ func (s script) endSession() {
 }
 
 func TestAScriptVoidsOverNoHiddenReply(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptVoidsOverNoHiddenReply)
+}
+
+func testAScriptVoidsOverNoHiddenReply(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}})
@@ -47,7 +51,10 @@ func TestAScriptVoidsOverNoHiddenReply(t *testing.T) {
 }
 
 func TestAnEndedSessionKeepsAChoiceOfNoHistoryAndNoScriptsVoiding(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEndedSessionKeepsAChoiceOfNoHistoryAndNoScriptsVoiding)
+}
+
+func testAnEndedSessionKeepsAChoiceOfNoHistoryAndNoScriptsVoiding(t *testing.T) {
 	s := newScript(t)
 	s.endSession()
 	if output, err := s.give("/void", "yes"); err != errEnded {
@@ -62,7 +69,10 @@ func TestAnEndedSessionKeepsAChoiceOfNoHistoryAndNoScriptsVoiding(t *testing.T) 
 }
 
 func TestNoHistoryHoldsForAConversationThatBeginsAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoHistoryHoldsForAConversationThatBeginsAgain)
+}
+
+func testNoHistoryHoldsForAConversationThatBeginsAgain(t *testing.T) {
 	s := newScript(t)
 	must.Succeed(t, s.r.Rooms[0].Delete(t.Context(), s.id))
 	v := beginWith(t, s.client, "")

@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -42,7 +43,10 @@ func (s script) reply(text string) {
 }
 
 func TestALineGoesWhateverInvisibleThingItBeginsWith(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALineGoesWhateverInvisibleThingItBeginsWith)
+}
+
+func testALineGoesWhateverInvisibleThingItBeginsWith(t *testing.T) {
 	lines := []string{"\u200f مرحبا", "\u200e one", "\u200b \u200b two", "\ufe0f three"}
 	output, err := newScript(t).give(lines...)
 	if err != nil || strings.Count(output, "Saved by the newsroom:") != len(lines) {
@@ -51,7 +55,10 @@ func TestALineGoesWhateverInvisibleThingItBeginsWith(t *testing.T) {
 }
 
 func TestAScriptsVoidingWaitsForItsDocument(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptsVoidingWaitsForItsDocument)
+}
+
+func testAScriptsVoidingWaitsForItsDocument(t *testing.T) {
 	s := newScript(t)
 	output, err := s.give(s.send("minutes", 100_000), "\u200f /void", "\u200f yes")
 	if err != nil || !strings.Contains(output, "Received in full by the newsroom: minutes") || !s.client.Voided() {
@@ -60,7 +67,10 @@ func TestAScriptsVoidingWaitsForItsDocument(t *testing.T) {
 }
 
 func TestAScriptFailsIfAVoidingLeavesItsLinesUnsent(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptFailsIfAVoidingLeavesItsLinesUnsent)
+}
+
+func testAScriptFailsIfAVoidingLeavesItsLinesUnsent(t *testing.T) {
 	if output, err := newScript(t).give("/void", "yes", "one more thing"); err != errVoidedFirst {
 		t.Errorf("it ended with %v, after:\n%s", err, output)
 	}
@@ -94,7 +104,10 @@ func (d fullDisk) Write(p []byte) (int, error) {
 }
 
 func TestAScriptThatCannotPrintAReplyFailsAndKeepsIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptThatCannotPrintAReplyFailsAndKeepsIt)
+}
+
+func testAScriptThatCannotPrintAReplyFailsAndKeepsIt(t *testing.T) {
 	s := newScript(t)
 	s.reply("stay away")
 	for _, lines := range []string{"", "/void\nyes\n"} {
@@ -106,7 +119,10 @@ func TestAScriptThatCannotPrintAReplyFailsAndKeepsIt(t *testing.T) {
 }
 
 func TestQuitWaitsForRepliesAndNotForAnUpload(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testQuitWaitsForRepliesAndNotForAnUpload)
+}
+
+func testQuitWaitsForRepliesAndNotForAnUpload(t *testing.T) {
 	s := newScript(t)
 	if _, err := s.give(s.send("large", 20<<20), "/quit"); err != source.ErrUnsent {
 		t.Fatal(err)
@@ -119,7 +135,10 @@ func TestQuitWaitsForRepliesAndNotForAnUpload(t *testing.T) {
 }
 
 func TestAScriptWhoseSessionHasEndedIsToldWhatIsKept(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptWhoseSessionHasEndedIsToldWhatIsKept)
+}
+
+func testAScriptWhoseSessionHasEndedIsToldWhatIsKept(t *testing.T) {
 	s := newScript(t)
 	elsewhere := source.New(t.TempDir(), s.r.Network)
 	must.Succeed(t, elsewhere.Enter(t.Context(), source.Entrance{Address: s.r.Address, Codename: lanternpost.Codename(s.codename), Return: true}))
@@ -159,7 +178,10 @@ func TestTheHomeFolderIsFoundWhateverTouchesIt(t *testing.T) {
 }
 
 func TestAPipedReturnStaysUntilItsRepliesAreAcknowledged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipedReturnStaysUntilItsRepliesAreAcknowledged)
+}
+
+func testAPipedReturnStaysUntilItsRepliesAreAcknowledged(t *testing.T) {
 	s := newScript(t)
 	must.Get(s.give("/nohistory", "yes"))(t)
 	s.reply("stay away")
@@ -173,7 +195,10 @@ func TestAPipedReturnStaysUntilItsRepliesAreAcknowledged(t *testing.T) {
 }
 
 func TestAScriptDoesNotVoidUnlessItHasFetchedTheReplies(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptDoesNotVoidUnlessItHasFetchedTheReplies)
+}
+
+func testAScriptDoesNotVoidUnlessItHasFetchedTheReplies(t *testing.T) {
 	s := newScript(t)
 	s.r.Stop(0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -193,7 +218,10 @@ func TestAScriptsEmptyLineIsNoAnswer(t *testing.T) {
 }
 
 func TestAScriptsVoidingDropsNoMessageThatItHasJustGiven(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptsVoidingDropsNoMessageThatItHasJustGiven)
+}
+
+func testAScriptsVoidingDropsNoMessageThatItHasJustGiven(t *testing.T) {
 	s := newScript(t)
 	must.Succeed(t, s.r.Rooms[0].Delete(t.Context(), s.id))
 	output, err := s.give("one last tip", "/reconnect", "/void", "yes")
@@ -203,7 +231,10 @@ func TestAScriptsVoidingDropsNoMessageThatItHasJustGiven(t *testing.T) {
 }
 
 func TestAScriptsVoidingDropsNoDocumentThatTheNewsroomLacks(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptsVoidingDropsNoDocumentThatTheNewsroomLacks)
+}
+
+func testAScriptsVoidingDropsNoDocumentThatTheNewsroomLacks(t *testing.T) {
 	s := newScript(t)
 	must.Succeed(t, s.r.Rooms[0].Delete(t.Context(), s.id))
 	output, err := s.give(s.send("minutes", 100), "/reconnect", "/void", "yes")

@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -42,7 +43,10 @@ func (s script) run(options Options, input string) (output string, err error) {
 }
 
 func TestAPipeShowsTheRepliesThatWereWaiting(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipeShowsTheRepliesThatWereWaiting)
+}
+
+func testAPipeShowsTheRepliesThatWereWaiting(t *testing.T) {
 	s := newScript(t)
 	for round, ending := range []string{"", "/quit\nnot for sending\n"} {
 		for n := range 5 { // more than a stream's window takes
@@ -65,7 +69,10 @@ func TestAPipeShowsTheRepliesThatWereWaiting(t *testing.T) {
 }
 
 func TestAPipeHearsTheNewsroomBeforeItReconnectsOrVoids(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipeHearsTheNewsroomBeforeItReconnectsOrVoids)
+}
+
+func testAPipeHearsTheNewsroomBeforeItReconnectsOrVoids(t *testing.T) {
 	s := newScript(t)
 	must.Get(s.run(Options{}, s.codename+"\n/reconnect\n"))(t) // with no need to
 
@@ -88,7 +95,10 @@ func TestAPipeHearsTheNewsroomBeforeItReconnectsOrVoids(t *testing.T) {
 }
 
 func TestAPipeSendsNothingThatWasNotMeant(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipeSendsNothingThatWasNotMeant)
+}
+
+func testAPipeSendsNothingThatWasNotMeant(t *testing.T) {
 	s := newScript(t)
 	const marked = "post\u200bponed"
 	utf16 := "\xff\xfe" + strings.Join(strings.Split(s.codename+"\n", ""), "\x00") + "\x00"
@@ -121,6 +131,10 @@ func TestAPipeSendsNothingThatWasNotMeant(t *testing.T) {
 }
 
 func TestNeitherAFilesPathNorANoteOfTheCodenameGoesOut(t *testing.T) {
+	virtual.Test(t, testNeitherAFilesPathNorANoteOfTheCodenameGoesOut)
+}
+
+func testNeitherAFilesPathNorANoteOfTheCodenameGoesOut(t *testing.T) {
 	home := t.TempDir()
 	t.Setenv("HOME", home)
 	s := newScript(t)

@@ -7,13 +7,17 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testChoosingATeamAndReadingAFormerEditorsReply)
+}
+
+func testChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
@@ -50,7 +54,10 @@ func TestChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
 }
 
 func TestAScriptThatWasToldOfSealingSendsNothingUnsealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAScriptThatWasToldOfSealingSendsNothingUnsealed)
+}
+
+func testAScriptThatWasToldOfSealingSendsNothingUnsealed(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	r.Seal()
 	document := filepath.Join(t.TempDir(), "minutes.txt")

@@ -4,11 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"io"
-	"os"
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/rigs/memnet"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
@@ -16,7 +17,10 @@ import (
 )
 
 func TestOnlyAPersonCanAgreeToASlowLink(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyAPersonCanAgreeToASlowLink)
+}
+
+func testOnlyAPersonCanAgreeToASlowLink(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	proxy, network := r.SlowWay(t)
 	client := source.New(t.TempDir(), network)
@@ -30,11 +34,9 @@ func TestOnlyAPersonCanAgreeToASlowLink(t *testing.T) {
 		t.Fatalf("a pipe ended with %v", err)
 	}
 
-	keyboard, in, err := os.Pipe()
-	must.Succeed(t, err)
+	keyboard, in := memnet.Pipe()
 	defer in.Close()
-	out, display, err := os.Pipe()
-	must.Succeed(t, err)
+	out, display := memnet.Pipe()
 	person := &visit{t, in, bufio.NewScanner(out), make(chan error, 1)}
 	talk := &terminal{screen: newConsole(keyboard, display), Language: words.English, client: client}
 	defer client.Lock()
@@ -50,7 +52,10 @@ func TestOnlyAPersonCanAgreeToASlowLink(t *testing.T) {
 
 // Told only to start again, a script would give its lines again, and each would go twice.
 func TestAPipeThatASlowLinkStopsIsToldWhatIsKept(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipeThatASlowLinkStopsIsToldWhatIsKept)
+}
+
+func testAPipeThatASlowLinkStopsIsToldWhatIsKept(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	dir := t.TempDir()
 	proxy, network := r.SlowWay(t)
@@ -77,7 +82,10 @@ func TestAPipeThatASlowLinkStopsIsToldWhatIsKept(t *testing.T) {
 }
 
 func TestAPipeThatASlowLinkStopsHasHadNoLineTaken(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipeThatASlowLinkStopsHasHadNoLineTaken)
+}
+
+func testAPipeThatASlowLinkStopsHasHadNoLineTaken(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	proxy, network := r.SlowWay(t)
 	dir := t.TempDir()

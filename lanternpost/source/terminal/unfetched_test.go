@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
 )
@@ -27,7 +28,10 @@ func (s *stopper) Write(p []byte) (int, error) {
 }
 
 func TestAPipeDoesNotSucceedWithRepliesUnprinted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPipeDoesNotSucceedWithRepliesUnprinted)
+}
+
+func testAPipeDoesNotSucceedWithRepliesUnprinted(t *testing.T) {
 	const replies = 160
 	s := &stopper{script: newScript(t)}
 	for n := range replies {

@@ -17,6 +17,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func lineageOf(t *testing.T, n *testNode) Lineage {
@@ -84,7 +85,7 @@ func TestOnlyTheLatestBackupsStayOnRecord(t *testing.T) {
 func TestABackupGivesUpOnANodeThatFallsSilent(t *testing.T) {
 	t.Parallel()
 	for name, begins := range map[string]bool{"at once": false, "half way": true} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			cfg := create(t, 1)[0]
 			s := must.Get(newReplica(cfg))(t)
 			s.standing.Store(&report{Address: cfg.Address, Running: true})
@@ -115,7 +116,10 @@ func TestABackupGivesUpOnANodeThatFallsSilent(t *testing.T) {
 
 // The second disk is lost, the third lacks the tip, and the first node has started without its own.
 func TestADiskThatIsPutBackUnderAWaitingNodeIsSeen(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADiskThatIsPutBackUnderAWaitingNodeIsSeen)
+}
+
+func testADiskThatIsPutBackUnderAWaitingNodeIsSeen(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	nodes[2].halt()
@@ -137,7 +141,10 @@ func TestADiskThatIsPutBackUnderAWaitingNodeIsSeen(t *testing.T) {
 
 // The leader is gone. It had committed the tip with the second node's word, and told neither.
 func TestStatusNamesTheSurvivorWithTheLongerLog(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStatusNamesTheSurvivorWithTheLongerLog)
+}
+
+func testStatusNamesTheSurvivorWithTheLongerLog(t *testing.T) {
 	configs := create(t, 3)
 	var members []member
 	for i, cfg := range configs {
@@ -159,7 +166,10 @@ func TestStatusNamesTheSurvivorWithTheLongerLog(t *testing.T) {
 }
 
 func TestARestoreGivesUpOnANodeThatFallsSilent(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreGivesUpOnANodeThatFallsSilent)
+}
+
+func testARestoreGivesUpOnANodeThatFallsSilent(t *testing.T) {
 	cfg := create(t, 1)[0]
 	s := must.Get(newReplica(cfg))(t)
 	s.standing.Store(&report{Address: cfg.Address})
@@ -186,7 +196,10 @@ func TestARestoreGivesUpOnANodeThatFallsSilent(t *testing.T) {
 }
 
 func TestARestoreGivesUpOnANodeThatAnswersAndGetsNoFurther(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreGivesUpOnANodeThatAnswersAndGetsNoFurther)
+}
+
+func testARestoreGivesUpOnANodeThatAnswersAndGetsNoFurther(t *testing.T) {
 	cfg := create(t, 1)[0]
 	s := must.Get(newReplica(cfg))(t)
 	s.standing.Store(&report{Address: cfg.Address})

@@ -6,10 +6,14 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestTheSalvageOfOneSoundDiskOfSeveralTellsOfALoss(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheSalvageOfOneSoundDiskOfSeveralTellsOfALoss)
+}
+
+func testTheSalvageOfOneSoundDiskOfSeveralTellsOfALoss(t *testing.T) {
 	if known.Bug(t, "K11", "the service has 0 notes") {
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func copyOf(t *testing.T, dir string) string {
@@ -71,7 +72,10 @@ func reportOf(t *testing.T, via *testNode, address string) report {
 // A node is admitted with an old disk, and one of the others is lost before it
 // has been sent anything. Its vote would elect the third.
 func TestAnOldDiskHasNoVoteUntilItHasCaughtUp(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnOldDiskHasNoVoteUntilItHasCaughtUp)
+}
+
+func testAnOldDiskHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 	configs := create(t, 3)
 	old := configs[2]
 	old.Dir = copyOf(t, old.Dir)
@@ -107,7 +111,10 @@ func TestAnOldDiskHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 
 // By its own log, such a node is the only member, and could elect itself.
 func TestADiskFromBeforeTheClusterGrew(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADiskFromBeforeTheClusterGrew)
+}
+
+func testADiskFromBeforeTheClusterGrew(t *testing.T) {
 	first := create(t, 1)[0]
 	start(t, first)[0].halt()
 	old := first
@@ -203,6 +210,10 @@ func (*stepCounter) ForgetLeader(context.Context) error { return nil }
 
 // The best disk is elected, and loses its majority before the others have caught up from it.
 func TestANodeThatIsBehindVotesAgainAfterLosingItsLeader(t *testing.T) {
+	virtual.Test(t, testANodeThatIsBehindVotesAgainAfterLosingItsLeader)
+}
+
+func testANodeThatIsBehindVotesAgainAfterLosingItsLeader(t *testing.T) {
 	log := raft.NewMemoryStorage()
 	start := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}}}
 	must.Succeed(t, log.ApplySnapshot(&raftpb.Snapshot{Metadata: start}))

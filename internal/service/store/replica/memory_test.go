@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
 )
 
@@ -33,7 +34,10 @@ func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
 }
 
 func TestANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool)
+}
+
+func testANodeThatWasAwayIsSentTheLogIfThatIsLessThanTheSpool(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	for i := range 16 {

@@ -9,11 +9,15 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A node writes nothing to a disk that it takes for damaged, and reads it again if it changes.
 func TestACopyThatLacksAFileOfTheLogOrTheDatabaseIsNotTakenForSound(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACopyThatLacksAFileOfTheLogOrTheDatabaseIsNotTakenForSound)
+}
+
+func testACopyThatLacksAFileOfTheLogOrTheDatabaseIsNotTakenForSound(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		configs := create(t, size)
 		nodes := start(t, configs...)

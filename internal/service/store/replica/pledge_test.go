@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/peer"
 )
 
@@ -38,8 +39,7 @@ func crash(n *testNode) {
 
 func TestTheRestMayBeRestartedFromOldDisksWhileAMinorityIsAway(t *testing.T) {
 	for _, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
 			configs := create(t, size)
 			halt(start(t, configs...)...)
 			old := copyOf(t, configs[0].Dir)
@@ -65,7 +65,10 @@ func TestTheRestMayBeRestartedFromOldDisksWhileAMinorityIsAway(t *testing.T) {
 }
 
 func TestANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced)
+}
+
+func testANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *testing.T) {
 	configs := createHasty(t, 3)
 	nodes := start(t, configs...)
 	nodes[2].halt()
@@ -85,7 +88,10 @@ func TestANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *te
 }
 
 func TestANodeMayBeRestartedTheMomentAfterAnotherIsCutOff(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeMayBeRestartedTheMomentAfterAnotherIsCutOff)
+}
+
+func testANodeMayBeRestartedTheMomentAfterAnotherIsCutOff(t *testing.T) {
 	configs := create(t, 3)
 	nodes := startFaulty(t, configs)
 	saveTip(t, nodes[0].testNode)
@@ -95,7 +101,10 @@ func TestANodeMayBeRestartedTheMomentAfterAnotherIsCutOff(t *testing.T) {
 }
 
 func TestANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatHadStoppedCanStandInAsSoonAsItServes)
+}
+
+func testANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	crash(nodes[2])
@@ -107,7 +116,10 @@ func TestANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
 
 // Were the two to commit, the witness would later vouch for a log that lacks their write.
 func TestNothingCommitsWithoutAWitnessUntilThatHasBeenTold(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingCommitsWithoutAWitnessUntilThatHasBeenTold)
+}
+
+func testNothingCommitsWithoutAWitnessUntilThatHasBeenTold(t *testing.T) {
 	nodes := startFaulty(t, createHasty(t, 3))
 	witness := nodes[0]
 	giver := nodes[1]
@@ -134,7 +146,10 @@ func TestNothingCommitsWithoutAWitnessUntilThatHasBeenTold(t *testing.T) {
 }
 
 func TestAPledgeOutlastsTheRunThatGaveIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPledgeOutlastsTheRunThatGaveIt)
+}
+
+func testAPledgeOutlastsTheRunThatGaveIt(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	nodes[2].halt()
@@ -147,7 +162,10 @@ func TestAPledgeOutlastsTheRunThatGaveIt(t *testing.T) {
 }
 
 func TestAWitnessThatHasRestartedVouchesForNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAWitnessThatHasRestartedVouchesForNothing)
+}
+
+func testAWitnessThatHasRestartedVouchesForNothing(t *testing.T) {
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	nodes[2].halt()
@@ -160,7 +178,10 @@ func TestAWitnessThatHasRestartedVouchesForNothing(t *testing.T) {
 }
 
 func TestANodeThatIsStoppedBeforeItHasHeardTheOthersFindsAWitness(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatIsStoppedBeforeItHasHeardTheOthersFindsAWitness)
+}
+
+func testANodeThatIsStoppedBeforeItHasHeardTheOthersFindsAWitness(t *testing.T) {
 	nodes := startFaulty(t, create(t, 3))
 	nodes[2].Cut.Store(true)
 	nodes[1].updateRoll(func(roll *rollCall) {
@@ -175,7 +196,10 @@ func TestANodeThatIsStoppedBeforeItHasHeardTheOthersFindsAWitness(t *testing.T) 
 
 // A node sheds its pledge by a restart, if the absent and a node that has yet to pledge admit it.
 func TestPledgesThatWereNeverHeldAtOneTimeMakeNoWitness(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testPledgesThatWereNeverHeldAtOneTimeMakeNoWitness)
+}
+
+func testPledgesThatWereNeverHeldAtOneTimeMakeNoWitness(t *testing.T) {
 	nodes := start(t, create(t, 5)...)
 	witness := nodes[0]
 	quick := nodes[1]
@@ -202,7 +226,10 @@ func TestPledgesThatWereNeverHeldAtOneTimeMakeNoWitness(t *testing.T) {
 
 // The write that upholds it could then commit without the witness, which need never learn of the change.
 func TestNoPledgeIsUpheldOnceTheVotersHaveChanged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoPledgeIsUpheldOnceTheVotersHaveChanged)
+}
+
+func testNoPledgeIsUpheldOnceTheVotersHaveChanged(t *testing.T) {
 	nodes := start(t, create(t, 3)...)
 	giver := nodes[0]
 	voters := votersOf(giver.members())
@@ -223,7 +250,10 @@ func TestNoPledgeIsUpheldOnceTheVotersHaveChanged(t *testing.T) {
 }
 
 func TestPledgesPassBothWaysWithAnEarlierRelease(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testPledgesPassBothWaysWithAnEarlierRelease)
+}
+
+func testPledgesPassBothWaysWithAnEarlierRelease(t *testing.T) {
 	nodes := start(t, create(t, 3)...)
 	later := nodes[0]
 	earlier := nodes[1]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/peer"
 )
 
@@ -25,7 +26,10 @@ func remoteOf(t *testing.T, cfg Config) *peer.Remote {
 }
 
 func TestARemotePassesOverNodesThatCannotAnswer(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARemotePassesOverNodesThatCannotAnswer)
+}
+
+func testARemotePassesOverNodesThatCannotAnswer(t *testing.T) {
 	configs := create(t, 3)
 	var frozen cutter
 	frozen.hook(&configs[0])
@@ -58,7 +62,10 @@ func TestARemotePassesOverNodesThatCannotAnswer(t *testing.T) {
 
 // A node that has lost its cluster still answers other cells' connections, and would hold their calls for good.
 func TestARemotePassesOverANodeWithNoLeader(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARemotePassesOverANodeWithNoLeader)
+}
+
+func testARemotePassesOverANodeWithNoLeader(t *testing.T) {
 	configs := create(t, 3)
 	serveWho(&configs[0], func(ctx context.Context) (int, error) {
 		<-ctx.Done()

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A jam makes writes to one node's connections wait until those are closed, as they do once the kernel's buffer is full.
@@ -18,7 +20,7 @@ type jam struct {
 }
 
 func (j *jam) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := netio.Dial(ctx, network, address)
 	if err == nil {
 		j.ends.Store(conn.LocalAddr().String()+conn.RemoteAddr().String(), nil)
 	}
@@ -26,7 +28,7 @@ func (j *jam) dial(ctx context.Context, network, address string) (net.Conn, erro
 }
 
 func (j *jam) listen(network, address string) (net.Listener, error) {
-	l, err := net.Listen(network, address)
+	l, err := netio.Listen(network, address)
 	return jammedListener{l, j}, err
 }
 
@@ -63,7 +65,10 @@ func (c *jammedConn) Close() error {
 }
 
 func TestAStreamToASilentNodeHoldsUpNeitherItsRemovalNorAStop(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStreamToASilentNodeHoldsUpNeitherItsRemovalNorAStop)
+}
+
+func testAStreamToASilentNodeHoldsUpNeitherItsRemovalNorAStop(t *testing.T) {
 	for _, removing := range []bool{true, false} {
 		var j jam
 		configs := create(t, 3)

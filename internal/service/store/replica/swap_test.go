@@ -11,11 +11,15 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // Swaps that are made together share a group, but each key has one winner.
 func TestSwapsTogether(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSwapsTogether)
+}
+
+func testSwapsTogether(t *testing.T) {
 	const (
 		keys   = 20
 		rivals = 8
@@ -47,7 +51,10 @@ func TestSwapsTogether(t *testing.T) {
 }
 
 func TestASwapTakesThePlaceOfOthersOnlyIfNoneHasChanged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASwapTakesThePlaceOfOthersOnlyIfNoneHasChanged)
+}
+
+func testASwapTakesThePlaceOfOthersOnlyIfNoneHasChanged(t *testing.T) {
 	n := start(t, create(t, 1)...)[0]
 	ctx := patient(t)
 	set := func(key string, revision int64) Entry {

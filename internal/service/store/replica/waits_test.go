@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/storetest"
 )
 
@@ -82,7 +83,10 @@ func expectReturn(t *testing.T, n *testNode) {
 }
 
 func TestANodeRestartsWhileTheLinkBetweenTheOthersIsBroken(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeRestartsWhileTheLinkBetweenTheOthersIsBroken)
+}
+
+func testANodeRestartsWhileTheLinkBetweenTheOthersIsBroken(t *testing.T) {
 	c := startWired(t, 3)
 	c.part(c.nodes[1], c.nodes[2])
 	crash(c.nodes[0])
@@ -90,7 +94,10 @@ func TestANodeRestartsWhileTheLinkBetweenTheOthersIsBroken(t *testing.T) {
 }
 
 func TestALeaderRestartsWhileAnotherNodeCanCallNobody(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALeaderRestartsWhileAnotherNodeCanCallNobody)
+}
+
+func testALeaderRestartsWhileAnotherNodeCanCallNobody(t *testing.T) {
 	c := startWired(t, 3)
 	mute := c.nodes[2]
 	c.block(mute, c.nodes[0])
@@ -109,7 +116,10 @@ func hangDisk(t *testing.T, n *testNode) {
 }
 
 func TestANodeRestartsWhileTheDiskOfAnotherHangs(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeRestartsWhileTheDiskOfAnotherHangs)
+}
+
+func testANodeRestartsWhileTheDiskOfAnotherHangs(t *testing.T) {
 	nodes := startWired(t, 3).nodes
 	hangDisk(t, nodes[2])
 	must.Succeed(t, nodes[0].save(t, Change{Key: "meanwhile", Value: []byte("saved")}))
@@ -132,7 +142,10 @@ func (c *wiredCell) askAndVanish(t *testing.T, sick, against *testNode) {
 }
 
 func TestTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost)
+}
+
+func testTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing.T) {
 	c, configs := createWired(t, 3)
 	for i := range configs {
 		configs[i].AbsentAfter = time.Hour // so that nobody asks before both disks are known to be sick
@@ -160,7 +173,10 @@ func TestTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing
 }
 
 func TestANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost)
+}
+
+func testANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost(t *testing.T) {
 	c := startWired(t, 3)
 	sound := c.nodes[0]
 	restarted := c.nodes[1]
@@ -174,7 +190,10 @@ func TestANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost(t *testin
 }
 
 func TestANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatWasDownWhileAWitnessWasRemovedRejoins)
+}
+
+func testANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
 	nodes := startWired(t, 5).nodes
 	witness := nodes[2]
 	down := nodes[3]
@@ -188,7 +207,10 @@ func TestANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
 }
 
 func TestTwoNodesRestartInTurnLongAfterTheThirdHasGone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwoNodesRestartInTurnLongAfterTheThirdHasGone)
+}
+
+func testTwoNodesRestartInTurnLongAfterTheThirdHasGone(t *testing.T) {
 	c := startWired(t, 3)
 	nodes := c.nodes
 	for _, n := range nodes[:2] {
@@ -204,7 +226,10 @@ func TestTwoNodesRestartInTurnLongAfterTheThirdHasGone(t *testing.T) {
 }
 
 func TestANodeRestartsAfterAnotherHasDiedWhileRejoining(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeRestartsAfterAnotherHasDiedWhileRejoining)
+}
+
+func testANodeRestartsAfterAnotherHasDiedWhileRejoining(t *testing.T) {
 	nodes := startWired(t, 3).nodes
 	nodes[2].halt()
 	emptied := applicant{Address: nodes[2].cfg.Address, Cluster: nodes[0].Era()}
@@ -217,8 +242,7 @@ func TestANodeRestartsAfterAnotherHasDiedWhileRejoining(t *testing.T) {
 func TestANodeRestartsWhileNobodyCanCallAnother(t *testing.T) {
 	t.Parallel()
 	for restarted, role := range []string{"leader", "follower"} {
-		t.Run(role, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, role, func(t *testing.T) {
 			c := startWired(t, 3)
 			sound := c.nodes[:2]
 			c.block(sound[0], c.nodes[2])
@@ -231,7 +255,10 @@ func TestANodeRestartsWhileNobodyCanCallAnother(t *testing.T) {
 }
 
 func TestANodeRestartsWhileALinkFailsOneWay(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeRestartsWhileALinkFailsOneWay)
+}
+
+func testANodeRestartsWhileALinkFailsOneWay(t *testing.T) {
 	c := startWired(t, 3)
 	c.block(c.nodes[0], c.nodes[1])
 	crash(c.nodes[2])
@@ -240,7 +267,10 @@ func TestANodeRestartsWhileALinkFailsOneWay(t *testing.T) {
 
 // The others may reach no majority, or the leader may be unable to call them.
 func TestALeaderAdmitsANodeInANewTermWithNoHeir(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALeaderAdmitsANodeInANewTermWithNoHeir)
+}
+
+func testALeaderAdmitsANodeInANewTermWithNoHeir(t *testing.T) {
 	c := startWired(t, 3)
 	leader := c.nodes[0]
 	returning := applicant{c.nodes[2].cfg.Address, leader.Era(), uint64(c.nodes[2].etcd.MemberID())}
@@ -258,7 +288,10 @@ func TestALeaderAdmitsANodeInANewTermWithNoHeir(t *testing.T) {
 }
 
 func TestANodeWithNoLeaderSaysWhomItLacksAndWhatToDo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeWithNoLeaderSaysWhomItLacksAndWhatToDo)
+}
+
+func testANodeWithNoLeaderSaysWhomItLacksAndWhatToDo(t *testing.T) {
 	nodes := startWired(t, 3).nodes
 	crash(nodes[1])
 	hangDisk(t, nodes[2])
@@ -270,7 +303,10 @@ func TestANodeWithNoLeaderSaysWhomItLacksAndWhatToDo(t *testing.T) {
 
 // A leader's call for votes can overtake its last entries, which a follower then answers with a bare term.
 func TestALeaderThatStoodAgainDoesNotTakeALateAnswerForAnEmptyLog(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALeaderThatStoodAgainDoesNotTakeALateAnswerForAnEmptyLog)
+}
+
+func testALeaderThatStoodAgainDoesNotTakeALateAnswerForAnEmptyLog(t *testing.T) {
 	c := startWired(t, 3)
 	leader := c.nodes[0]
 	follower := uint64(c.nodes[2].etcd.MemberID())
