@@ -83,7 +83,11 @@ func (f *file) began(op string, before float64, tok ...string) bool {
 }
 
 func (f *file) excused(a fact, by float64) bool {
-	return slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.from < by && w.until > a.from && a.known > w.keeps })
+	tip := f.offers[a.tok] != nil && f.offers[a.tok].Op != "write"
+	return slices.ContainsFunc(f.wipes, func(w wipe) bool {
+		clearance := slices.ContainsFunc(f.cleared, func(e *Event) bool { return e.T0 == w.from }) // which may take no tip
+		return w.from < by && w.until > a.from && a.known > w.keeps && !(tip && clearance)
+	})
 }
 
 func (f *file) wiped(by float64) bool {
@@ -699,6 +703,9 @@ func (c *court) lastListing(e *Event, listed map[string]Row) {
 		}
 		t := r.Thread
 		rows[t.ID] = t.Row
+		if t.Aside {
+			continue
+		}
 		inbox := !t.Spam && t.Length > 0
 		in := map[string]bool{"": inbox, "spam": t.Spam, "silent": !t.Spam && t.Length == 0, "unread": inbox && t.Unread > 0, "title": inbox && t.Unread > 0,
 			"mine": !t.Spam && t.Assignee == e.Who, "unassigned": inbox && t.Assignee == "",

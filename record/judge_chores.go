@@ -17,7 +17,7 @@ func (f *file) spared(by *Event) bool {
 	return strings.HasPrefix(f.name, "c") && slices.ContainsFunc(f.events, func(e *Event) bool { return e.Kind == "editor" && e.good() && slices.Contains(work, e.Op) })
 }
 
-// noteClearances adds a wipe for each purge or "delete all" that may have taken a conversation.
+// noteClearances adds a wipe for each purge or "delete all" that may have set a conversation aside, or deleted an empty one.
 func (c *court) noteClearances(f *file) {
 	for _, e := range c.events {
 		if (e.Op == "purge" || e.Op == "delete all" && e.Src == f.name) && (e.good() || e.open()) && !f.spared(e) {
@@ -61,7 +61,7 @@ func (c *court) chores() {
 	purged := slices.IndexFunc(c.events, func(e *Event) bool { return e.Op == "purge" })
 	for _, f := range c.files {
 		if purged >= 0 && c.inspected && f.spared(c.events[purged]) && len(f.wipes) == 0 {
-			c.hold(c.threads[f.id] != nil, "P61 a conversation that an editor had worked on was cleared away", &Event{Src: f.name})
+			c.hold(c.threads[f.id] != nil && !c.threads[f.id].Aside, "P61 a conversation that an editor had worked on was cleared away", &Event{Src: f.name})
 		}
 	}
 }

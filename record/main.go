@@ -428,6 +428,9 @@ func (w *world) inspect() {
 		if t.Thread.Spam {
 			view = "spam"
 		}
+		if t.Thread.Aside {
+			view = "aside"
+		}
 		for _, entry := range t.Thread.Entries {
 			if entry.State == "verified" && !entry.Deleted {
 				w.download(e, pick(r, w.desks), entry)

@@ -86,7 +86,7 @@ type Row struct {
 	ID, Assignee              string
 	Length, Unread, Documents int
 	Labels, Editors           []string
-	Spam, Void                bool
+	Spam, Aside, Void         bool
 	Restored                  *struct{ Length int } `json:",omitempty"`
 }
 

@@ -38,7 +38,7 @@ type commands struct {
 	Move        moveCmd        `cmd:"" help:"Copy the documents and history to another folder or bucket."`
 	Sweep       sweepCmd       `cmd:"" help:"Make a backup, and then remove from the folder or bucket whatever no cell knows of. Run it after a restore, or a move back."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
-	Purge       purgeCmd       `cmd:"" help:"Delete those of one stretch of time, after an attack."`
+	Purge       purgeCmd       `cmd:"" help:"Clear away those of one stretch of time, after an attack."`
 	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`
 }
 

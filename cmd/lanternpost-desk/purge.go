@@ -63,21 +63,20 @@ func printSurvey(out io.Writer, slices []desk.Leavings) error {
 	}
 	_, err := fmt.Fprint(out, `
 Idle sessions began no conversation. Nothing was sent in empty ones. No editor has opened the unread.
-"purge --since TIME" deletes the idle, the empty and the spam, and with --unread the unread too.
-It never deletes what is kept: all that an editor has read, labelled, assigned or written in,
-all that was sent to a team, and all that came back from a backup. To clear a flood among those,
-have editors mark it as spam first.
+"purge --since TIME" deletes the idle and the empty. It sets the spam aside, and with --unread the unread too.
+It never takes what is kept: all that an editor has read, labelled, assigned or written in, and all
+that was sent to a team. To clear a flood among those, have editors mark it as spam first.
 `)
 	return err
 }
 
 type purgeCmd struct {
 	configArg
-	Since moment `required:"" help:"Delete what opened since then: how long ago, or a time."`
+	Since moment `required:"" help:"Clear what opened since then: how long ago, or a time."`
 	Until moment `default:"1m" help:"And before then. The default spares sources that are just arriving."`
-	// Also clears a flood that wrote something; the gain was not measured by itself. Off because real tips go with it. Use it when a plain
+	// Also clears a flood that wrote something; the gain was not measured by itself. Off because real tips leave the inbox with it. Use it when a plain
 	// purge leaves the line full. See journal/strangers.md.
-	Unread bool `help:"Also delete the conversations that no editor has opened. Real tips among them are lost."`
+	Unread bool `help:"Also set aside the conversations that no editor has opened. Real tips among them then leave the inbox."`
 }
 
 func (c purgeCmd) Run(ctx context.Context) error {
@@ -90,9 +89,9 @@ func (c purgeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Ended %d idle sessions, and deleted %d conversations.\n", purged.Sessions, purged.Conversations)
-	if purged.Spared > 0 {
-		fmt.Printf("Left %d that came back from a backup, since editors may have taken them up after it was made. Have editors mark the flood as spam, and purge again.\n", purged.Spared)
+	fmt.Printf("Ended %d idle sessions, deleted %d conversations that had nothing from their sources, and set %d aside.\n", purged.Sessions, purged.Conversations-purged.Aside, purged.Aside)
+	if purged.Aside > 0 {
+		fmt.Println(`Editors can search those under "Set aside", and a source who returns brings its own back. They leave the spool only if the desk has a folder or a bucket.`)
 	}
 	return nil
 }

@@ -17,3 +17,5 @@
 **Attacked.** Any later change, even a label or a restore's own replay of a restriction, passed for a new mark of spam, since the mark's own time is not stored. Now only a mark takes the time of the last change past that of the restore. Other changes to such spam are dated within the second before the restore, so each still gives a new version, and no format changes. `TestOnlyAMarkOfSpamGivesUpARestoredTip` shows it. Two other ways lost on paper: taking the mark off at a restore loses what editors did, and moving the restore's time would tell sources of a restore that never was.
 
 **Left.** *All that match* spares only the work that the restored spool shows. A change that an earlier release made after a restore still passes for a mark: nothing stored tells them apart.
+
+**Ended** by [setting aside](../setting-aside.md), which replaced the narrower rules above.

@@ -19,3 +19,5 @@ Leaving teams out of `reaches` altogether was the other choice. Their spam could
 **Narrowed.** `--unread` also took what a source sent after the window, and even during the purge. It now keeps such a conversation, and the owner checks that in the step that deletes: `TestAPurgeKeepsWhatWasSentAfterItsWindow`. A flood that goes on writing takes a later `--until`, or a mark as spam.
 
 **Why the rest stands.** A stranger can send any bytes that a source can, at the same times. Once those fill the spool, a desk must either drop some unread, or refuse every newcomer until people have read them. The second is the default. Taking the option away would only move the same choice to *All that match*. Setting them aside in the archive moves it there, and nobody would read them.
+
+**Ended** by [setting aside](../setting-aside.md), which replaced the narrower rules above.

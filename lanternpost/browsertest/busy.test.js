@@ -8,6 +8,7 @@ import { Stage, totp } from "./stage.js";
 import { until } from "./web.js";
 
 const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+const see = (page, text) => page.getByText(text).first().waitFor();
 
 test("a busy desk", { timeout: 480_000 }, async (t) => {
   const stage = new Stage();
@@ -26,6 +27,20 @@ test("a busy desk", { timeout: 480_000 }, async (t) => {
   }
   const row = (text) => page.locator("#rows li", { hasText: text });
   const all = page.getByLabel("All that match");
+
+  await t.test("a tip that notes have pushed off the page stays unread until it is shown", async () => {
+    await send("The harbour contract");
+    await page.goto(desk);
+    const address = await page.getByRole("link", { name: "harbour" }).evaluate((link) => link.href);
+    for (let i = 0; i < 110; i++) await page.request.post(`${address}/note`, { form: { id: `${i}`, note: `Note ${i}` }, maxRedirects: 0 });
+    await page.goto(address);
+    assert.equal(await page.locator("#skipped").count(), 1);
+    await counts("Unread", 1);
+    await page.getByRole("link", { name: "Read from there" }).click();
+    await see(page, "The harbour contract");
+    await page.getByRole("link", { name: "Later messages" }).click();
+    await counts("Unread", 0);
+  });
 
   await send(...Array.from({ length: 52 }, (_, i) => `cheap watches ${i} here`));
   await send("cheap watches are smuggled");
@@ -48,11 +63,22 @@ test("a busy desk", { timeout: 480_000 }, async (t) => {
     const spared = await page.locator("#rows .gist").nth(3).innerText();
     await row(spared).getByRole("checkbox").uncheck();
     await press(page, "Delete…");
-    await page.getByRole("heading", { name: "51 conversations?" }).waitFor();
-    await page.locator("button.danger").click();
+    await page.getByRole("heading", { name: "Set aside 51 conversations?" }).waitFor();
+    await press(page, "Set aside");
+    await see(page, "1 conversation: spared, for having no tick");
     await counts("Spam", 1);
     await page.goto(`${desk}/?view=spam`);
     assert.deepEqual(await page.locator("#rows .gist").allInnerTexts(), [spared]);
+  });
+
+  await t.test("what was set aside is found, and brought back", async () => {
+    await page.goto(`${desk}/?q=cheap+watches+here`);
+    await page.locator("p", { hasText: "Something in Set aside" }).getByRole("link").click();
+    await stage.audit(page, "set-aside");
+    await page.locator("#rows input").first().check();
+    await press(page, "Bring back");
+    await see(page, "1 conversation: brought back");
+    await counts("Set aside", 50);
   });
 
   await t.test("no page had an error", () => assert.deepEqual(stage.complaints, []));

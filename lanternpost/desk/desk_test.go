@@ -345,13 +345,15 @@ func testAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared(t *t
 	tip.Say("a real tip")
 	c.await("/", "cheap watches", true)
 	c.await("/", "a real tip", true)
-	c.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "all": {"on"}}, "Delete 2 conversations", `name="spare"`)
+	c.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "all": {"on"}}, "Set aside 2 conversations", `name="spare"`)
 
 	c.want(200, "POST", "/c/"+tip.ID.String()+"/file", url.Values{"do": {"assign"}, "argument": {"ada"}})
 	pick := func(id lanternpost.ID) string { return c.ticked("/c/"+id.String(), id, "").Get("id") }
 	confirmed := url.Values{"do": {"delete"}, "sure": {"1"}, "spare": {"1"}, "id": {pick(flood.ID), pick(tip.ID)}}
-	c.want(200, "POST", "/bulk", confirmed, "1 conversation: deleted")
-	must.Get(o.Rooms[0].Look(t.Context(), tip.ID))(t)
+	c.want(200, "POST", "/bulk", confirmed, "1 conversation: set aside")
+	if must.Get(o.Rooms[0].Look(t.Context(), tip.ID))(t).Aside {
+		t.Error("the tip is set aside")
+	}
 }
 
 func TestTheAuditLogIsPagedAndExpires(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
@@ -46,9 +45,6 @@ func TestATipThatNotesHavePushedOffThePageStaysUnread(t *testing.T) {
 }
 
 func testATipThatNotesHavePushedOffThePageStaysUnread(t *testing.T) {
-	if known.Bug(t, "1802", "counts as read") {
-		return
-	}
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()

@@ -52,18 +52,21 @@ func testAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 		got := must.Get(operator.Survey(ctx, window))(t)[0]
 		return got.Idle == 1 && got.Empty == 1 && got.Unread == 1 && got.Spam == 1 && got.Kept == 2
 	})
-	check := func(deleted bool, sources ...*rig.Source) {
+	check := func(aside bool, sources ...*rig.Source) {
 		t.Helper()
 		for i, s := range sources {
-			if _, err := room.Look(ctx, s.ID); errors.Is(err, newsroom.ErrNotFound) != deleted {
-				t.Errorf("conversation %d: %v", i, err)
+			if must.Get(room.Look(ctx, s.ID))(t).Aside != aside {
+				t.Errorf("conversation %d is set aside: %t", i, !aside)
 			}
 		}
 	}
-	if purged := must.Get(operator.Purge(ctx, Purge{Window: window}))(t); purged != (Purged{Sessions: 1, Conversations: 2}) {
+	if purged := must.Get(operator.Purge(ctx, Purge{Window: window}))(t); purged != (Purged{Sessions: 1, Conversations: 2, Aside: 1}) {
 		t.Errorf("purged %+v", purged)
 	}
-	check(true, empty, spam)
+	if _, err := room.Look(ctx, empty.ID); !errors.Is(err, newsroom.ErrNotFound) {
+		t.Errorf("the empty one gives %v", err)
+	}
+	check(true, spam)
 	check(false, unread)
 	must.Get(operator.Purge(ctx, Purge{Window: window, Unread: true}))(t)
 	check(true, unread)
@@ -127,8 +130,8 @@ func testAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
 		if err := room.Discard(ctx, &seen.Summary, time.Time{}); err != newsroom.ErrChanged { // had it paused after reading the head
 			t.Errorf("%s: discarding it: %v", name, err)
 		}
-		if _, err := room.Look(ctx, s.ID); gone || err != nil {
-			t.Errorf("%s: counted as gone: %v; looking at it: %v", name, gone, err)
+		if aside := must.Get(room.Look(ctx, s.ID))(t).Aside; gone || aside {
+			t.Errorf("%s: counted as gone: %t; set aside: %t", name, gone, aside)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -72,7 +71,7 @@ func testReadingLeavesUnreadJustWhatTheSourceHasSentSince(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
 	s := c.Begin()
-	page, api := c.tip(s, "a tip")
+	_, api := c.tip(s, "a tip")
 	for _, mark := range []func(newsroom.Seen, url.Values){
 		func(seen newsroom.Seen, _ url.Values) {
 			ada.want(204, "PATCH", api+"?version="+seen.String(), map[string]any{"read": true})
@@ -86,7 +85,7 @@ func testReadingLeavesUnreadJustWhatTheSourceHasSentSince(t *testing.T) {
 		},
 	} {
 		c.tip(s, "shown")
-		row := ada.ticked(page+"?shown="+fmt.Sprint(must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Entries-1), s.ID, "read")
+		row := ada.ticked("/", s.ID, "read")
 		seen := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).AllSeen()
 		c.tip(s, "not shown")
 		for range screens.ThreadSize/newsroom.MaxBatch + 1 {
@@ -244,6 +243,6 @@ func testAllThatMatchDeletesNoNoteUnderSpam(t *testing.T) {
 	drawn := screens.CursorOf(newsroom.Place{Active: c.Rooms[0].Node().Now().UnixNano()})
 	ada.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "this one is true", "note": true})
 	ada.await("/?view=spam", ada.find(api, `"version":"([^"]+)"`), true)
-	ada.want(200, "POST", "/bulk", url.Values{"view": {"spam"}, "all": {"on"}, "drawn": {drawn}, "do": {"delete"}, "sure": {"1"}}, "1 conversation: deleted")
-	ada.want(200, "GET", api, nil, "this one is true")
+	ada.want(200, "POST", "/bulk", url.Values{"view": {"spam"}, "all": {"on"}, "drawn": {drawn}, "do": {"delete"}, "sure": {"1"}}, "1 conversation: set aside")
+	ada.want(200, "GET", api, nil, "this one is true", `"aside":false`)
 }

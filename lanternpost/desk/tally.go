@@ -5,6 +5,7 @@ package desk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"example.org/wick/lanternpost"
@@ -34,9 +35,13 @@ type tally struct {
 
 func newTally() *tally { return &tally{Tally: screens.Tally{Missed: map[screens.Miss]int{}}} }
 
-func (t *tally) add(id lanternpost.ID, err error) {
+// add counts a conversation, which the action sets aside or not.
+func (t *tally) add(id lanternpost.ID, aside bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if err == nil && aside {
+		t.Aside++
+	}
 	if err == nil {
 		t.Done++
 		return
@@ -51,7 +56,7 @@ func (t *tally) add(id lanternpost.ID, err error) {
 func (v *visit) onEach(picks []screens.Pick, fn func(context.Context, screens.Pick) error) (screens.Tally, error) {
 	t := newTally()
 	forEach(v.ctx, picks, func(ctx context.Context, p screens.Pick) error {
-		t.add(p.ID, fn(newsroom.Saw(ctx, p.Seen), p))
+		t.add(p.ID, p.SetsAside(), fn(newsroom.Saw(ctx, p.Seen), p))
 		return nil
 	})
 	v.result = t.result()
@@ -75,4 +80,16 @@ func (t *tally) result() result {
 		r.Outcome = screens.OutcomeFailed
 	}
 	return r
+}
+
+// deletionWords are those of the audit log, for a deletion that may only set aside.
+func deletionWords(picks []screens.Pick) (action, detail string) {
+	switch empty := len(picks) - screens.CountAside(picks); empty {
+	case len(picks):
+		return deletion.Done(), ""
+	case 0:
+		return screens.SetAside, ""
+	default:
+		return screens.SetAside, fmt.Sprintf("and deleted %d that had nothing from their sources", empty)
+	}
 }

@@ -67,9 +67,11 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 		page.Counts = said.Counts
 		page.Labels = said.Labels
 	}
-	if req.Inbox && q.Search != "" && len(rows) == 0 && q.After == "" && q.View.Key != screens.ViewSpam {
-		spam, _, _ := l.find(screens.Query{View: screens.View{Key: screens.ViewSpam}, Search: q.Search}, top, 1) // it is only a hint
-		page.InSpam = len(spam) > 0
+	if req.Inbox {
+		page.Elsewhere = q.Elsewhere(len(rows), func(other screens.Query) bool {
+			found, _, _ := l.find(other, top, 1) // it is only a hint
+			return len(found) > 0
+		})
 	}
 	page.Incomplete = page.Incomplete || !fetched || said.Incomplete || visible.incomplete
 	return page, local(err)

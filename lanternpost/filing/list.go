@@ -40,10 +40,8 @@ type Filing struct {
 	// The source has sent something; it has sent a document; the history has any entry at all.
 	Arrived, Documents, Begun bool
 	// Written says that it has a reply or an editor's note.
-	Written       bool
-	Spam, TakenUp bool
-	// Unjudged says that it has entries, and a restore may have lost what editors made of them. It has not been marked as spam since.
-	Unjudged bool
+	Written              bool
+	Spam, Aside, TakenUp bool
 }
 
 // Admits reports whether an editor may see the conversation.
@@ -56,8 +54,8 @@ func (f Filing) WorkedOn() bool {
 }
 
 // Kept reports that no purge may take a conversation: editors have taken it up, or it has something for a team,
-// whose members alone could tell it from a flood. Or a restore has left that unknown. They give it up by marking it as spam.
-func (f Filing) Kept() bool { return f.Unjudged || !f.Spam && (f.TakenUp || f.Arrived && f.forATeam()) }
+// whose members alone could tell it from a flood. They give it up by marking it as spam.
+func (f Filing) Kept() bool { return !f.Spam && (f.TakenUp || f.Arrived && f.forATeam()) }
 
 // forATeam reports that a team's number is not zero, which is all editors'.
 func (f Filing) forATeam() bool { return strings.Trim(string(f.Teams), "\x00") != "" }
@@ -74,8 +72,7 @@ func (s *Summary) Filing() Filing {
 	return Filing{
 		Assignee: s.Assignee, Labels: namesOf(s.Labels), Editors: namesOf(s.Editors), Readers: namesOf(readers), Teams: teamsOf(s.Teams),
 		Arrived: s.Arrived > 0, Documents: s.Count[lanternpost.Upload] > 0, Begun: s.Entries > s.Unshown,
-		Written: s.written(), Spam: s.Spam, TakenUp: s.TakenUp(),
-		Unjudged: s.Entries > s.Unshown && !s.Restored.IsZero() && !(s.Spam && s.Changed.After(s.Restored)),
+		Written: s.written(), Spam: s.Spam, Aside: s.Aside, TakenUp: s.TakenUp(),
 	}
 }
 

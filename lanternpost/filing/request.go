@@ -43,6 +43,6 @@ type Grounds struct {
 	Spam bool `json:",omitempty"`
 	// Arrived, if set, is all that its source has sent, as the [Summary] counts it.
 	Arrived *int `json:",omitempty"`
-	// Spare says that it is not [Filing.WorkedOn].
+	// Spare says that it was chosen unseen, as one of a flood. It is not [Filing.WorkedOn], and is only set aside unless it is empty.
 	Spare bool `json:",omitempty"`
 }

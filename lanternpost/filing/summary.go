@@ -30,6 +30,8 @@ type Summary struct {
 	// Arrived counts the source's messages and documents, and Read how many of them each editor has seen.
 	Arrived int            `json:",omitempty"`
 	Read    map[string]int `json:",omitempty"`
+	// ReadTo has, for each editor, a position before which nothing is unread: see [Summary.FirstUnread].
+	ReadTo map[string]int `json:",omitempty"`
 	// Editors are the only ones who may see it. If there are none, all may.
 	Editors []string `json:",omitempty"`
 	// Seen says that an editor has looked at least once, even if it was then marked unread.
@@ -41,6 +43,8 @@ type Summary struct {
 	Assignee string           `json:",omitempty"`
 	// Spam also declines the source's further documents.
 	Spam bool `json:",omitempty"`
+	// Aside says that it was cleared away with a flood, unseen. It is in no other list until it is brought back.
+	Aside bool `json:",omitempty"`
 	// Returns counts the times that the source has come back by codename.
 	Returns int `json:",omitempty"`
 	// Apart says that no codename leads to it. It has a note from Lanternpost that says why.
@@ -84,6 +88,9 @@ func (s *Summary) Admits(editor string) bool {
 
 // Unread counts what the source has sent since an editor last looked.
 func (s *Summary) Unread(editor string) int { return s.Arrived - s.Read[editor] }
+
+// FirstUnread returns a position before which an editor has nothing to read.
+func (s *Summary) FirstUnread(editor string) int { return max(s.ReadTo[editor], s.Read[editor]) }
 
 // Answered reports that an editor has written to the source, and has not since marked it as spam.
 // Until then the source is a stranger, who could be anyone's program.

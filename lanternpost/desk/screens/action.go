@@ -1,13 +1,11 @@
 package screens
 
 import (
+	"maps"
 	"math"
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/search"
@@ -19,6 +17,7 @@ var doneWords = map[string]string{
 	"unread":   "marked as unread",
 	"spam":     "marked as spam",
 	"unspam":   "marked as not spam",
+	"back":     "brought back",
 	"assign":   "assigned",
 	"label":    "labelled",
 	"unlabel":  "unlabelled",
@@ -31,6 +30,19 @@ func (a Act) Done() string { return doneWords[a.Do] }
 
 // PickOf picks a conversation as a row shows it.
 func PickOf(s filing.Summary) Pick { return Pick{ID: s.ID, Seen: s.AllSeen()} }
+
+// SetsAside reports that deleting the pick only sets it aside.
+func (p Pick) SetsAside() bool { return p.Spare && p.Arrived > 0 }
+
+// CountAside returns how many of some picks a deletion only sets aside.
+func CountAside(picks []Pick) (count int) {
+	for _, p := range picks {
+		if p.SetsAside() {
+			count++
+		}
+	}
+	return count
+}
 
 // String returns the pick as it is in a form.
 func (p Pick) String() string {
@@ -63,62 +75,68 @@ func (s *Screens) bulkForm(v *visit) error {
 	if err != nil {
 		return err
 	}
-	picks, partial, err := s.selected(v, q)
+	if form.Has("all") && form.Get("do") == "delete" && q.View.Key == ViewAside {
+		return BadInput("These are set aside already, and “All that match” deletes no tip. Go back, and tick only the rows that are to go for good.")
+	}
+	chosen, err := s.selected(v, q)
 	if err != nil {
 		return err
 	}
-	if len(picks) == 0 && partial {
+	if len(chosen.Picks) == 0 && chosen.Partial {
 		return Problem{http.StatusServiceUnavailable, "Nothing was done. " + partialWords + ". Try again."}
 	}
-	if len(picks) == 0 {
+	if len(chosen.Picks) == 0 {
 		return BadInput("Nothing was selected. Go back, and tick some conversations. “All that match” spares those that editors are working on.")
 	}
 	name := form.Get("do")
 	argument := form.Get("argument")
 	if name == "delete" {
-		return s.deleteForm(v, q, picks, partial)
+		return s.deleteForm(v, q, chosen)
 	}
 	if name == "assign" {
 		argument = v.editor.ID
 	}
-	return s.act(v, q, Bulk{Act{name, argument}, picks}, partial)
+	return s.act(v, q, Act{name, argument}, chosen)
 }
 
 // act returns the editor to a page of the inbox, which says what came of it.
-func (s *Screens) act(v *visit, q Query, b Bulk, partial bool) error {
-	t, err := s.store.Bulk(v.ctx, b)
+func (s *Screens) act(v *visit, q Query, a Act, chosen selection) error {
+	t, err := s.store.Bulk(v.ctx, Bulk{a, chosen.Picks})
 	if err != nil {
 		return err
 	}
-	said := t.fields(b.Do)
-	if partial {
+	maps.Copy(chosen.Spared, t.Missed)
+	t.Missed = chosen.Spared
+	said := t.fields(a.Do)
+	if chosen.Partial {
 		said.Set("partial", "1")
 	}
 	return v.redirect(q.address(said))
 }
 
 // deleteForm asks an administrator to confirm, and then deletes those of the picks that have not changed.
-func (s *Screens) deleteForm(v *visit, q Query, picks []Pick, partial bool) error {
+func (s *Screens) deleteForm(v *visit, q Query, chosen selection) error {
 	form := v.r.PostForm
 	if !v.editor.Admin {
 		return ErrNotAdmin
 	}
-	if !form.Has("sure") {
-		back := q.URL(q.After)
-		if form.Has("opened") {
-			back = "/c/" + picks[0].ID.String()
-		}
-		return s.render(v, "delete", page{Title: "Delete", Data: struct {
-			Query
-			Picks          []Pick
-			All, Partial   bool
-			Back, Nickname string
-		}{q, picks, form.Has("all"), partial, back, s.nickname(v, picks)}})
+	for i := range chosen.Picks {
+		chosen.Picks[i].Spare = form.Has("spare") || form.Has("all")
 	}
-	for i := range picks {
-		picks[i].Spare = form.Has("spare") || form.Has("all")
+	if form.Has("sure") {
+		return s.act(v, q, Act{Do: "delete"}, chosen)
 	}
-	return s.act(v, q, Bulk{Act{Do: "delete"}, picks}, partial)
+	back := q.URL(q.After)
+	if form.Has("opened") {
+		back = "/c/" + chosen.Picks[0].ID.String()
+	}
+	return s.render(v, "delete", page{Title: "Delete", Data: struct {
+		Query
+		selection
+		All            bool
+		Aside          int
+		Back, Nickname string
+	}{q, chosen, form.Has("all"), CountAside(chosen.Picks), back, s.nickname(v, chosen.Picks)}})
 }
 
 // nickname returns that of the only pick. In the editors' program it does not follow from the ID.
@@ -131,51 +149,6 @@ func (s *Screens) nickname(v *visit, picks []Pick) string {
 		return "this conversation"
 	}
 	return c.Nickname()
-}
-
-// selected returns the conversations that were ticked, or all that matched when the page was drawn, but for its unticked rows.
-// They are partial if more may match.
-func (s *Screens) selected(v *visit, q Query) (picks []Pick, partial bool, err error) {
-	form := v.r.PostForm
-	if form.Has("all") {
-		q.After = form.Get("drawn")
-		q.Spare = form.Get("do") == "spam" || form.Get("do") == "delete"
-		all, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: MaxBulk})
-		if err == nil && len(all.Silent) > 0 {
-			err = all.Silent // or the editor would believe that all had been done
-		}
-		drawn, _ := ParseCursor(q.After) // List has refused one that is not sound
-		for _, r := range all.Rows {
-			if unticked(form, r.ID.String()) {
-				continue
-			}
-			p := PickOf(r.Summary)
-			p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
-			picks = append(picks, p)
-		}
-		return picks, !all.Whole() || all.Next != "" || len(picks) > 0 && s.mayMatchAbove(v, q, drawn), err
-	}
-	picks = make([]Pick, min(len(form["id"]), MaxBulk))
-	for i := range picks {
-		picks[i], err = parsePick(form["id"][i])
-		if err != nil {
-			return nil, false, err
-		}
-	}
-	return picks, form.Has("partial"), nil
-}
-
-// unticked reports that a conversation's row was on the page, with no tick.
-func unticked(form url.Values, id string) bool {
-	isIts := func(pick string) bool { return strings.HasPrefix(pick, id) }
-	return strings.Contains(form.Get("shown"), id) && !slices.ContainsFunc(form["id"], isIts)
-}
-
-// mayMatchAbove reports that a query may have a row that is newer than a place. A row moves there when its source writes.
-func (s *Screens) mayMatchAbove(v *visit, q Query, place filing.Place) bool {
-	q.After = ""
-	top, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: 1})
-	return err != nil || !top.Whole() || len(top.Rows) == 0 || top.Rows[0].Active.After(time.Unix(0, place.Active))
 }
 
 // inTurn has a request wait for any identical one, such as a double click makes. The later then finds its work done, and says so.

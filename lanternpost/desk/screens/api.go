@@ -31,6 +31,7 @@ type conversationJSON struct {
 	Assignee  string         `json:"assignee"`
 	Editors   []string       `json:"editors"`
 	Spam      bool           `json:"spam"`
+	Aside     bool           `json:"aside"`
 	Void      bool           `json:"void"`
 	Returns   int            `json:"returns"`
 	Version   string         `json:"version"`
@@ -52,7 +53,7 @@ func conversationOf(s Row, editor string) conversationJSON {
 		restored = &restoredJSON{s.Restored.UTC().Truncate(24 * time.Hour), s.RestoredAt}
 	}
 	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Void, s.Returns, s.AllSeen().String(), restored, s.Team, s.Fingerprint}
+		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Aside, s.Void, s.Returns, s.AllSeen().String(), restored, s.Team, s.Fingerprint}
 }
 
 type entryJSON struct {

@@ -19,7 +19,7 @@ import (
 func (v *visit) clashes(action string, now filing.Summary) bool {
 	form := v.r.PostForm
 	switch action {
-	case "label", "unlabel", "unread", "unspam":
+	case "label", "unlabel", "unread", "unspam", "back":
 		return false
 	case "assign":
 		return !form.Has("was") || form.Get("was") != now.Assignee

@@ -57,9 +57,19 @@ func (t thread) RestoredBefore(position int) bool {
 func (t thread) Earlier() int { return max(t.From-ThreadSize, 0) }
 func (t thread) Later() int   { return t.From + len(t.Items) }
 
-// skipsUnread reports that an editor has more to read than there are entries from this page on.
+// skipsUnread reports that an editor may have something to read before this page. What is unread is the last that the source sent.
 func (t thread) skipsUnread(editor string) bool {
-	return t.From > 0 && t.Unread(editor) > t.Entries-t.From
+	unread := t.Unread(editor)
+	for _, e := range t.Items {
+		if fromSource(e) {
+			unread--
+		}
+	}
+	return unread > 0 && t.From > t.FirstUnread(editor)
+}
+
+func fromSource(e lanternpost.Entry) bool {
+	return e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload
 }
 
 type conversationPage struct {
@@ -100,7 +110,7 @@ func (s *Screens) conversationPage(v *visit) error {
 	}
 	p.Pick = p.pickFor(v.editor.ID)
 	p.Skips = p.skipsUnread(v.editor.ID)
-	p.Resume = p.Read[v.editor.ID]
+	p.Resume = p.FirstUnread(v.editor.ID)
 	p.Staff = p.Roster.Editors()
 	err = s.markShown(v, p.thread)
 	if errors.Is(err, ErrChanged) { // since it was read just now
@@ -155,7 +165,7 @@ func (t thread) lacksAnyOfLast(few int, lacking func(lanternpost.Entry) bool) bo
 			return false
 		case lacking(e):
 			return true
-		case e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload:
+		case fromSource(e):
 			few--
 		}
 	}

@@ -14,7 +14,7 @@ func parseQuery(form url.Values) (Query, error) {
 	q := Query{Label: form.Get("label"), Search: strings.TrimSpace(form.Get("q")), After: form.Get("after")}
 	i := slices.IndexFunc(Views, func(v View) bool { return v.Key == form.Get("view") })
 	if i < 0 {
-		return q, BadInput("There is no such view. Leave it out, or use unread, mine, unassigned, documents, spam or silent.")
+		return q, BadInput("There is no such view. Leave it out, or use unread, mine, unassigned, documents, spam, silent or aside.")
 	}
 	q.View = Views[i]
 	if len(q.Search) > MaxSearch {

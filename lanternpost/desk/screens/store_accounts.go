@@ -151,19 +151,19 @@ type Leavings struct {
 	Documents int   `json:"documents"` // likewise
 }
 
-// A Purge deletes what is idle, empty or spam in its window.
+// A Purge deletes what is idle or empty in its window, and sets the spam aside.
 type Purge struct {
 	Window
-	// Unread deletes the unread as well.
+	// Unread sets the unread aside as well.
 	Unread bool `json:"unread"`
 }
 
-// Purged is what a Purge deleted.
+// Purged is what a Purge has cleared away.
 type Purged struct {
 	Sessions      int `json:"sessions"` // that had no conversation
 	Conversations int `json:"conversations"`
-	// Spared counts those that it left only because they came back from a backup.
-	Spared int `json:"spared,omitempty"`
+	// Aside counts those among them that it has only set aside.
+	Aside int `json:"aside"`
 }
 
 // Has reports whether a time is in the window.

@@ -13,7 +13,7 @@ type ListRequest struct {
 	Query Query
 	// Limit is up to [MaxBulk]. Zero asks for no rows, but for all that is around them, and for the Roster.
 	Limit int
-	// Counted asks for Counts, Labels and Stranded, and Inbox for Drawn, Reminders and InSpam.
+	// Counted asks for Counts, Labels and Stranded, and Inbox for Drawn, Reminders and Elsewhere.
 	Counted, Inbox bool
 	// Searched tells the audit log that the editors' program has made a search.
 	Searched bool `json:",omitempty"`
@@ -34,9 +34,9 @@ type Page struct {
 	// Drawn is the desk's date. It keeps "all that match" from reaching what came after the editor looked.
 	Drawn     time.Time `json:",omitzero"`
 	Reminders []Reminder
-	// InSpam says that the first page of a search has found nothing, and that Spam has something.
-	InSpam bool
-	Roster Roster `json:",omitempty"`
+	// Elsewhere is as [Query.Elsewhere] gives it.
+	Elsewhere []View `json:",omitempty"`
+	Roster    Roster `json:",omitempty"`
 
 	// Warnings and Progress are the editors' program's own word.
 	Warnings []string `json:"-"`
@@ -160,7 +160,7 @@ type Change struct {
 type Pick struct {
 	ID lanternpost.ID
 	filing.Seen
-	// Spare keeps it from deletion if it is [filing.Filing.WorkedOn].
+	// Spare is as in [filing.Grounds].
 	Spare bool `json:",omitempty"`
 }
 
@@ -172,7 +172,9 @@ type Bulk struct {
 
 // A Tally counts what came of an act on several conversations.
 type Tally struct {
-	Done   int
+	Done int
+	// Aside counts those among them that a deletion has only set aside.
+	Aside  int `json:",omitempty"`
 	Missed map[Miss]int
 }
 

@@ -8,13 +8,26 @@ import (
 	"strings"
 )
 
-var misses = []Miss{MissChanged, MissGone, MissFull, MissUnknown}
+// Why "all that match" has left a conversation out.
+const (
+	sparedUnticked Miss = "unticked"
+	sparedWorkedOn Miss = "worked"
+	sparedByName   Miss = "named"
+)
+
+// SetAside says what became of a conversation that a deletion chose unseen.
+const SetAside = "set aside"
+
+var misses = []Miss{MissChanged, MissGone, MissFull, MissUnknown, sparedUnticked, sparedWorkedOn, sparedByName}
 
 var missWords = map[Miss]string{
-	MissChanged: "kept, because a source or an editor has done something there since it was shown",
-	MissGone:    "deleted already, or restricted to other editors",
-	MissFull:    "no room for another label",
-	MissUnknown: "no answer came, so that may or may not be done",
+	MissChanged:    "kept, because a source or an editor has done something there since it was shown",
+	MissGone:       "deleted already, or restricted to other editors",
+	MissFull:       "no room for another label",
+	MissUnknown:    "no answer came, so that may or may not be done",
+	sparedUnticked: "spared, for having no tick",
+	sparedWorkedOn: "spared, because an editor has written there, or has assigned or restricted that",
+	sparedByName:   "spared, because only a label or a nickname has those words",
 }
 
 const partialWords = "The list was incomplete or has changed, so more may match than this has reached"
@@ -33,6 +46,9 @@ func (t Tally) Reasons() string {
 // fields returns the tally of an action, for the address of the page that tells of it.
 func (t Tally) fields(action string) url.Values {
 	form := url.Values{"did": {action}, "n": {strconv.Itoa(t.Done)}}
+	if t.Aside > 0 {
+		form.Set("aside", strconv.Itoa(t.Aside))
+	}
 	for m, n := range t.Missed {
 		form.Set(string(m), strconv.Itoa(n))
 	}
@@ -40,24 +56,43 @@ func (t Tally) fields(action string) url.Values {
 }
 
 // A report is a tally in words. Either part may be empty.
-type report struct{ Done, Missed string }
+type report struct {
+	Done, Missed string
+	// Spared has the page point out the rows that editors are working on.
+	Spared bool
+}
+
+// missesIn reads a form's counts. What is no number counts for none.
+func missesIn(form url.Values) map[Miss]int {
+	missed := map[Miss]int{}
+	for _, m := range misses {
+		if n, _ := strconv.Atoi(form.Get(string(m))); n > 0 {
+			missed[m] = n
+		}
+	}
+	return missed
+}
 
 func reportOf(form url.Values) (r report) {
 	done, known := doneWords[form.Get("did")]
 	if !known {
 		return r
 	}
-	t := Tally{Missed: map[Miss]int{}}
-	t.Done, _ = strconv.Atoi(form.Get("n")) // what is no number counts for none
-	for _, m := range misses {
-		t.Missed[m], _ = strconv.Atoi(form.Get(string(m)))
-	}
+	t := Tally{Missed: missesIn(form)}
+	t.Done, _ = strconv.Atoi(form.Get("n"))
+	t.Aside, _ = strconv.Atoi(form.Get("aside"))
+	r.Spared = t.Missed[sparedWorkedOn] > 0
 	if reasons := t.Reasons(); reasons != "" {
 		r.Missed = reasons + ". Look again."
 	}
 	if form.Has("partial") {
 		r.Missed = partialWords + ". " + cmp.Or(r.Missed, "Look again.")
 	}
-	r.Done = fmt.Sprintf("%s: %s.", Count(t.Done, "conversation"), done)
+	if t.Aside > 0 {
+		r.Done = fmt.Sprintf("%s: %s. ", Count(t.Aside, "conversation"), SetAside)
+	}
+	if t.Aside == 0 || t.Done > t.Aside {
+		r.Done += fmt.Sprintf("%s: %s.", Count(t.Done-t.Aside, "conversation"), done)
+	}
 	return r
 }

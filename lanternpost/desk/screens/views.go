@@ -23,6 +23,7 @@ const (
 	ViewDocuments  = "documents"
 	ViewSpam       = "spam"
 	ViewSilent     = "silent"
+	ViewAside      = "aside"
 )
 
 // Views are all that there are.
@@ -34,6 +35,7 @@ var Views = []View{
 	{ViewDocuments, "With documents", "Nothing in the inbox has a document."},
 	{ViewSpam, "Spam", "Nothing is marked as spam."},
 	{ViewSilent, "Nothing sent", "There is no conversation here in which nothing was sent."},
+	{ViewAside, "Set aside", "Nothing has been set aside."},
 }
 
 // A Query picks a page of conversations.
@@ -54,11 +56,27 @@ func (q Query) Shows(editor string, f filing.Filing) bool {
 	return q.View.Has(editor, f) && (q.Label == "" || hasLabel(f, q.Label)) && !(q.Spare && f.WorkedOn())
 }
 
+// Elsewhere returns the views outside the inbox in which a search finds something, if its first page has no rows.
+func (q Query) Elsewhere(rows int, finds func(Query) bool) (views []View) {
+	if q.Search == "" || q.After != "" || rows > 0 {
+		return nil
+	}
+	for _, v := range Views {
+		outside := v.Key == ViewSpam || v.Key == ViewAside
+		if outside && v.Key != q.View.Key && finds(Query{View: v, Search: q.Search}) {
+			views = append(views, v)
+		}
+	}
+	return views
+}
+
 // Has is the one test of what an editor's lists and counts include.
 func (v View) Has(editor string, f filing.Filing) bool {
 	switch {
 	case !f.Admits(editor):
 		return false
+	case f.Aside:
+		return v.Key == ViewAside
 	case f.Spam:
 		return v.Key == ViewSpam
 	case !f.Begun: // there is nothing to read, and sessions are cheap
@@ -104,7 +122,7 @@ func Counts(editor string, r Roster, tally iter.Seq2[filing.Filing, int]) (byVie
 				byView[view.Key] += count
 			}
 		}
-		if f.Admits(editor) && !f.Spam {
+		if f.Admits(editor) && !f.Spam && !f.Aside {
 			labels.Add(count, slices.Collect(f.Labels.All())...)
 		}
 	}

@@ -14,18 +14,8 @@ import (
 func (h *Head) hasOutgrown(v filing.Version) bool { return v.Mark != 0 && v != h.Version() }
 
 // outdate gives the conversation a version that it has never had.
-//
-// A purge takes spam that has changed since a restore for spam that was marked since: see [filing.Filing.Unjudged].
-// So until it is marked again, its changes are dated within the second before the restore, a nanosecond for each second since.
 func (s *Step) outdate() {
 	now := s.stamp()
-	if s.Spam && !s.Restored.IsZero() && !s.Changed.After(s.Restored) && now.After(s.Restored) {
-		now = s.Restored.Add(now.Sub(s.Restored)/time.Second - time.Second)
-	}
-	s.outdateAt(now)
-}
-
-func (s *Step) outdateAt(now time.Time) {
 	if !now.After(s.Changed) {
 		now = s.Changed.Add(time.Nanosecond)
 	}
@@ -37,12 +27,21 @@ func onlyReads(c filing.Change) bool {
 	return c == filing.Change{Read: c.Read} && (c.Read == nil || *c.Read != 0)
 }
 
+// bringsBack reports that a change takes up a conversation that was set aside.
+func bringsBack(c filing.Change) bool {
+	if c.Spam != nil {
+		return !*c.Spam
+	}
+	return c.Label != "" || c.Assignee != nil && *c.Assignee != ""
+}
+
 // isMade reports that the conversation is as the change would leave it, so that a repeat needs no fresh version.
 func (s *Step) isMade(c filing.Change, editor string) bool {
 	switch {
 	case c.Editors != nil && !slices.Equal(listOf(*c.Editors), s.Editors),
 		c.Assignee != nil && *c.Assignee != s.Assignee,
 		c.Spam != nil && *c.Spam != s.Spam,
+		s.Aside && bringsBack(c),
 		c.Label != "" && !slices.Contains(s.Labels, c.Label),
 		slices.Contains(s.Labels, c.Unlabel):
 		return false
@@ -61,6 +60,11 @@ func (s *Step) undoes(a Asker, c filing.Change) bool {
 
 // Change edits how the conversation is filed.
 func (s *Step) Change(a Asker, c filing.Change) error {
+	return s.change(a, c, s.Entries-*cmp.Or(c.Read, &s.Entries))
+}
+
+// change is Change, given the most that the source can have sent after the entries that are read.
+func (s *Step) change(a Asker, c filing.Change, later int) error {
 	if err := s.Check(a); err != nil {
 		return err
 	}
@@ -89,11 +93,13 @@ func (s *Step) Change(a Asker, c filing.Change) error {
 		s.setRestriction(*c.Editors)
 	}
 	if c.Read != nil {
-		s.markRead(a.Editor, *c.Read)
+		s.markRead(a.Editor, *c.Read, later)
 	}
-	if c.Spam != nil {
-		s.outdateAt(s.stamp())
-	} else if !onlyReads(c) { // even if all was so already, since a change to the contrary may be on its way
+	if s.Aside && bringsBack(c) {
+		s.Aside = false
+		s.Seen = true // so that the next purge keeps it
+	}
+	if !onlyReads(c) { // even if all was so already, since a change to the contrary may be on its way
 		s.outdate()
 	}
 	if c.Read != nil && *c.Read == 0 {

@@ -168,7 +168,11 @@ func (c *codec) summary(s *Summary) {
 	}
 	numbers(c, &s.Filed, &s.Mark)
 	numbers(c, &s.Last)
-	c.flags(&s.Over, &s.Seen, &s.Spam, &s.Apart, &s.Void, &s.NoHistory, &s.Keyed)
+	positions := len(s.ReadTo) > 0
+	c.flags(&s.Over, &s.Seen, &s.Spam, &s.Apart, &s.Void, &s.NoHistory, &s.Keyed, &positions, &s.Aside)
+	if positions {
+		c.counts(&s.ReadTo)
+	}
 	c.blob(&s.Preview)
 	c.counts(&s.Read)
 	list(c, &s.Editors, c.text)

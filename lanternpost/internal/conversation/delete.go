@@ -35,7 +35,11 @@ type Deletion struct {
 	Grounds filing.Grounds `json:",omitzero"`
 }
 
-// Delete begins the conversation's deletion, if the request's conditions hold.
+// unseen reports that the conversation was chosen as one of a flood, which nothing tells from a real tip.
+func (d Deletion) unseen() bool { return d.Regard != nil || d.Grounds.Spare }
+
+// Delete begins the conversation's deletion, if the request's conditions hold. If it was chosen unseen, and its
+// source has sent anything, it is only set aside.
 func (s *Step) Delete(a Asker, d Deletion) error {
 	err := s.Check(a)
 	if err == filing.ErrNotFound && s.Stage == Deleting {
@@ -52,6 +56,10 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 	if s.hasOutgrown(a.Shown) || disregarded || !s.stillHas(d.Grounds) {
 		return filing.ErrChanged
 	}
+	if d.unseen() && s.Arrived > 0 {
+		s.setAside()
+		return nil
+	}
 	if d.IdleSince.IsZero() { // what has expired expires again, and a flood must not leave a memo for each stranger
 		s.recordDeletion(ActDelete, s.extent(s.tx.KeysAfter(DocumentTable, "", maxExtentDocuments)))
 	}
@@ -59,6 +67,14 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 		s.beginDeleting()
 	}
 	return nil
+}
+
+// setAside frees the conversation's seat at once, and has its entries folded into the archive.
+func (s *Step) setAside() {
+	s.Aside = true
+	s.dirty = true
+	s.abort(reasonAside)
+	s.dropUnsent()
 }
 
 func (s *Step) beginDeleting() {

@@ -9,7 +9,7 @@
 //	codec.go    their stored form
 //	visit.go    a session that has no conversation yet
 //	step.go     the frame of every change
-//	life.go     beginning, returning and choosing; delete.go, deleting
+//	life.go     beginning, returning and choosing; delete.go, deleting and setting aside
 //	receive.go  filing a source's messages; upload.go and document.go, its documents; reply.go, the editors'
 //	send.go     writing replies, and a returning source's history
 //	log.go      the entries, in pages; fold.go moves old ones out, and blur.go takes their time of day

@@ -70,21 +70,23 @@ func (s *Step) setRestriction(editors []string) {
 	s.openPage() // for its spare
 }
 
-// markRead notes that an editor has seen so many entries. Zero marks the conversation unread.
-func (s *Step) markRead(editor string, entries int) {
+// markRead notes that an editor has seen so many entries, after which the source has sent at most so many more.
+// Zero entries marks the conversation unread.
+func (s *Step) markRead(editor string, entries, later int) {
 	unread := s.Unread(editor)
 	if entries == 0 {
 		unread = max(unread, 1)
 	} else {
 		s.Seen = true
-		later := max(s.Entries-entries, 0) // what came after the editor looked stays unread
-		unread = min(unread, later)
+		unread = min(unread, max(later, 0))
 	}
 	delete(s.Read, editor)
-	if unread >= s.Arrived {
-		return
+	if unread < s.Arrived {
+		s.Read = withCount(s.Read, editor, s.Arrived-unread)
 	}
-	s.Read = withCount(s.Read, editor, s.Arrived-unread)
+	if position := min(entries, s.Entries); position > s.FirstUnread(editor) {
+		s.ReadTo = withCount(s.ReadTo, editor, position)
+	}
 }
 
 // withCount sets an editor's count. If there are too many, the least makes way.

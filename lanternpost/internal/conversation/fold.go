@@ -62,7 +62,7 @@ func (h *Head) WorthFolding() (worth, now bool) {
 	if h.Stage != Live || h.Unfolded == 0 || h.Folded() == h.Entries {
 		return false, false
 	}
-	if h.Unfolded >= FullFold {
+	if h.Unfolded >= FullFold || h.Aside {
 		return true, true
 	}
 	return len(h.Segments) < manySegments && (h.Over || h.Unfolded >= leastFold), false

@@ -105,6 +105,7 @@ func Resume(tx Tx, w World, lookup lanternpost.ID) (*Step, error) {
 		Replay: s.Entries, Replayed: s.Count[lanternpost.FromEditor], Fresh: s.Out.Saved,
 	}
 	s.Over = false
+	s.Aside = false
 	s.Out = ledger.Outbox{Saved: s.Out.Saved}
 	s.Unfolded = max(s.Unfolded, leastFold) // what waited for this return is looked at again
 	s.Returns++

@@ -53,6 +53,7 @@ func (h *Head) Spare() []byte {
 	spare.Preview = nil
 	spare.Introduction = filing.Introduction{} // the source must reconnect, and then sends another
 	spare.Read = nil
+	spare.ReadTo = nil
 	spare.Labels = nil
 	spare.Assignee = ""
 	spare.Out.Saved = h.Out.Saved
@@ -158,6 +159,7 @@ func (s *Step) mendHead() (note string, err error) {
 	case spare.Stage != Absent && old.behind(&spare):
 		s.Head = spare
 		s.Spam = false // that may have been taken off since, and a purge would go by it
+		s.Aside = false
 		s.Labels = old.Labels
 		s.Stored = old.Stored
 		s.Recent = old.Recent

@@ -35,6 +35,7 @@ func (s *Step) Accept(m Message) (position int, err error) {
 		s.Weight[r.Kind] += format.Weight(m.Text)
 	}
 	s.keepMark(mark)
+	s.Aside = s.Aside && unshown(r.Kind)
 	position = s.file(r)[0].Position
 	if r.Kind == lanternpost.Audience {
 		s.noteAudience(position, m.Editors)

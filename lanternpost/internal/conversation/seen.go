@@ -1,10 +1,6 @@
 package conversation
 
-import (
-	"cmp"
-
-	"example.org/wick/lanternpost/filing"
-)
+import "example.org/wick/lanternpost/filing"
 
 // ChangeSeen is [Step.Change], held to what its maker saw, if it names that.
 func (s *Step) ChangeSeen(a Asker, c filing.Change, seen filing.Seen) error {
@@ -22,8 +18,7 @@ func (s *Step) ChangeSeen(a Asker, c filing.Change, seen filing.Seen) error {
 		if seen.Restore != now.Restore {
 			return filing.ErrChanged
 		}
-		// Each entry that Read leaves out stays unread, so it leaves out only as many as the source has added.
-		c.Read = new(cmp.Or(now.Entries-(now.Arrived-seen.Arrived), filing.OnlyOpened))
+		return s.change(a, c, now.Arrived-seen.Arrived)
 	}
 	return s.Change(a, c)
 }

@@ -16,6 +16,7 @@ const (
 	reasonOutdated  = "the source's program is too old"
 	reasonReplaced  = "the codename was used somewhere else"
 	reasonDeleted   = "the newsroom deleted the conversation"
+	reasonAside     = "the conversation was set aside"
 	reasonVoid      = "the codename is void"
 	reasonLoitered  = "the source never began a conversation"
 	reasonBusy      = "the codename has been used too often just now"

@@ -1,0 +1,107 @@
+package screens
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
+)
+
+// A selection is the conversations that a form has chosen.
+type selection struct {
+	Picks []Pick
+	// Partial says that more may match, and Spared counts those that match and are left out.
+	Partial bool
+	Spared  map[Miss]int
+}
+
+// selected returns the conversations that were ticked, or all that match.
+func (s *Screens) selected(v *visit, q Query) (chosen selection, err error) {
+	form := v.r.PostForm
+	if form.Has("all") {
+		return s.allThatMatch(v, q)
+	}
+	chosen = selection{make([]Pick, min(len(form["id"]), MaxBulk)), form.Has("partial"), missesIn(form)}
+	for i := range chosen.Picks {
+		chosen.Picks[i], err = parsePick(form["id"][i])
+		if err != nil {
+			return selection{}, err
+		}
+	}
+	return chosen, nil
+}
+
+// allThatMatch returns all that matched when the page was drawn, but for its rows that have no tick.
+func (s *Screens) allThatMatch(v *visit, q Query) (chosen selection, err error) {
+	form := v.r.PostForm
+	q.After = form.Get("drawn")
+	q.Spare = form.Get("do") == "spam" || form.Get("do") == "delete"
+	all, err := s.listAll(v, q)
+	if err != nil {
+		return chosen, err
+	}
+	chosen.Spared, err = s.spared(v, q, all)
+	if err != nil {
+		return chosen, err
+	}
+	drawn, _ := ParseCursor(q.After) // List has refused one that is not sound
+	for _, r := range all.Rows {
+		if unticked(form, r.ID.String()) {
+			chosen.Spared[sparedUnticked]++
+			continue
+		}
+		p := PickOf(r.Summary)
+		p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
+		chosen.Picks = append(chosen.Picks, p)
+	}
+	chosen.Partial = !all.Whole() || all.Next != "" || len(chosen.Picks) > 0 && s.mayMatchAbove(v, q, drawn)
+	return chosen, nil
+}
+
+func (s *Screens) listAll(v *visit, q Query) (Page, error) {
+	all, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: MaxBulk})
+	if err == nil && len(all.Silent) > 0 {
+		err = all.Silent // or the editor would believe that all had been done
+	}
+	return all, err
+}
+
+// spared counts the conversations that a query's Spare has kept out of its list.
+func (s *Screens) spared(v *visit, q Query, listed Page) (map[Miss]int, error) {
+	counts := map[Miss]int{}
+	if !q.Spare {
+		return counts, nil
+	}
+	taken := map[lanternpost.ID]bool{}
+	for _, r := range listed.Rows {
+		taken[r.ID] = true
+	}
+	q.Spare = false
+	all, err := s.listAll(v, q)
+	for _, r := range all.Rows {
+		switch {
+		case taken[r.ID]:
+		case r.Filing().WorkedOn():
+			counts[sparedWorkedOn]++
+		case q.Search != "" && listed.Whole() && listed.Next == "":
+			counts[sparedByName]++
+		}
+	}
+	return counts, err
+}
+
+// unticked reports that a conversation's row was on the page, with no tick.
+func unticked(form url.Values, id string) bool {
+	isIts := func(pick string) bool { return strings.HasPrefix(pick, id) }
+	return strings.Contains(form.Get("shown"), id) && !slices.ContainsFunc(form["id"], isIts)
+}
+
+// mayMatchAbove reports that a query may have a row that is newer than a place. A row moves there when its source writes.
+func (s *Screens) mayMatchAbove(v *visit, q Query, place filing.Place) bool {
+	q.After = ""
+	top, err := s.store.List(v.ctx, ListRequest{Query: q, Limit: 1})
+	return err != nil || !top.Whole() || len(top.Rows) == 0 || top.Rows[0].Active.After(time.Unix(0, place.Active))
+}
