@@ -255,6 +255,10 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 	if c.thread.Restricted() && slices.ContainsFunc(c.items, func(it item) bool { return it.Verdict == sealing.NoKey && !unshown(it.Kind) }) {
 		warnings = append(warnings, "Some entries here are closed to you. Have a colleague share them before you take anyone off this conversation, or only the safe may open them.")
 	}
+	if slices.ContainsFunc(c.items, func(it item) bool { return slices.Equal(it.Recipients, []sealing.KeyID{{}}) }) {
+		warnings = append(warnings, "The desk holds some notes for the editors who had this conversation before its source chose a team. "+
+			"They open once one of those sets who may read it, or once you do after they have all left.")
+	}
 	if c.closedToSome(k) {
 		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. If those named below should read them, set who may read it again.")
 	}

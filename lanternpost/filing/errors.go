@@ -37,6 +37,8 @@ var (
 
 	// ErrSealed refuses a plain message in a sealed newsroom, unless it is a reply to a source that has no key.
 	ErrSealed = errors.New("this newsroom seals its messages: send this one through lanternpost-editor")
+	// ErrTooSoon refuses a note or a change of readers while [Summary.AwaitsFirstEntry].
+	ErrTooSoon = errors.New("this source has yet to write, and its first message says which team reads: add notes and restrictions after that")
 	// ErrBadSeal refuses a sealed message whose kind, ID or body cannot be right.
 	ErrBadSeal = errors.New("that is not a sealed entry: get the latest lanternpost-editor")
 	// ErrBadKeys refuses what does not belong in the [KeyStore]. It comes with the reason.

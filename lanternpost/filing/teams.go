@@ -36,6 +36,12 @@ func (s *Summary) OpenTo(account string, teams []uint16) bool {
 	return r.Admits(account, append([]uint16{readers.AllEditors}, teams...))
 }
 
+// AwaitsFirstEntry reports that all editors have the conversation only until its source's first entry fixes the team.
+// Nobody can know yet who would read a note, or whom a restriction would have to keep out.
+func (s *Summary) AwaitsFirstEntry() bool {
+	return s.Arrived == 0 && len(s.Teams) == 0 && !s.Restricted()
+}
+
 // OpenTo is [Summary.OpenTo].
 func (f Filing) OpenTo(account string, teams []uint16) bool {
 	s := Summary{Teams: f.Teams.Numbers(), Editors: slices.Collect(f.Editors.All())}

@@ -289,7 +289,11 @@ func testOnlyATeamSeesItsConversations(t *testing.T) {
 	ana := office.Editor("ana")
 	ben := office.Editor("ben")
 	c := call(t, r, office)
-	ana.Restrict(c.id, "ana") // before the source has chosen, so it must not keep the team out
+	tooSoon := ana.Seal(c.id, lanternpost.Audience, nil)
+	tooSoon.Editors = &[]string{"ana"}
+	if _, err := room.Send(ana.Context(), c.id, tooSoon); err != filing.ErrTooSoon {
+		t.Errorf("a restriction that could keep the source's team out gives %v", err)
+	}
 	anas := follow(t, ana.Context())
 	anas.await(room, c.id)
 

@@ -175,7 +175,7 @@ func readAnswer[A any](body io.Reader) (value A, rest io.Reader, err error) {
 // attributed marks a desk's own words as such, so that it cannot give orders in the program's voice.
 func attributed(p screens.Problem) screens.Problem {
 	switch p {
-	case screens.ErrNoPage, screens.ErrNotAdmin, screens.ErrChanged, screens.ErrSignedOut, screens.ErrNoNews, screens.ErrArchive, screens.ErrIDTaken:
+	case screens.ErrNoPage, screens.ErrNotAdmin, screens.ErrChanged, screens.ErrSignedOut, screens.ErrNoNews, screens.ErrArchive, screens.ErrIDTaken, screens.ErrTooSoon:
 		return p
 	}
 	return screens.Refusal(p.Status, fmt.Sprintf("The desk says: %.500q", p.Text))

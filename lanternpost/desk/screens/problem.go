@@ -43,6 +43,7 @@ var (
 	ErrUnseen       = Problem{http.StatusPreconditionRequired, "Nothing was done. To delete a conversation, or to let more editors read it, read it first, and name its version: ?version=V."}
 	ErrSignedOut    = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
 	ErrSealed       = Problem{http.StatusConflict, "This newsroom seals its messages, so its desk cannot write, search, restrict or export them. Do that through lanternpost-editor, on your own computer."}
+	ErrTooSoon      = Problem{http.StatusConflict, "This source has yet to write, and its first message says which team reads. Add notes and restrictions after that."}
 	ErrNoID         = BadInput("Give the message an id of your own, so that a retry is delivered once.")
 	ErrArchive      = Problem{http.StatusServiceUnavailable, "The place where documents are kept is down, or has lost this one. Try again; if this goes on, tell your operator."}
 	ErrStoppedShort = Problem{http.StatusServiceUnavailable, "It stopped short. Try again."}
@@ -62,6 +63,9 @@ func Explain(err error, log *slog.Logger) Problem {
 	}
 	if errors.Is(err, filing.ErrSealed) {
 		return ErrSealed
+	}
+	if errors.Is(err, filing.ErrTooSoon) {
+		return ErrTooSoon
 	}
 	if errors.Is(err, filing.ErrBadKeys) {
 		return sentence(err)

@@ -29,6 +29,8 @@ func (s *Step) Accept(m Message) (position int, err error) {
 		return 0, filing.ErrSealed
 	case m.Editors != nil && s.hasOutgrown(s.asker.Shown), m.Known != nil && *m.Known < s.AudienceEnd:
 		return 0, filing.ErrChanged
+	case r.Format == format.Sealed && r.Kind != lanternpost.FromEditor && s.AwaitsFirstEntry():
+		return 0, filing.ErrTooSoon
 	case r.Kind == lanternpost.FromEditor && s.Weight[r.Kind]+format.Weight(m.Text) > format.MaxChat:
 		return 0, lanternpost.ErrFull
 	case r.Kind == lanternpost.FromEditor:

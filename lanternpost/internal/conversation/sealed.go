@@ -66,7 +66,7 @@ func (s *Step) restriction() format.Restriction {
 	return format.Restriction{Restricted: true, Named: s.world.Keys.Identities(s.Editors)}
 }
 
-// noteSealed takes what it can from a source's message or document, before that is filed.
+// noteSealed takes what it can from a source's message or document, before that is filed. No choice of team lifts a restriction.
 func (s *Step) noteSealed(e format.Entry) {
 	if e.Format != format.Sealed {
 		return
@@ -86,10 +86,6 @@ func (s *Step) noteSealed(e format.Entry) {
 	case len(s.Teams) > 0 || team == readers.AllEditors:
 	case s.fromBeforeSealing() || salvaged:
 		s.addTeam(0) // the editors who had it keep it
-	case s.Restricted(): // that does not bind the team that the source has now chosen, and might keep all of it out
-		s.keepEarlierNotes()
-		s.setRestriction(nil)
-		s.outdate()
 	}
 	if s.Spam && team != readers.AllEditors && len(s.Teams) == 0 { // anyone could set that mark, and a purge would go by it
 		s.Spam = false
@@ -144,7 +140,7 @@ func (s *Step) noteAudience(position int, editors *[]string) {
 	run := s.open.Runs[len(s.open.Runs)-1]
 	if editors != nil {
 		s.narrowTo(format.Team(run.Texts[0]))
-		s.releaseEarlierNotes(format.Team(run.Texts[0]))
+		s.releaseNotes()
 		s.setRestriction(*editors)
 		s.outdate()
 	}

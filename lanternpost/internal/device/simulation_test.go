@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
@@ -178,6 +179,9 @@ func (s *story) reply() {
 	s.step(s.pointer, func(step *conversation.Step) {
 		for _, m := range messages {
 			_, err := step.Accept(m)
+			if err == filing.ErrTooSoon { // the reply rests on that audience
+				return
+			}
 			s.must(err)
 		}
 	})
