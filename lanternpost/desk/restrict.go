@@ -32,6 +32,21 @@ func (d *Desk) intendRestriction(v *visit, c *newsroom.Change, choices []string)
 	return d.record(v, action, detail, v.id)
 }
 
+// intendSigned is intendRestriction, for what the editors' program has signed.
+func (d *Desk) intendSigned(v *visit, c *newsroom.Change, signed []newsroom.Message) error {
+	messages, err := d.checkMessages(v, screens.Submission{Messages: signed})
+	if err != nil {
+		return err
+	}
+	if messages[0].Editors == nil {
+		return errTooMuch
+	}
+	c.Signed = &messages
+	c.Editors = messages[0].Editors
+	action, detail := restrictionWords(*c.Editors)
+	return d.record(v, action, detail, v.id)
+}
+
 // checkRestriction returns the IDs of the editors who are chosen for one.
 func (d *Desk) checkRestriction(v *visit, choices []string) ([]string, error) {
 	if len(choices) > newsroom.MaxEditors {

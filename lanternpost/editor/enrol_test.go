@@ -168,10 +168,12 @@ func testALostLaptop(t *testing.T) {
 	lost.reads(sources["chosen"], "chosen")
 	lost.restrict(sources["shared"], "omar", "mara")
 	lost.restrict(sources["alone"], "omar")
+	had := map[*rig.Source][]string{}
 	for _, s := range sources {
 		lost.reply(s, "go on")
 		w.hears(s, "go on")
 		w.say(s, "more")
+		had[s] = lost.opens(s)
 	}
 	lost.stop()
 
@@ -201,7 +203,7 @@ func testALostLaptop(t *testing.T) {
 		w.hears(s, "from my new laptop")
 		w.say(s, "the latest")
 		omar.reads(s, first, "former go on", "more", "from my new laptop", "the latest")
-		if got := lost.opens(s); len(got) != 3 {
+		if got := lost.opens(s); !slices.Equal(got, had[s]) {
 			t.Errorf("the lost laptop opens %q", got)
 		}
 	}

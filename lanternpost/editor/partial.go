@@ -103,7 +103,7 @@ var errOvertaken = errors.New("the conversation's readers have changed since the
 // fileAnswered files the safe's entries for one conversation. A desk cannot tell whether an audience entry holds, and
 // restricts as it is told. So one is filed only if it holds here, and if no other has come since the request.
 func (p *Program) fileAnswered(ctx context.Context, a answered) error {
-	s := screens.Submission{Target: screens.Target{ID: a.ID}, Messages: a.Messages}
+	s := screens.Submission{Target: screens.Target{ID: a.ID}, Messages: a.Messages, FromSafe: true}
 	if len(a.Messages) > 0 && a.Messages[0].Kind == lanternpost.Audience {
 		if err := p.catchUp(ctx, a.ID); err != nil {
 			return err

@@ -165,7 +165,7 @@ func testARefusedChangeOpensNothing(t *testing.T) {
 	}
 	for _, change := range []object{{"assignee": "omarr"}, {"label": " "}, {"label": "one more"}, {"unlabel": strings.Repeat("x", 65)}, {"read": true, "length": -1}} {
 		change["editors"] = []string{}
-		mara.call(400, "PATCH", path(s), change)
+		mara.call(400, "PATCH", path(s)+"?version="+mara.version(s), change)
 		omar.call(404, "GET", path(s), nil)
 	}
 	mara.call(204, "PATCH", path(s)+"?version="+mara.version(s), object{"editors": []string{}, "assignee": "omar", "label": "Label 1"})

@@ -101,31 +101,51 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 	return nil
 }
 
-// restrict signs a change's Editors as the audience. It finds their keys in the signed personnel, and never asks a desk.
-// Keys that are shared cannot be taken back, so it first checks that the desk will take the rest of the change.
+// restrict signs a change's Editors as the audience. That, the keys to what came before, and the rest of the change are one commit.
 func (p *Program) restrict(ctx context.Context, change screens.Change) error {
-	desk, err := p.desks.List(ctx, screens.ListRequest{})
-	if err != nil {
+	if change.ShareStored {
+		if err := p.with(change.ID, (*conversation).dropIfPlain); err != nil {
+			return err
+		}
+	}
+	_, err := p.write(ctx, change.Target, false, func(k *keyring, c *conversation) (batch, error) { return p.draftAudience(k, c, change) })
+	if err != nil && !screens.Untold(err) {
 		return err
 	}
-	return p.setAudience(ctx, change.Target, change.ShareStored, func(k *keyring, c *conversation) ([]sealing.Person, error) {
-		named, err := p.chosen(k, c, *change.Editors, change.Script)
-		if err != nil {
-			return nil, err
-		}
-		accounts := accountsOf(named)
-		after := filing.Summary{Teams: []uint16{c.thread.Team}, Editors: accounts, Labels: c.row.Labels}
-		if err := change.Check(after, k.withTeams(desk.Roster)); err != nil {
-			return nil, worded(http.StatusBadRequest, err)
-		}
-		if change.Seen.IsZero() || change.Seen.Version == c.row.Version() {
-			return named, p.checkSeen(k, c, change, accounts)
-		}
-		if slices.Equal(accounts, c.row.Editors) && slices.Equal(accounts, c.audience(k)) && p.checkWriter(k, c) == nil {
-			return nil, errAsAsked
-		}
-		return nil, screens.ErrChanged
+	unnoted := p.with(change.ID, func(c *conversation) error {
+		p.noteClaim(c, true)
+		return nil
 	})
+	return cmp.Or(unnoted, local(p.save()), err)
+}
+
+// draftAudience finds the editors' keys in the signed personnel, and never asks a desk.
+// Keys that do not fit the commit are shared afterwards, like any that a reader lacks.
+func (p *Program) draftAudience(k *keyring, c *conversation, change screens.Change) (b batch, err error) {
+	p.recallClaim(c)
+	unknown := c.checkReadersKnown(k)
+	if unknown != nil && unknown != errTeamShutOut {
+		return b, unknown
+	}
+	named, err := p.chosen(k, c, *change.Editors, change.Script)
+	if err != nil {
+		return b, err
+	}
+	accounts := accountsOf(named)
+	if unknown != nil && !c.admitsTeam(k, accounts) {
+		return b, unknown
+	}
+	if !change.Seen.IsZero() && change.Seen.Version != c.row.Version() {
+		if slices.Equal(accounts, c.row.Editors) && slices.Equal(accounts, c.audience(k)) && p.checkWriter(k, c) == nil {
+			return b, errAsAsked
+		}
+		return b, screens.ErrChanged
+	}
+	b.change = &change
+	b.Target = screens.Target{ID: change.ID, Seen: cmp.Or(change.Seen, c.row.AllSeen())}
+	b.Messages = append([]filing.Message{audienceMessage(named)}, shareMessages(c.keys(change.ShareStored))...)
+	b.Messages = b.Messages[:min(len(b.Messages), filing.MaxBatch)]
+	return b, c.checkSeen(k, change, accounts)
 }
 
 func accountsOf(editors []sealing.Person) []string {
@@ -159,43 +179,6 @@ func (p *Program) chosen(k *keyring, c *conversation, choices []string, byName b
 		return nil, screens.BadInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
 	}
 	return named, nil
-}
-
-// setAudience files an audience entry for the editors that choose returns, or with none for the whole team. If the
-// conversation was restricted before, shares follow with the keys of all that has verified.
-func (p *Program) setAudience(ctx context.Context, t screens.Target, stored bool, choose func(*keyring, *conversation) ([]sealing.Person, error)) error {
-	if stored {
-		if err := p.with(t.ID, (*conversation).dropIfPlain); err != nil {
-			return err
-		}
-	}
-	_, err := p.write(ctx, t, false, func(k *keyring, c *conversation) (b batch, err error) {
-		p.recallClaim(c)
-		unknown := c.checkReadersKnown(k)
-		if unknown != nil && unknown != errTeamShutOut {
-			return b, unknown
-		}
-		named, err := choose(k, c)
-		if err == nil && unknown != nil && !c.admitsTeam(k, accountsOf(named)) {
-			return b, unknown
-		}
-		b.Target = screens.Target{ID: t.ID, Seen: c.row.AllSeen()}
-		b.Messages = []filing.Message{audienceMessage(named)}
-		if c.thread.Restricted() || c.row.Restricted() || stored {
-			b.Messages = append(b.Messages, shareMessages(c.keys(stored))...)
-		} else {
-			b.Messages = append(b.Messages, shareMessages(c.closedTo(k, nil))...)
-		}
-		return b, err
-	})
-	if err != nil && !screens.Untold(err) {
-		return err
-	}
-	unnoted := p.with(t.ID, func(c *conversation) error {
-		p.noteClaim(c, true)
-		return nil
-	})
-	return cmp.Or(unnoted, local(p.save()), err)
 }
 
 // dropIfPlain has a history fetched again if it came plain. The desk may have sealed it since, under keys that the items lack.

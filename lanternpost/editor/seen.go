@@ -1,21 +1,18 @@
 package editor
 
 import (
-	"slices"
-
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 )
 
 // checkSeen refuses to give a conversation to some accounts, if that would show anyone what the change's maker has not
 // seen. The program checks this, and not a desk, since it hands out the keys of just the entries that it has now.
-func (p *Program) checkSeen(k *keyring, c *conversation, change screens.Change, accounts []string) error {
+func (c *conversation) checkSeen(k *keyring, change screens.Change, accounts []string) error {
 	widens := filing.Widens(c.namedAccounts(k), accounts) || filing.Widens(c.row.Editors, accounts) // nobody may have signed the desk's
-	spam := slices.Contains(change.Acts, screens.Act{Do: "spam"})                                   // which would be refused only after the restriction
 	switch {
 	case change.Seen.IsZero() && widens:
 		return screens.ErrUnseen
-	case !change.Seen.IsZero() && (widens || spam) && change.Seen != c.row.AllSeen():
+	case !change.Seen.IsZero() && widens && change.Seen != c.row.AllSeen():
 		return screens.ErrChanged
 	}
 	return nil

@@ -3,7 +3,6 @@ package editor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -59,6 +58,8 @@ func (p *Program) submit(ctx context.Context, s screens.Submission) ([]int, erro
 // A batch is some messages on their way to a desk.
 type batch struct {
 	screens.Submission
+	// change, if set, is what the messages sign. The desk makes it in the same commit.
+	change *screens.Change
 	sealed []sealing.Sealed
 }
 
@@ -90,7 +91,7 @@ func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, dra
 		if err != nil {
 			return nil, err
 		}
-		positions, err = p.submitInBatches(ctx, b.Submission)
+		positions, err = p.send(ctx, b)
 		p.with(t.ID, func(c *conversation) error { // it is held, and so need not be read
 			c.filed(p.keyring.Load(), b, positions)
 			return nil
@@ -153,6 +154,22 @@ func (b *batch) seal(t *sealing.Trust, me *sealing.Keys, thread *sealing.Thread)
 		}
 	}
 	return worded(http.StatusConflict, err)
+}
+
+// send gives a sealed batch to a desk. The positions of a change's messages are not known, and are given as -1.
+func (p *Program) send(ctx context.Context, b batch) (positions []int, err error) {
+	if b.change == nil {
+		return p.submitInBatches(ctx, b.Submission)
+	}
+	change := *b.change
+	change.Target = b.Target
+	change.Editors = nil
+	change.Signed = b.Messages
+	err = p.desks.Change(ctx, change)
+	if err != nil && !screens.Untold(err) {
+		return nil, err
+	}
+	return slices.Repeat([]int{-1}, len(b.Messages)), err
 }
 
 // submitInBatches returns no more positions than there are messages, and with no error no fewer.
@@ -231,52 +248,18 @@ func (p *Program) Answering(ctx context.Context, t screens.Target) error {
 	return p.desks.Answering(ctx, t)
 }
 
-// Change makes a restriction first, and then the rest.
+// Change implements [screens.Store].
 func (p *Program) Change(ctx context.Context, c screens.Change) error {
 	if err := p.checkSource(ctx, c.Target); err != nil {
 		return err
 	}
 	defer p.refresh(ctx, c.ID)
-	if c.Editors == nil {
-		return p.desks.Change(ctx, c)
-	}
-	err := p.restrict(ctx, c)
-	if err == errAsAsked { // its version is old, so the desk takes it only if the rest is so already too
-		c.Editors = nil
-		return p.desks.Change(ctx, c)
-	}
-	if err != nil && !screens.Untold(err) || len(c.Acts) == 0 {
-		return err
-	}
-	problem, refused := errors.AsType[screens.Problem](local(p.changeRest(ctx, c)))
-	if refused {
-		return screens.Refusal(problem.Status, "Who may read it was changed, but perhaps not the rest. "+problem.Text)
-	}
-	return err
-}
-
-func (p *Program) changeRest(ctx context.Context, c screens.Change) error {
-	if err := p.catchUp(ctx, c.ID); err != nil {
-		return err
-	}
-	row := p.index.Row(c.ID)
-	if row == nil {
-		return screens.ErrNoPage
-	}
-	c.Editors = nil
-	if c.Seen.IsZero() {
-		return p.desks.Change(ctx, c)
-	}
-	// The restriction has added entries, which its maker need not have seen.
-	c.Seen.Version = row.Version()
-	err := p.with(c.ID, func(held *conversation) error {
-		for c.Seen.Entries != filing.Uncounted && c.Seen.Entries < len(held.items) && unshown(held.items[c.Seen.Entries].Kind) {
-			c.Seen.Entries++
+	if c.Editors != nil {
+		err := p.restrict(ctx, c)
+		if err != errAsAsked {
+			return err
 		}
-		return nil
-	})
-	if err != nil {
-		return err
+		c.Editors = nil // its version is old, so the desk takes it only if the rest is so already too
 	}
 	return p.desks.Change(ctx, c)
 }

@@ -35,6 +35,8 @@ type Change struct {
 	Spam     *bool     `json:",omitempty"`
 	Label    string    `json:",omitempty"`
 	Unlabel  string    `json:",omitempty"`
+	// Signed, if set, is the Audience that says what Editors does, and then its Shares. The same commit files them.
+	Signed *[]Message `json:",omitempty"`
 }
 
 // Grounds are why an editor chose to delete a conversation: what must still be so of it.

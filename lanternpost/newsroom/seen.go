@@ -44,7 +44,12 @@ func (n *Newsroom) serveActs() {
 	shred := func(s *step, a act[int]) error { return s.DeleteDocumentSeen(a.Asker, a.What, a.Seen) }
 	callShred.serve(n, shred)
 	callEarlierShred.serve(n, shred)
-	change := func(s *step, a act[Change]) error { return s.ChangeSeen(a.Asker, a.What, a.Seen) }
+	change := func(s *step, a act[Change]) error {
+		if a.What.Signed != nil {
+			return s.ChangeSigned(a.Asker, a.What, a.Seen)
+		}
+		return s.ChangeSeen(a.Asker, a.What, a.Seen)
+	}
 	restrictMethod.Serve(n.node, n.takeSubmission)
 	callChange.serve(n, change)
 	callChangeSeen.serve(n, change)
@@ -53,6 +58,13 @@ func (n *Newsroom) serveActs() {
 
 // sendChange has a conversation's owner make a change.
 func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) error {
+	if c.Signed != nil {
+		messages, err := prepare(*c.Signed)
+		if err != nil {
+			return err
+		}
+		c.Signed = &messages
+	}
 	seen := seenIn(ctx)
 	method := callChange
 	if c.Editors != nil || c.NeedsAllSeen(nil) && !seen.IsZero() {

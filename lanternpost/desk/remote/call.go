@@ -73,7 +73,7 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 		switch {
 		case err == nil:
 			return value, rest, nil
-		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && m.name == submit.name:
+		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && (m.name == submit.name || m.name == changeSigned.name):
 			return value, nil, unknown
 		case answered && problem.Status != http.StatusServiceUnavailable && !otherRelease:
 			return value, nil, problem

@@ -83,6 +83,9 @@ func (c *Client) Submit(ctx context.Context, s screens.Submission) ([]int, error
 }
 
 func (c *Client) Change(ctx context.Context, edit screens.Change) error {
+	if edit.Signed != nil {
+		return changeSigned.do(ctx, c, edit)
+	}
 	return change.do(ctx, c, edit)
 }
 

@@ -46,6 +46,7 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	answering.serve(h, unanswered(store.Answering))
 	submit.serve(h, store.Submit)
 	change.serve(h, unanswered(store.Change))
+	changeSigned.serve(h, unanswered(store.Change))
 	remove.serve(h, unanswered(store.Delete))
 	bulk.serve(h, store.Bulk)
 	h.HandleFunc(Path+edition+document.name, h.document)

@@ -76,6 +76,7 @@ var (
 	answering      = repeatable[screens.Target, none]("Answering")
 	submit         = repeatable[screens.Submission, []int]("Submit")
 	change         = once[screens.Change, none]("ChangeSeen")
+	changeSigned   = repeatable[screens.Change, none]("ChangeSigned") // its audience entry is filed once
 	remove         = once[screens.Target, none]("DeleteSeen")
 	bulk           = once[screens.Bulk, screens.Tally]("BulkSeen")
 	document       = method[screens.Part, lanternpost.Document]{name: "Document", repeatable: true}

@@ -190,7 +190,7 @@ func (s *Screens) send(v *visit, plain bool, messages ...filing.Message) ([]int,
 			return nil, err
 		}
 	}
-	return s.store.Submit(v.ctx, Submission{v.Target, messages, plain})
+	return s.store.Submit(v.ctx, Submission{Target: v.Target, Messages: messages, Plain: plain})
 }
 
 func (s *Screens) check(m filing.Message) error {

@@ -132,6 +132,8 @@ type Submission struct {
 	Messages []filing.Message
 	// Plain says that the editor knows that the source has no key, and that a reply goes unsealed.
 	Plain bool `json:",omitempty"`
+	// FromSafe tells the audit log that the messages are the safe's answer.
+	FromSafe bool `json:",omitempty"`
 }
 
 // An Act is something that an editor does to one conversation or many.
@@ -147,6 +149,8 @@ type Change struct {
 	Acts []Act
 	// Editors, if set, restricts it to them. An empty list, which must not be nil, opens it to all.
 	Editors *[]string `json:",omitempty"`
+	// Signed takes the place of Editors between the editors' program and a desk: see [filing.Change].
+	Signed []filing.Message `json:",omitempty"`
 	// ShareStored has the editors' program give newcomers the entries that the desk sealed, too.
 	ShareStored bool `json:"-"`
 	// Length, if set, keeps "read" to what the conversation had at that length.
