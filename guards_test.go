@@ -89,7 +89,7 @@ func TestASessionThatHasStoppedTakesNoStep(t *testing.T) {
 }
 
 func TestAForgottenStreamCountsAsSavedUnlessSomethingWasLost(t *testing.T) {
-	for reason, want := range map[string]wick.Delivery{"": wick.DeliverySaved, "lost": wick.DeliveryFailed} {
+	for reason, want := range map[string]wick.Delivery{"": wick.DeliverySaved, "lost": wick.DeliveryUnknown} {
 		if got := (wick.Status{Reason: reason}).Delivery(4, 1); got != want {
 			t.Errorf("with the reason %q: %v", reason, got)
 		}

@@ -51,7 +51,9 @@ func (s *Stream) Read(p []byte) (n int, err error) { return s.read(p, true) }
 
 // WriteTo copies the stream to w until its end, and releases bytes only once w has taken them.
 func (s *Stream) WriteTo(w io.Writer) (total int64, err error) {
-	buffer := make([]byte, 32<<10)
+	const firstBuffer = 32 << 10
+	const largestBuffer = 256 << 10
+	buffer := make([]byte, firstBuffer)
 	for {
 		n, err := s.read(buffer, false)
 		if err == io.EOF {
@@ -66,6 +68,9 @@ func (s *Stream) WriteTo(w io.Writer) (total int64, err error) {
 		s.session.Try(func(tx *driver.Tx) error { return tx.Release(s.state.ID(), taken) })
 		if err != nil {
 			return total, err
+		}
+		if n == len(buffer) && n < largestBuffer { // w may take a round trip for each write
+			buffer = make([]byte, 2*n)
 		}
 	}
 }
@@ -172,9 +177,15 @@ func (s *Stream) await(deadline *atomic.Pointer[time.Time], try func(*driver.Tx)
 	}
 }
 
-// WaitSaved waits until all that has been written so far is on the other end's disk, or has been read
-// by a source that has none. A service whose crash would reset the stream must have read it too.
-// It fails for a stream that was reset, since that may drop saved bytes too.
+// Delivery says how far all that has been written so far has got.
+func (s *Stream) Delivery() (d Delivery) {
+	s.Session().locked(func(tx *driver.Tx) { d = (*Tx)(tx).Status().Delivery(s.ID(), int64(s.state.Status().Written)) })
+	return d
+}
+
+// WaitSaved waits until all that has been written so far has arrived. It is then on the other end's disk, or has been handed
+// over to a source that has none: [Stream.Delivery] tells which. A service whose crash would reset the stream must have read it too.
+// It fails for a stream that was reset, since that may drop saved bytes too. A failure does not show that nothing arrived.
 func (s *Stream) WaitSaved(ctx context.Context) error {
 	var goal uint64
 	return s.session.Await(ctx, func(tx *driver.Tx) error {

@@ -305,9 +305,7 @@ func queueing(t *testing.T, s *testservice.Service, upload []byte) (f *forwarder
 	must.Succeed(t, ours.SetWriteBuffer(len(upload)))
 	spliced = make(chan error, 1)
 	go func() { spliced <- Splice(t.Context(), served, ours) }()
-	testnet.Eventually(t, "the socket to take it", func() bool {
-		return served.Session().Status().Streams[0].Released >= int64(len(upload)-32<<10)
-	})
+	testnet.Eventually(t, "the socket to queue it", func() bool { return (&socket{tcp: ours}).queued() > 0 })
 	return f, served, server, spliced
 }
 

@@ -1,13 +1,15 @@
 package forward
 
-import "golang.org/x/sys/unix"
+import (
+	"math"
 
-func (s *socket) undelivered() bool {
-	raw, err := s.tcp.SyscallConn()
-	if err != nil {
-		return false
+	"golang.org/x/sys/unix"
+)
+
+func (s *socket) queued() int {
+	queued := math.MaxInt // a socket that is closed here can vouch for nothing
+	if raw, err := s.tcp.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
 	}
-	queued := 0
-	raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
-	return queued > 0
+	return queued
 }

@@ -2,5 +2,5 @@
 
 package forward
 
-// undelivered cannot tell here.
-func (*socket) undelivered() bool { return false }
+// queued cannot tell here.
+func (*socket) queued() int { return 0 }

@@ -23,7 +23,7 @@ const (
 	// service to agree that the session is over, which frees its place there: a few round trips.
 	Goodbye = 10 * time.Second
 	// LastWord is how much longer it waits if its exit code hangs on the service's word that all has been read.
-	// That takes a round trip at least, and lost packets can make it many.
+	// That takes a round trip at least, and lost packets can make it many. A reset waits as long for what was said before it.
 	LastWord = time.Minute
 	// LongestQueue is how long a connection waits for one of a session's 32 streams to finish.
 	LongestQueue = 30 * time.Second

@@ -19,7 +19,7 @@ var errOpening = fmt.Errorf("the session is still opening, so there is %w", ErrN
 var (
 	ErrRefused     = errors.New("the service is full: try again later")
 	ErrFailed      = errors.New("the session has failed")
-	ErrUnconfirmed = errors.New("its end is unconfirmed: the service no longer has the session, and may have lost what was sent")
+	ErrUnconfirmed = errors.New("its end is unconfirmed: the service no longer has the session, and cannot say whether all that was sent arrived")
 	ErrEnded       = errors.New("the session has ended: open a new one")
 	ErrClosed      = fmt.Errorf("the session or stream is closed here: %w", net.ErrClosed)
 	ErrNotSaved    = errors.New("the session could not be saved")

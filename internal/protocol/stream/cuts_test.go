@@ -91,3 +91,21 @@ func TestStoredCutsThatListOnlyCutStreamsAreRead(t *testing.T) {
 		t.Error("a stream is misjudged")
 	}
 }
+
+// The list is bounded, since the other end can cut any number of streams.
+func TestAWholeStreamIsNeverCalledDroppedHoweverManyAreCutAroundIt(t *testing.T) {
+	a, b := newPair(t)
+	var ids []ID
+	for i := range maxOutcomes + 2 {
+		ids = append(ids, a.open(false, []byte("ab")).id)
+		settle(a, b)
+		conclude(a, b, ids[i], i != 1)
+	}
+	c := a.Cuts()
+	if slices.ContainsFunc(ids, func(id ID) bool { return c.Dropped(id, 2) }) {
+		t.Error("bytes that arrived are called dropped")
+	}
+	if !c.Dropped(ids[0], 3) || !c.Dropped(ids[len(ids)-1], 3) {
+		t.Error("a byte that was refused is not called dropped")
+	}
+}

@@ -21,7 +21,10 @@ func (m *Mux) Diskless() bool { return m.diskless }
 
 // SetDiskless says so, at either end. The source's reports still stop repeats. But nothing is safe in its memory, so
 // to the intake's application a byte is acknowledged only once the source's has taken it (promise 4).
-func (m *Mux) SetDiskless() { m.diskless = true }
+func (m *Mux) SetDiskless() {
+	m.diskless = true
+	m.text = ""
+}
 
 // Watchful reports whether the source's application looks out for the intake's word that bytes were dropped.
 func (m *Mux) Watchful() bool { return m.watchful }

@@ -67,7 +67,9 @@ func (p *peer) restart() error {
 	for _, key := range slices.Sorted(maps.Keys(p.disk)) {
 		entries = append(entries, Change{key, p.disk[key]})
 	}
+	diskless := p.diskless // which the session saves
 	p.Mux = New(p.side, room)
+	p.diskless = diskless
 	r := wire.NewReader(p.disk["state"])
 	p.Restore(r, entries)
 	return r.Err()

@@ -40,6 +40,8 @@ type sender struct {
 	closed    bool
 	closeSeen bool
 	refused   bool
+	bounded   bool   // bound is known. A stored stream may be refused without it
+	bound     uint64 // how many bytes the receiver had when it refused the rest
 }
 
 // cut returns where the last piece ends, and the stream's checksum there.

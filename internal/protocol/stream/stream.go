@@ -116,6 +116,7 @@ type Status struct {
 	Readable uint64 // in order, and saved here
 	Released uint64
 	EOF      bool // Received is final
+	EndOwed  bool // see [Stream.OweEnd]
 	Stopped  bool // this end has stopped reading
 
 	Reset bool
@@ -139,7 +140,7 @@ func (s *Stream) Status() Status {
 		Written: s.out.log.end(), Sent: max(s.out.sent, s.out.acked), Acked: s.safe(),
 		Room: s.room(), Closed: s.out.closed, Refused: s.out.refused,
 		Received: s.in.log.end(), Readable: s.in.log.saved, Released: s.in.log.start,
-		EOF: s.in.complete(), Stopped: s.in.stopped, Reset: s.reset,
+		EOF: s.in.complete(), EndOwed: s.in.endOwed, Stopped: s.in.stopped, Reset: s.reset,
 	}
 }
 
@@ -181,7 +182,9 @@ func (s *Stream) Release(n int) {
 	n = min(n, s.in.log.length())
 	s.in.log.trim(s.in.log.start + uint64(n))
 	if s.in.discarding {
-		s.in.dropped += uint64(n)
+		passed := min(n, s.in.spared)
+		s.in.spared -= passed
+		s.in.dropped += uint64(n - passed)
 	}
 	s.changed()
 }
@@ -202,8 +205,9 @@ func (s *Stream) Close() {
 
 // Reset is Close, and also drops the bytes that are still under way.
 func (s *Stream) Reset() {
-	s.noteDiscard()
+	s.mux.discarded = s.mux.discarded || s.waiting()
 	s.reset = true
+	s.mux.text = ""
 	s.out.abandon()
 	s.Close()
 }
@@ -222,7 +226,7 @@ func (s *Stream) settled() bool {
 // finished reports whether the stream can be forgotten. It waits until both ends are settled. So if the other
 // end says that it has forgotten a stream any sooner, it must have lost its state.
 func (s *Stream) finished() bool {
-	return s.out.closed && s.settled() && s.peerSettled && s.in.log.length() == 0
+	return s.out.closed && s.settled() && s.peerSettled && s.in.log.length() == 0 && !s.in.endOwed
 }
 
 // topics returns what the other end has yet to be told, or asked.

@@ -25,8 +25,25 @@ func (s *Stream) unread() uint64 {
 	return uint64(s.Unreleased()) + s.in.dropped
 }
 
-// Discard says that the bytes which are released from now on could not be passed on, and so are not to count as read.
-func (s *Stream) Discard() { s.in.discarding = true }
+// Discard says that of the bytes which are released from now on, only so many were passed on. The rest are not to count as read.
+func (s *Stream) Discard(passed int) {
+	if !s.in.discarding {
+		s.in.discarding = true
+		s.in.spared = passed
+	}
+}
+
+// OweEnd says whether the stream's end is to count as unread, like one more byte. An application that passes a stream on sets
+// that before it reads, and clears it once it has passed the end on: that is its receipt. The stream is kept until then, or until Close.
+func (s *Stream) OweEnd(owed bool) {
+	s.in.endOwed = owed && !s.in.stopped
+	s.changed()
+}
+
+// waiting reports that bytes, or an end that is owed, have come and wait for the application.
+func (s *Stream) waiting() bool {
+	return (s.Unreleased() > 0 || s.in.endOwed && s.in.complete()) && !s.reset
+}
 
 // Exposed returns how many bytes the service has saved, beyond those that count as acknowledged.
 func (s *Stream) Exposed() uint64 { return s.out.unread }

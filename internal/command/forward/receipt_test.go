@@ -7,7 +7,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -34,11 +33,9 @@ func TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved(t *testing.T) {
 // The service never reads the stream's end, as if serve died before it could pass that on.
 func TestAnEndFailsIfARestartCutAnEndThatWasSaved(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "1045", "it succeeded, though nobody read the upload's end") {
-		return
-	}
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	f, client, served := carrying(t, s, wick.Fast)
+	streamSide{served}.oweEnd(true)
 	must.Get(client.Write([]byte("!")))(t)
 	must.Get(served.Read(make([]byte, 1)))(t)
 	must.Succeed(t, served.CloseWrite())
