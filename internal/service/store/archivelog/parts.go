@@ -1,0 +1,143 @@
+package archivelog
+
+import (
+	"crypto/hmac"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math/bits"
+
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/base/wire"
+)
+
+// A part is encrypted to the cell's public key, and then authenticated, with its name, under the writers' key:
+//
+//	part   = u8(version) ‖ HPKE(history ‖ blob(change…) ‖ zeros) ‖ HMAC
+//	change = flags(delete) ‖ blob(key) ‖ blob(value)
+var partFormat = version.Format{Name: "log part", Newest: 1}
+
+// What is encrypted is padded to a power of two.
+const (
+	// leastPadded makes a second in which a few messages came look like an idle one.
+	leastPadded = 32 << 10
+	// fullPadded is where a part is cut, unless one change is larger.
+	fullPadded = 4 << 20
+	mostPadded = 16 << 20
+
+	// MaxPart bounds what a get need read.
+	MaxPart = mostPadded + 1<<10
+)
+
+var errTooLarge = errors.New("a change is too large for the log")
+
+// A Change sets or deletes one key outright.
+type Change struct {
+	Key, Value []byte
+	Delete     bool
+}
+
+// A Part is an object and its contents.
+type Part struct {
+	Object
+	Body []byte
+}
+
+// Seal yields the parts of what a [Writer] gave out, to be stored in that order. After an error there is no last part.
+// If two writers gave out the same, both archives may have the same parts.
+func (k Keys) Seal(o Object, h History, changes iter.Seq2[Change, error]) iter.Seq2[Part, error] {
+	return func(yield func(Part, error) bool) {
+		next := o
+		var draw [8]byte
+		rand.Read(draw[:])
+		next.Draw = binary.BigEndian.Uint64(draw[:])
+		header := h.Append(nil)
+		room := fullPadded - len(header) - len(wire.AppendUints(nil, fullPadded))
+		var pending []byte
+		for c, err := range changes {
+			if err != nil {
+				yield(Part{}, err)
+				return
+			}
+			before := len(pending)
+			pending = wire.AppendBlob(wire.AppendBlob(wire.AppendFlags(pending, c.Delete), c.Key), c.Value)
+			if before == 0 || len(pending) <= room {
+				continue
+			}
+			part, err := k.seal(next, header, pending[:before])
+			if !yield(part, err) || err != nil {
+				return
+			}
+			pending = append(pending[:0], pending[before:]...)
+			next.Part++
+		}
+		next.Last = true
+		yield(k.seal(next, header, pending))
+	}
+}
+
+func (k Keys) seal(o Object, header, changes []byte) (Part, error) {
+	size := len(wire.AppendUints(header, uint64(len(changes)))) + len(changes)
+	if size > mostPadded {
+		return Part{}, errTooLarge
+	}
+	plain := make([]byte, max(leastPadded, 1<<bits.Len(uint(size-1))))
+	wire.AppendBlob(append(plain[:0], header...), changes)
+	sealed, err := hpke.Seal(k.recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(o.stem()), plain)
+	if err != nil {
+		return Part{}, err
+	}
+	body := append(partFormat.Append(make([]byte, 0, 1+len(sealed)+sha256.Size)), sealed...)
+	return Part{o, append(body, k.tag(o, body)...)}, nil
+}
+
+func (k Keys) tag(o Object, body []byte) []byte {
+	return mac(k.writers[o.Keys], "part "+o.stem(), body...)
+}
+
+// Verify fails with [ErrMissing] unless a part is just as its writer stored it.
+func (k Keys) Verify(p Part) error {
+	end := len(p.Body) - sha256.Size
+	if end < 0 || !hmac.Equal(p.Body[end:], k.tag(p.Object, p.Body[:end])) {
+		return fmt.Errorf("%w: %v is torn, altered or forged", ErrMissing, p.Object)
+	}
+	return nil
+}
+
+// Open verifies and decrypts a part.
+func (s Secret) Open(k Keys, p Part) (History, []Change, error) {
+	if err := k.Verify(p); err != nil {
+		return History{}, nil, err
+	}
+	sealed, err := partFormat.Cut(p.Body[:len(p.Body)-sha256.Size])
+	if err != nil {
+		return History{}, nil, err
+	}
+	plain, err := hpke.Open(s.opener, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(p.stem()), sealed)
+	if err != nil {
+		return History{}, nil, fmt.Errorf("%w: %v does not decrypt", ErrForged, p.Object)
+	}
+	h, changes, err := parsePlain(plain)
+	if err != nil || h.Era != p.Era || h.beat(h.Last) != p.Beat {
+		return History{}, nil, fmt.Errorf("%w: %v is malformed", ErrForged, p.Object)
+	}
+	return h, changes, nil
+}
+
+func parsePlain(plain []byte) (h History, changes []Change, err error) {
+	outer := wire.NewReader(plain)
+	h = ReadHistory(outer)
+	r := wire.NewReader(outer.Blob())
+	for r.More() {
+		var c Change
+		r.Flags(&c.Delete)
+		c.Key = r.Blob()
+		c.Value = r.Blob()
+		changes = append(changes, c)
+	}
+	return h, changes, errors.Join(outer.Err(), r.Err())
+}

@@ -1,0 +1,145 @@
+package archivelog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The refusals of a recovery, beside [ErrSuperseded]. None but that one comes after the claim, unless the archives change.
+var (
+	ErrEmpty   = errors.New("the archive has no log of this cell")
+	ErrMissing = errors.New("part of the log is missing or damaged")
+	ErrForged  = errors.New("part of the log is forged, or under keys that this root lacks")
+	ErrForked  = errors.New("the log has two histories, as when a disk has been put back or copied")
+	ErrAlive   = errors.New("the log is still growing, so the cell is running")
+)
+
+// mostLag is how far the log's head trails a working cell: one beat, and the time to store it.
+const mostLag = 2 * BeatEvery
+
+// A Mode says how far a recovery may go.
+type Mode int
+
+const (
+	Rehearse Mode = iota // only read
+	Restore              // take over from a cell whose log has stopped
+	Force                // take over even from one that runs
+)
+
+// A Recovery rebuilds a spool, which the caller keeps aside until it is done. It reads the whole log before it claims
+// anything, so that a refusal changes nothing, and then reads whatever was confirmed meanwhile.
+type Recovery struct {
+	mode    Mode
+	draw    uint64
+	claim   Era
+	goal    Object  // where the latest plan ends
+	at      Object  // the latest part that was applied
+	history History // which came with that
+}
+
+// NewRecovery takes a random number, for its era.
+func NewRecovery(mode Mode, draw uint64) Recovery { return Recovery{mode: mode, draw: draw} }
+
+// A Step is what to do before the archives are listed again. If it has nothing, the recovery is done.
+type Step struct {
+	Read  []Object // pass each to [Recovery.Apply], from any archive; give up at one that none can give
+	Claim Era      // put it in every archive that is listed
+}
+
+// Done reports whether the spool is now whole.
+func (s Step) Done() bool { return len(s.Read) == 0 && s.Claim == Era{} }
+
+// Next takes the parts that no archive could give, and a new listing of each archive that is in use.
+// For [Restore] to notice a running cell, several beats must pass between the first listings and the second.
+func (r *Recovery) Next(unreadable []Object, listings ...Listing) (Step, error) {
+	l := merge(listings)
+	head, err := r.head(l)
+	if err != nil {
+		return Step{}, err
+	}
+	claimed := r.claim != Era{}
+	moved := r.at.comparePlace(head) < 0
+	if !r.at.Last || r.at != r.goal || claimed && moved {
+		return r.plan(l, head, unreadable)
+	}
+	for _, o := range l.ends() {
+		if o.sameChain(r.at) && o.Beat.Number <= r.at.Beat.Number && r.history.lacks(o.Beat) {
+			return Step{}, fork(o, r.at)
+		}
+	}
+	switch {
+	case r.mode == Rehearse:
+		return Step{}, nil
+	case r.mode == Restore && moved:
+		return Step{}, ErrAlive
+	case !claimed:
+		r.claim = Era{max(l.latestClaim().Number, r.at.Era.Number) + 1, r.draw}
+	}
+	if slices.ContainsFunc(listings, func(l Listing) bool { return !l.claims(r.claim) }) {
+		return Step{Claim: r.claim}, nil
+	}
+	return Step{}, nil
+}
+
+// head returns the latest thing that was finished. A recovery reaches that or fails, and never settles for less.
+func (r *Recovery) head(l Listing) (Object, error) {
+	ends := l.ends()
+	switch {
+	case len(l.Forged) > 0:
+		return Object{}, fmt.Errorf("%w: %q", ErrForged, l.Forged[0])
+	case r.claim != Era{} && l.latestClaim().compare(r.claim) > 0:
+		return Object{}, ErrSuperseded
+	case len(ends) == 0:
+		return Object{}, ErrEmpty
+	}
+	head := ends[len(ends)-1]
+	if !l.claims(head.Era) {
+		return Object{}, fmt.Errorf("%w: no claim begins the era of %v", ErrMissing, head)
+	}
+	return head, nil
+}
+
+func (r *Recovery) plan(l Listing, head Object, unreadable []Object) (s Step, err error) {
+	whole := l.whole(func(o Object) bool { return o.sameChain(head) && !slices.Contains(unreadable, o) })
+	links := chain(whole)
+	if r.at.Last && r.at.sameChain(head) {
+		if onward := follow(whole, r.at)[1:]; reach(onward) == head.Beat.Number {
+			links = onward
+		}
+	}
+	if len(links) == 0 || reach(links) < head.Beat.Number {
+		return s, gapBefore(head, links)
+	}
+	for _, last := range links {
+		s.Read = append(s.Read, last.Parts()...)
+	}
+	r.goal = links[len(links)-1]
+	return s, nil
+}
+
+// Apply takes the next part of a [Step], with the history that [Secret.Open] found in it.
+// The caller then applies its changes, to an empty spool if it is the first part of a snapshot.
+func (r *Recovery) Apply(o Object, h History) error {
+	if !o.Snapshot() && !h.has(r.at.Beat) {
+		return fork(r.at, o)
+	}
+	r.at = o
+	r.history = h
+	return nil
+}
+
+func fork(o, p Object) error { return fmt.Errorf("%w: %v does not lead to %v", ErrForked, o, p) }
+
+// History returns the record with which a restored spool begins. A rehearsal's has no claim, so it can confirm nothing.
+func (r *Recovery) History() History { return History{Era: r.claim} }
+
+// Time returns that of the last beat that was recovered.
+func (r *Recovery) Time() time.Time { return time.Unix(r.at.Time, 0) }
+
+// Stale reports whether confirmed acts may be missing, since no chain shows that its own end is gone. It takes the time at
+// which the cell died, zero if unknown, and the count of revocations, since a thief can write under revoked keys.
+func (r *Recovery) Stale(died time.Time, keys uint64) bool {
+	return died.IsZero() || died.Truncate(time.Second).Sub(r.Time()).Abs() > mostLag || r.at.Keys != keys
+}
