@@ -1,0 +1,109 @@
+# A log in the archive, and its fence
+
+**The problem.** A restore goes back to the last backup, and memos, tenancies and salvage each rebuild a little of what came after. Restores come up in 179 of 727 bugs.
+One rule should replace them: **a recovered cell holds a state that the cell really had, with every act that was confirmed as archived.**
+
+This entry has the design and its model. The rules are `internal/service/store/archivelog`, 850 lines with no clock or I/O. No server calls them yet.
+
+## What the first design got wrong
+
+It had segments that end at any revision, each with the hash of the one before, and a writer that lists only the claims.
+
+| the story | the change |
+| --- | --- |
+| **A revision names no history.** A disk goes back, and commits past the archive's head before it looks. Its next segment hangs on that head, with the right hash. The replay is half of one history and half of another. | The cut is itself a commit, a *beat*, with its leader's random *run*. The spool records its runs, so it can prove that it has the head. |
+| **Two leaders overlap.** One's snapshot lands inside the other's segment. If links must meet exactly, as hashes make them, nothing follows the newest snapshot, and pruning takes the chain that did lead to the head. | A segment may begin before the beat that has been reached. Changes set or delete keys outright, so repeating one is harmless. |
+| **A copy of the disks needs no claim.** A clone, a disk put back and a second founding all have the live cell's era. Both sides confirm. | After each put the writer lists all beyond its last confirmed beat, and stops at a beat that it lacks. Names sort so that this one listing shows later claims too. |
+| **A restore that claims first has changed something** by the time that it finds a torn segment: it has stopped the cell. | It reads all, claims, and then reads the rest. |
+| **A thief can write the head** with a revoked key and a high number. | Newer keys outrank higher beats, and only the root signs claims. |
+| **A sweep by a replaced cluster** takes its successor's documents for orphans, even behind a barrier. | It lists first, and its barrier is a beat committed after that. |
+
+So there is no hash of the object before. Each part is authenticated with its name, and has the spool's record of runs, which names every beat back to the snapshot. A hash would add nothing against someone without the key,
+and someone with it can write a snapshot. The first three stories and the last two are planted bugs. The fourth is `TestARefusalChangesNothing`.
+
+Three faults of the code itself were found on the way.
+
+- Two snapshots of one beat, made at different times for two archives, had parts that passed for each other's. Each try now draws a number for its names.
+- An earlier era's damaged object held up a new writer until it had as many beats. We had seen that the comparison could match an empty base, and called it harmless. Seed 418 showed otherwise.
+- A name with beat 0 made the plan panic. The fuzzer found it in 3 s.
+
+## The model
+
+The model is in Go, and not for spin, so that it calls the real rules and there is one statement of them. `model/logworld_test.go` has the world: each put, get, listing, delete and commit is a step, and any may be put off for ever.
+`model/logjudge_test.go` asks in every state what a recovery would give, from each archive and from both.
+
+| promise | how it is checked |
+| --- | --- |
+| Every replay equals the live state at its beat. | In every state, and with real bytes by `TestEveryReplayEqualsTheLiveSpool`. |
+| If every disk is lost, nothing confirmed is, and no document that the recovered spool needs. | In every state. That a beat is confirmed within 2 s is a matter of timing, and is not modelled. Nor is telling the two ends. |
+| Either archive can be emptied, damaged or put back. | The other then recovers all. A survey that finds less than its writer confirmed raises the alarm. Each long story ends with both archives mended. |
+| Only one history is confirmed, and a rehearsal only reads. | At every confirmation and every put. |
+| A torn, missing or forked log is refused, and a sound one never is. | In every state. Forgeries, stale copies and what a refusal leaves are table tests of the package. |
+| What is deleted leaves the archive. | Each long story ends with nothing older than the last snapshot. |
+
+Times are of one core, on a busy machine. The second half needs `go test ./model -large -timeout 0`.
+
+| search | archives | beats | leaders | and | states | seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| overlapping | 1 | 3 | 2 | | 9,507 | 0.4 |
+| pruning | 1 | 3 | 1 | a second snapshot, a break, a late put | 34,084 | 0.9 |
+| restoring | 1 | 3 | 2 | a restore | 227,583 | 8 |
+| two restores | 1 | 2 | 2 | two restores | 218,126 | 8 |
+| rehearsing | 1 | 2 | 2 | a rehearsal | 3,969 | 0.2 |
+| copied spool | 1 | 3 | 2 | a copy | 61,966 | 2 |
+| one archive | 1 | 2 | 1 | a second snapshot, a fault | 23,005 | 0.6 |
+| two archives | 2 | 2 | 1 | a fault | 130,672 | 5 |
+| theft | 1 | 2 | 2 | a revocation | 2,544 | 0.1 |
+| sweeping | 1 | 3 | 2 | a sweep | 30,427 | 1 |
+| 700 drawn stories | 2 | 12 | 4 | two restores, and most of the rest | 64,932 | 6 |
+
+There are 26 planted bugs, and each is caught. Five are the caller's. The other 21 replace an expression in the real source, by the compiler's overlay, so the package has no switch for them.
+
+**Left out.** Raft and the guard are trusted. A listing is one step, though a real one comes in pages. That is why names must be listed in order: whatever is pruned under a listing has a successor that sorts later.
+A running machine that is cloned with its memory would repeat a run, and is not modelled. Nor is adding or dropping an archive, or a restore from a surviving disk.
+
+## Limits
+
+- **No chain shows that its own end is missing.** With one archive, or with both put back, a recovery gives an earlier true state. Only `Recovery.Stale` tells.
+- **The fence needs an archive that both sides use, and that keeps the claim.** If a cell drops an archive and someone restores from that one alone, both confirm.
+- **A rival's stray beat stops the live cell too,** once a survey sees it, and stops a recovery. An operator must move one branch away. To choose by rule could choose the branch that had not confirmed.
+- **A faulty archive can make a recovery from both refuse,** where the sound one alone succeeds.
+- **After a break, nothing is confirmed until a snapshot is stored.** For that long, more than 2 s is at stake.
+- **A new leader does not know what the last one confirmed.** It mends an archive that was put back, and may raise no alarm.
+
+**Costs, computed and not measured.** Each archive takes 86,400 puts, listings and deletes a day. A quiet line stores 32 KiB a second, or 2.8 GB a day, beside its snapshots.
+A full line's 2.1 MB a second pads to 4 MiB, or 360 GB a day, and snapshots of 2 GiB add 155. Finer steps would save up to half of the first, and show more of the load.
+
+## The rules for a server
+
+**Keys**
+
+1. Derive each cell's `Secret` from the root. Nodes get `Secret.Public`, and derive a writer's key for the cell from each shared secret. Each cell has a folder of its own in each archive.
+2. An archive stores an object whole or not at all, and lists in order all that was stored before the listing began. Probe that. A folder is not read in order, so read it until two readings agree.
+
+**Writing**
+
+3. A node that becomes leader draws a run, and makes a `Writer` for each archive. Neither is ever saved.
+4. Each second it commits `History.Next`, on condition that the spool still has the record that it read. The first beat comes before the first survey. The record is not among the logged changes. If the commit fails or is in doubt, begin again from 3.
+5. `Survey` each archive at first, and then at least once a minute. On `ErrUnclaimed`, put the claim's name, which the spool keeps. Get and `Verify` every part in turn, and pass failures to `Damaged`.
+6. Store what `Segment` and `Snapshot` give out, each in its own lane. A segment has every change after beat `From`, up to its own beat, in order. A snapshot is the spool at exactly its beat. Turn a deletion by prefix into single keys.
+7. Keep the changes since a snapshot's beat until it is stored, or a slow snapshot is followed by another for ever. Every node should keep the last half minute's, so that a new leader needs none.
+8. Put the parts in order, each only after the one before has succeeded. **Then** list from `Tail`, and call `Stored`.
+9. On `ErrSuperseded`, stop serving for good. On `ErrBehind`, drop the run, list, and then read the record through a majority. If `History.Check` still fails, refuse the disks. Make that same check before a spool first serves.
+10. Health fails on any `Trouble`, on forged names, and when `Archived` trails by more than 2 s. Count each trouble, since the next beat may mend it.
+
+**Waiting and removing**
+
+11. A barrier waits until `Archived`, over every archive, reaches a beat that was committed after the barrier began. Receipts, folding and whatever takes access away wait for it.
+12. A lone desk's every write waits for it. If the archive is only down, the desk goes on with an alarm, though not with the acts of 11. It never goes on after the errors of 9.
+13. To remove documents: list them, see that the spool has no use for them and can gain none, pass a barrier, and delete those that were listed.
+14. To prune: read back every part of `Base`, and delete what `Prunable` gives. Never delete a claim.
+15. A new archive joins the barrier once it has confirmed, and has every document.
+
+**Recovering**
+
+16. List every archive, call `Next`, do the step, and repeat. Build the spool aside. A part that one archive cannot give is sought in the other. A timeout is no reason to call it unreadable.
+17. Let at least three beats pass between the first listings and the second. Leave an archive out only when the operator says so.
+18. The restored spool takes `Recovery.History` and the claim's name, and is a new cluster, with no reply blocks. It serves once its first beat is confirmed. A rehearsal gets no writer, and an archive that it can only read.
+19. If `Stale`, take the safe side: suspend accounts, and withhold histories.
+20. With the first server that writes it, the format of a part takes its row in [upgrades.md](../docs/upgrades.md).
