@@ -70,8 +70,6 @@ type Conversation struct {
 	resealing atomic.Bool // a document is being sealed again
 	awaitList sync.Once
 	listless  atomic.Bool // listPatience has run out
-	caughtUp  atomic.Bool // this run has opened all that was waiting for it
-	listening atomic.Bool // a step is due, to see whether the newsroom is quiet
 
 	life    context.Context // ends at Close
 	endLife context.CancelFunc
@@ -206,6 +204,19 @@ func (c *Conversation) WaitSent(ctx context.Context) error {
 	return c.wait(ctx, func(s *step) (bool, error) {
 		_, err := s.isReady()
 		return s.AllSent(), err
+	})
+}
+
+// Fetch waits until every reply that the newsroom has now is in the history, and the newsroom knows that. It takes a round trip, or
+// two if replies were waiting.
+func (c *Conversation) Fetch(ctx context.Context) error {
+	var poll uint32
+	return c.wait(ctx, func(s *step) (bool, error) {
+		ready, err := s.isReady()
+		if ready && poll == 0 {
+			poll = s.Poll()
+		}
+		return ready && s.Answered(poll), err
 	})
 }
 

@@ -127,6 +127,8 @@ type Entry struct {
 	// place, and Kept that this device has what [Conversation.Resend] needs.
 	Standing       Standing `json:"-"`
 	Replaced, Kept bool     `json:"-"`
+	// Cancellable says that [Conversation.Cancel] would take it.
+	Cancellable bool `json:"-"`
 
 	// At the source, Seal says how far it can be trusted. Unless that is Good it has no Text, and a document no Name.
 	// Doubted is then the text of a reply by someone who no longer has the conversation: show it only on request.
@@ -155,6 +157,7 @@ const (
 	Unconfirmed = Standing(device.Unconfirmed) // it was saved, and the newsroom cannot be asked whether it still has it
 	Doubtful    = Standing(device.Doubtful)    // the same, but the newsroom has been restored since
 	Uncertain   = Standing(device.Uncertain)   // it was never shown as saved, and nothing can say whether it arrived
+	Held        = Standing(device.Held)        // another device may have sent the same, so it goes only if it is sent again
 )
 
 // Missing reports whether the person has reason to send such an entry again.
@@ -173,6 +176,8 @@ type Document struct {
 	// Saved is how many of its bytes the newsroom has.
 	Saved   int64
 	Verdict Verdict
+	// Paused says, at the newsroom, that it is Unfinished and that its session has ended. It goes on when that device comes back.
+	Paused bool `json:",omitempty"`
 	// Cancelled says that its source stopped it. At the source, MayHaveArrived then says that its
 	// last bytes may have left, and that the newsroom has not said that it has dropped them. If the verdict is Verified, it has all of it.
 	Cancelled      bool `json:",omitempty"`
@@ -192,7 +197,7 @@ func (v Verdict) String() string {
 const (
 	Unfinished = Verdict(format.Unfinished) // there is no receipt yet
 	Verified   = Verdict(format.Verified)   // all of it is safe, and has its hash
-	Damaged    = Verdict(format.Damaged)    // it was cut short, or has another hash
+	Damaged    = Verdict(format.Damaged)    // it has another hash, or was cut short for good
 	Declined   = Verdict(format.Declined)   // the conversation takes no more documents, or an editor deleted this one as it came
 )
 

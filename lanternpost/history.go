@@ -66,8 +66,8 @@ func (c *Conversation) statusOf(tx *wick.Tx) wick.Status {
 	return status
 }
 
-// History returns all the entries, with how far the source's own have got. They are in the order of their
-// positions, but for those that fill a gap which an earlier return had left, or that the newsroom has moved. If it seals, some positions are not shown.
+// History returns all the entries, with how far the source's own have got. They are in the newsroom's order as far as the
+// last return, and then in that of their positions. If the newsroom seals, some positions are not shown.
 func (c *Conversation) History(ctx context.Context) (entries []Entry, err error) {
 	err = c.lookOpened(ctx, func(d *device.Device, tx *wick.Tx) error {
 		entries, err = history(d, c.statusOf(tx))
@@ -105,6 +105,7 @@ func describe(d *device.Device, e device.Entry, status wick.Status) Entry {
 		described.Kind = Upload
 		described.Document = describeDocument(d, e, status)
 		described.Kept = d.HasCopy(e.Position)
+		described.Cancellable = d.Cancellable(e)
 	}
 	// A document that has arrived stays so for its sender, whoever has wanted rid of it since.
 	if described.Standing == Settled && e.Document.Fate.Verdict == format.Verified {
@@ -138,7 +139,7 @@ func progress(d *device.Device, position int, status wick.Status) (saved int64, 
 	for _, u := range d.Uploads[:min(len(d.Uploads), format.MaxUploads)] {
 		for _, st := range status.Streams {
 			if u.Position == position && u.Start > 0 && !u.Reset && st.ID == wick.StreamID(u.Stream) {
-				return max(st.Saved-u.Start, 0), true
+				return u.From + max(st.Saved-u.Start, 0), true
 			}
 		}
 	}
@@ -157,6 +158,7 @@ func describeDocument(d *device.Device, e device.Entry, status wick.Status) *Doc
 		described.Name = ""
 	}
 	described.Saved, _ = progress(d, e.Position, status)
+	described.Saved = max(described.Saved, doc.Fate.Offset)
 	if arrived {
 		described.Saved = doc.Size
 	}

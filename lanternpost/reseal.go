@@ -66,7 +66,7 @@ func (c *Conversation) stashSealed(ctx context.Context, keys Masthead, r io.Read
 func (s *step) resealIfStale(u device.Upload) bool {
 	keys := readCard(s.c.address, s.tx.Card()).masthead.ForTeam(s.Team())
 	sealedTo := u.Copy.Sealing.Recipients
-	if u.Filed || sealedTo == (device.Hash{}) || !keys.Seals() || sealedTo == keys.recipientsDigest() {
+	if u.From > 0 || sealedTo == (device.Hash{}) || !keys.Seals() || sealedTo == keys.recipientsDigest() {
 		return false
 	}
 	c := s.c

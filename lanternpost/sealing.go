@@ -172,25 +172,6 @@ func (c *Conversation) waitedForList() bool {
 	return c.listless.Load()
 }
 
-// listenEvery is how often a device that awaits its readers looks whether the newsroom has fallen quiet, which is no event.
-const listenEvery = 200 * time.Millisecond
-
-// listen tells the device how much this run has heard.
-func (s *step) listen(status wick.Status) {
-	c := s.c
-	if status.CaughtUp && s.Unopened == 0 {
-		c.caughtUp.Store(true)
-	}
-	s.Hear(device.Hearing{Run: c.run, Behind: !c.greeted.Load() && !c.caughtUp.Load(), Quiet: status.CaughtUp, Saved: chat{s}.Saved()})
-	if s.over || s.AllSent() || !s.AwaitsReaders() || c.listening.Swap(true) {
-		return
-	}
-	time.AfterFunc(listenEvery, func() {
-		c.listening.Store(false)
-		c.update(c.life, func(*step) error { return nil }) // if it fails, the next step does as well
-	})
-}
-
 func (s Secret) thread() *sealing.Thread {
 	keys := sealing.Seed(s.derive("seal")).Keys()
 	return sealing.NewThread(keys, sealing.Source, [16]byte{}, nil).With(sealing.State{Anchor: keys.Identity().Fingerprint()})
@@ -327,12 +308,8 @@ func arrange(d *device.Device, positions []int, status wick.Status) []Entry {
 		if !d.Shown(e) {
 			continue
 		}
-		p := sealing.Placed{Name: e.Name, Document: e.Document != nil}
-		if e.Foreign {
-			p.Parents = e.Parents
-		}
 		shown = append(shown, e)
-		placed = append(placed, p)
+		placed = append(placed, d.Placed(e))
 	}
 	order, flaws := sealing.Arrange(placed)
 	entries := make([]Entry, len(order))

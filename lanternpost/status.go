@@ -22,6 +22,8 @@ type Status struct {
 	// no such conversation, or has ever said that the codename is void.
 	Ready   bool
 	Unknown *UnknownError
+	// CaughtUp says that the history has every reply that the newsroom had when [Open] was called, or this session began. That is the newsroom's word.
+	CaughtUp bool
 	// Returning says that a return is under way.
 	Returning bool
 	// Lost and Unavailable say that the last return left some of the history out: because the newsroom
@@ -37,6 +39,9 @@ type Status struct {
 	RestoredAt int
 	// Withheld says that the newsroom has saved the choice of no history.
 	Withheld bool
+	// Unshown counts the returns which have found that another device has sent or fetched something, which that choice keeps from this one.
+	// UnshownAt is how many entries this device had at the last.
+	Unshown, UnshownAt int
 	// Voiding says that a voiding has been asked for here, and Voided that it is certain.
 	Voiding, Voided bool
 	// VoidingStopped says that the last voiding ended in [ErrVoidingStopped], and that no team has been chosen since.
@@ -84,6 +89,11 @@ func statusOf(d *device.Device) Status {
 	}
 	if d.Stage == device.Unknown || d.Denied() && d.Denial.Voided {
 		status.Unknown = unknownError(d.Denial)
+	}
+	status.CaughtUp = d.CaughtUp()
+	if d.Unshown != nil {
+		status.Unshown = d.Unshown.Returns
+		status.UnshownAt = d.Unshown.Position
 	}
 	if d.Restore != nil {
 		status.Restored = d.Restore.Day

@@ -224,7 +224,7 @@ func stateOf(s source.Item) string {
 		return saved
 	case s.Tone == source.Waiting:
 		return waiting
-	case s.State == "Not delivered":
+	case s.State == "Not delivered", strings.HasPrefix(s.State, "Held back"):
 		return notDelivered
 	case strings.HasPrefix(s.State, "Not taken"):
 		return refused
@@ -271,7 +271,7 @@ func lightState(e lanternpost.Entry) string {
 		return gone
 	case e.Kind != lanternpost.FromSource:
 		return ""
-	case e.Standing == lanternpost.Undelivered:
+	case e.Standing == lanternpost.Undelivered, e.Standing == lanternpost.Held:
 		return notDelivered
 	case e.Delivery == wick.DeliverySaved:
 		return saved

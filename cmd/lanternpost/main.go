@@ -185,6 +185,14 @@ func main() {
 	)
 	if err := command.Run(&cli); err != nil {
 		fmt.Fprintln(os.Stderr, source.ExplainIn(l, err))
-		os.Exit(1)
+		os.Exit(exitCode(err))
 	}
+}
+
+// exitCode lets a script whose only aim is to erase tell that from a failure.
+func exitCode(err error) int {
+	if errors.Is(err, source.ErrErasedUnfetched) {
+		return 3
+	}
+	return 1
 }

@@ -8,7 +8,7 @@
 
 **Fix.** The device's introduction asks, and the desk answers with the named editors' keys, in a new frame of version 4. The device seals nothing until then. It uses the answer only while there is no signed audience, and only for recipients, so a desk can only narrow the readers.
 
-**Test.** `TestARestrictionFromBeforeSealingBindsItsSource`, `TestADeviceFromBeforeSealingWaitsForTheRestrictionOrForQuiet` and `TestADesksRestrictionDoesNotUndoAChosenTeam`.
+**Test.** `TestARestrictionFromBeforeSealingBindsItsSource`, `TestADeviceFromBeforeSealingWaitsForTheRestriction` and `TestADesksRestrictionDoesNotUndoAChosenTeam`.
 
 **Cost.** In a conversation from before sealing, each run's first message waits for a round trip, or for about three at a desk of the earlier release. Both ends must be upgraded. If none of the named editors is enrolled yet, only the safe opens the message.
 

@@ -75,7 +75,7 @@ type File struct {
 	// Original is opaque to the newsroom, which gives it back in a history. It lets any of the source's devices
 	// recognise a file that was sealed before.
 	Original [32]byte
-	// Fate is zero from a source.
+	// From a source, Fate has only the Offset at which the bytes that follow begin.
 	Fate Fate
 }
 
@@ -84,6 +84,8 @@ type Fate struct {
 	Verdict   Verdict
 	Deleted   bool // its bytes, name, size and hash are gone
 	Cancelled bool // its source asked for that
+	// Offset is how many bytes the newsroom has of an Unfinished document whose session has ended. It goes on from there.
+	Offset int64 `json:",omitempty"`
 }
 
 // A Verdict says whether a document has arrived.
@@ -91,7 +93,7 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	Unfinished Verdict = iota // it is arriving
+	Unfinished Verdict = iota // it is arriving, or waits for its source to come back
 	Verified                  // all of it is safe, and has the hash that was offered
 	Damaged                   // it was cut short, or has another hash
 	Declined                  // the newsroom takes no more in this conversation

@@ -3,6 +3,8 @@ package newsroom_test
 import (
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -38,14 +40,81 @@ func testADocumentWhoseSessionEndsIsNotSavedTwice(t *testing.T) {
 	must.Succeed(t, s.Reconnect(ctx))
 	must.Succeed(t, s.WaitSent(ctx))
 
-	if document(t, room, s.ID, 1).Document == nil {
-		download(t, room, s.ID, 0, content)
-		return
+	download(t, room, s.ID, 0, content)
+	if document(t, room, s.ID, 1).Document != nil {
+		t.Error("the document has been sent again")
 	}
-	download(t, room, s.ID, 1, content)
-	if saved := document(t, room, s.ID, 0).Document.Saved; saved > 0 {
-		t.Errorf("the document has been sent again from nothing, and the first sending still takes %d bytes", saved)
+}
+
+// cutOff ends a source's session once the newsroom has acknowledged some more of its first document. It returns how much that is in all.
+func cutOff(t *testing.T, r *rig.Rig, s *rig.Source, beyond int64) (acknowledged int64) {
+	testnet.Eventually(t, "more is acknowledged", func() bool {
+		acknowledged = must.Get(s.History(t.Context()))(t)[0].Document.Saved
+		return acknowledged > beyond
+	})
+	s.Close()
+	must.Get(comeBack(t, r, s))(t).Close()
+	s.Resume()
+	testnet.Eventually(t, "the session's end", func() bool { return s.Session().Err() != nil })
+	return acknowledged
+}
+
+func TestADocumentGoesOnFromItsLastAcknowledgedByte(t *testing.T) {
+	for name, archived := range map[string]bool{"archive": true, "spool": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			var cfg newsroom.Config
+			if archived {
+				cfg.Archive = newsroom.Folder(t.TempDir())
+			}
+			r := rig.Start(t, 1, 0, cfg)
+			s := r.Begin()
+			content := upload(t, s, 24*format.PartSize+7)
+			var saved int64
+			for range 3 {
+				acknowledged := cutOff(t, r, s, saved)
+				d := document(t, r.Rooms[0], s.ID, 0).Document
+				if !d.Paused || d.Saved < acknowledged {
+					t.Fatalf("%d bytes were acknowledged, and the newsroom has %+v", acknowledged, d)
+				}
+				saved = d.Saved
+				must.Succeed(t, s.Reconnect(t.Context()))
+				must.Succeed(t, s.WaitReady(t.Context()))
+				if shown := must.Get(s.History(t.Context()))(t)[0].Document.Saved; shown < saved {
+					t.Fatalf("it goes on from %d, and the newsroom has %d", shown, saved)
+				}
+			}
+			must.Succeed(t, s.WaitSent(testservice.Context(t)))
+			download(t, r.Rooms[0], s.ID, 0, content)
+		})
 	}
+}
+
+func TestARestoredDocumentGetsNoReceiptForPartsThatAreGone(t *testing.T) {
+	virtual.Test(t, testARestoredDocumentGetsNoReceiptForPartsThatAreGone)
+}
+
+func testARestoredDocumentGetsNoReceiptForPartsThatAreGone(t *testing.T) {
+	dir := t.TempDir()
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(dir)})
+	s := r.Begin()
+	content := upload(t, s, 24*format.PartSize)
+	cutOff(t, r, s, 2*format.PartSize)
+	restore := r.BackUp(0)
+
+	other := must.Get(comeBack(t, r, s))(t)
+	must.Succeed(t, other.Cancel(t.Context(), 0))
+	must.Succeed(t, other.WaitSent(t.Context()))
+	other.Close()
+	testnet.Eventually(t, "its parts are removed", func() bool {
+		return !slices.ContainsFunc(files(dir), func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && info.Size() >= format.PartSize
+		})
+	})
+	restore()
+	must.Succeed(t, s.Reconnect(t.Context()))
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	download(t, r.Rooms[0], s.ID, 0, content)
 }
 
 // An interruptingFolder stops a source as soon as it is given a whole part.

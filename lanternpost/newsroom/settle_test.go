@@ -151,7 +151,7 @@ func testADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 	if err := callDelete.tell(ctx, n, box, about(ctx, n, id, conversation.Deletion{Grounds: Grounds{Arrived: new(0)}})); err != ErrChanged {
 		t.Errorf("a deletion of what was shown as empty gives %v", err)
 	}
-	if h := must.Get(n.savedHead(ctx, box))(t); h.Arrived != 1 || h.Over {
+	if h := must.Get(n.savedHead(ctx, box))(t); h.Arrived != 2 || h.Over { // the tip, and the document that was declined
 		t.Errorf("%d have arrived, and it is over: %t", h.Arrived, h.Over)
 	}
 }

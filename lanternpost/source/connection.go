@@ -22,7 +22,7 @@ func (o *opened) connection(l *words.Language, status lanternpost.Status) Connec
 		return forgotten(l, status.Unknown)
 	case o.conversation.Outdated() && !c.Over:
 		return troubled(l, wick.ErrOutdated)
-	case c.Tone == Good && !status.Ready:
+	case c.Tone == Good && !status.CaughtUp:
 		return Connection{Tone: Waiting, Title: l.Say("Reaching the newsroom"), Advice: l.Say("This takes a few seconds.")}
 	}
 	return c

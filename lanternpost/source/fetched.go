@@ -2,26 +2,30 @@ package source
 
 import (
 	"context"
-	"slices"
+	"errors"
 
-	"example.org/wick"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/words"
 )
 
-// ErrNotFetched is for a script that has given up waiting for [Client.Fetched].
+// ErrNotFetched is for a script that has given up waiting for [Client.Fetch].
 var ErrNotFetched error = words.New("Lanternpost could not find out whether replies are waiting. Try again later.")
 
-// Fetched reports whether a [Client.View] that is taken afterwards has the replies that were waiting at the newsroom.
-func (c *Client) Fetched() bool {
+// ErrErasedUnfetched is for a script that has erased the conversation before its view was [View.CaughtUp].
+var ErrErasedUnfetched error = words.New("The conversation was erased before Lanternpost had found out whether replies are waiting.")
+
+// Fetch asks the newsroom for the replies that it has now. The channel is closed once a [Client.View] would have them all, or the newsroom
+// has said that there is no such conversation. It stays open if ctx or the session ends first.
+func (c *Client) Fetch(ctx context.Context) <-chan struct{} {
+	fetched := make(chan struct{})
 	o := c.unlocked()
 	if o == nil {
-		return false
+		return fetched
 	}
-	conversation := o.conversation.Status(context.Background())
-	if !conversation.Ready {
-		return conversation.Unknown != nil
-	}
-	status := conversation.Session
-	unfiled := slices.ContainsFunc(status.Streams, func(s wick.StreamStatus) bool { return s.Released < s.Received })
-	return status.CaughtUp && !unfiled
+	go func() {
+		if err := o.conversation.Fetch(ctx); err == nil || errors.Is(err, lanternpost.ErrUnknown) {
+			close(fetched)
+		}
+	}()
+	return fetched
 }

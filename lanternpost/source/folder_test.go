@@ -140,14 +140,14 @@ func testAReconnectionThatIsGivenUpLosesNoReply(t *testing.T) {
 	}
 	r.Restart(0)
 	p.awaitSaved(r.Rooms[0], position)
-	if got := p.sees(c); got != "proof, stay away" {
+	if got := p.sees(c); got != "stay away, proof" {
 		t.Errorf("the source sees %q", got)
 	}
 	c.Lock()
 	c = p.unlock(dir)
 	must.Succeed(t, c.Reconnect(t.Context()))
 	must.Succeed(t, c.current().conversation.WaitSent(t.Context()))
-	if got := p.sees(c); got != "proof, stay away" || c.CheckSent() != nil {
+	if got := p.sees(c); got != "stay away, proof" || c.CheckSent() != nil {
 		t.Errorf("after a restart, the source sees %q, and is told %v", got, c.CheckSent())
 	}
 	if left := must.Get(os.ReadDir(dir))(t); len(left) != 2 {

@@ -50,6 +50,12 @@ func restoreItem(l *words.Language, status lanternpost.Status) Item {
 	return Item{Key: fmt.Sprint("restored-", status.Restored.Unix(), "-", status.RestoredAt), Notice: true, Time: status.Restored, DayOnly: true, Text: text}
 }
 
+// unshownItem is the newsroom's word that another device has sent or fetched something, which a withheld history keeps from this one.
+func unshownItem(l *words.Language, status lanternpost.Status) Item {
+	text := l.Say("Your codename has been used on another device. The replies that it fetched, and what it sent, are not shown here, because your codename brings back no history. If that was not you, someone else has your codename.")
+	return Item{Key: fmt.Sprint("unshown-", status.Unshown), Notice: true, Time: time.Now(), DayOnly: true, Text: text}
+}
+
 func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.Time) Item {
 	l := c.Language()
 	item := Item{Key: entryKey(e), Time: e.Time, DayOnly: e.DayOnly, Text: strings.ToValidUTF8(string(e.Text), "\uFFFD")}
@@ -63,7 +69,7 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 	}
 	item.Pending = item.Mine && e.Standing == lanternpost.Waiting
 	item.Unsent = item.Mine && e.Standing.Missing() && e.Standing != lanternpost.Failed
-	item.Undelivered = item.Unsent && e.Standing == lanternpost.Undelivered
+	item.Undelivered = item.Unsent && (e.Standing == lanternpost.Undelivered || e.Standing == lanternpost.Held)
 	answered := status.Err == nil && !status.Returning || status.Unknown != nil
 	item.Resendable = e.Standing.Missing() && e.Kept && answered && !voided
 	switch e.Kind {
@@ -72,6 +78,7 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 	case lanternpost.Upload:
 		c.describeDocument(&item, e, slices.Contains(status.Cancelling, e.Position), now)
 		item.Cancellable = e.Kept && !voided
+		item.Dismissible = e.Cancellable && !e.Kept && status.Unknown == nil
 	}
 	return item
 }
@@ -87,6 +94,8 @@ func state(l *words.Language, e lanternpost.Entry) (Tone, string) {
 		return Bad, l.Say("The newsroom no longer has this under your codename")
 	case e.Standing == lanternpost.Undelivered:
 		return Bad, l.Say("Not delivered")
+	case e.Standing == lanternpost.Held:
+		return Bad, l.Say("Held back, since you may have sent it from another device")
 	case e.Delivery == wick.DeliverySaved:
 		return Good, l.Say("Saved by the newsroom")
 	case e.Delivery == wick.DeliveryFailed:
@@ -105,7 +114,6 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 	if d.Name != "" {
 		item.Size = l.Size(d.Size)
 	}
-	item.nameless = d.Name == ""
 	item.bytes = d.Size
 	item.content = d.Hash
 	if d.Sealed {

@@ -164,7 +164,12 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 	firstUnsealed := slices.IndexFunc(history, unsealed)
 	firstUnread := slices.IndexFunc(history, func(e lanternpost.Entry) bool { return e.Seal == sealing.Forged || e.Seal == sealing.NoKey })
 	restored := !status.Restored.IsZero()
+	unshown := status.Unshown > 0
 	for i, e := range history {
+		if unshown && e.Position >= status.UnshownAt {
+			items = append(items, unshownItem(l, status))
+			unshown = false
+		}
 		if restored && e.Position >= status.RestoredAt {
 			items = append(items, restoreItem(l, status))
 			restored = false
@@ -184,6 +189,9 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 			item = verdictItem(l, e, status.Readers)
 		}
 		items = append(items, item)
+	}
+	if unshown {
+		items = append(items, unshownItem(l, status))
 	}
 	if restored {
 		items = append(items, restoreItem(l, status))

@@ -394,7 +394,10 @@ func testAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived(t *testi
 	other.upload(10)
 	other.shred(0)
 	s.reconnect()
-	s.want("proof, A document", nil)
+	s.want("A document, proof", ErrMissing) // it may be the one that was deleted
+	must.Succeed(t, s.Resend(t.Context(), must.Get(s.View(t.Context()))(t).Items[1].Key))
+	s.settle()
+	s.want("A document, proof", nil)
 	if filed := s.filed(); len(filed) != 2 || filed[1].Document.Verdict != lanternpost.Verified {
 		t.Errorf("the newsroom has %+v", filed)
 	}
@@ -673,16 +676,13 @@ func TestEveryDeviceMissesADocumentThatWasDeletedAsItArrived(t *testing.T) {
 
 func testEveryDeviceMissesADocumentThatWasDeletedAsItArrived(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
-	awaitSendings := func(count int) {
-		testnet.Eventually(t, "the document to be arriving", func() bool { return len(s.filed()) == count })
-	}
 	s.upload(16 << 20) // which takes minutes
-	awaitSendings(1)
+	testnet.Eventually(t, "the document to be arriving", func() bool { return len(s.filed()) == 1 })
 	other := s.elsewhere()
 	awaitEnd(t, s.Client)
 	must.Succeed(t, s.Reconnect(t.Context()))
-	awaitSendings(2)
-	must.Succeed(t, s.rig.Rooms[0].DeleteDocument(t.Context(), *s.id, s.filed()[1].Position))
+	testnet.Eventually(t, "it to go on", func() bool { return !s.filed()[0].Document.Paused })
+	must.Succeed(t, s.rig.Rooms[0].DeleteDocument(t.Context(), *s.id, s.filed()[0].Position))
 	s.settle()
 	if !must.Get(s.View(t.Context()))(t).Missing() {
 		t.Fatal("the sender misses nothing")

@@ -85,6 +85,7 @@ type documentJSON struct {
 	Sealed    bool             `json:"sealed"`
 	Deleted   bool             `json:"deleted,omitempty"`
 	Cancelled bool             `json:"cancelled,omitempty"`
+	Paused    bool             `json:"paused,omitempty"`
 }
 
 func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
@@ -107,7 +108,7 @@ func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
 		j.Unseen = e.Unseen
 	}
 	if doc := e.Document; doc != nil {
-		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled}
+		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled, doc.Paused}
 	}
 	return j
 }

@@ -5,6 +5,7 @@ package conversation
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -239,7 +240,13 @@ func (a *Attachment) fields(c *codec) {
 	numbers(c, &a.Chat)
 	numbers(c, &a.Replay, &a.Replayed, &a.Fresh, &a.Told, &a.Bearing.Answered)
 	numbers(c, &a.Welcome, &a.Bearing.Taken, &a.Bearing.Given)
-	c.flags(&a.Owed, &a.Unavailable, &a.Withheld, &a.Search)
+	polled := a.Poll != nil
+	c.flags(&a.Owed, &a.Unavailable, &a.Withheld, &a.Search, &a.FiledMessage, &a.FiledDocument, &polled)
+	if polled {
+		a.Poll = cmp.Or(a.Poll, new(PendingPoll))
+		numbers(c, &a.Poll.Number)
+		numbers(c, &a.Poll.Replies)
+	}
 	c.blob(&a.Notices)
 	list(c, &a.Uploads, func(u *Upload) {
 		numbers(c, &u.Stream)

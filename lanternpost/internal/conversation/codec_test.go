@@ -33,6 +33,9 @@ func TestGoldenHead(t *testing.T) {
 		if i == 0 { // level 5 has none of these
 			h.ReadTo = nil
 			h.Aside = false
+			h.FiledMessage = false
+			h.FiledDocument = false
+			h.Poll = nil
 		}
 		if got := must.Get(DecodeHead(sample))(t); !reflect.DeepEqual(got, h) {
 			t.Errorf("the head is %+v", got)

@@ -4,6 +4,7 @@ package conversation
 // source can always be told what became of it, whatever has become of the archive.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -70,6 +71,9 @@ func (d *Document) id() format.EntryID {
 }
 
 func (d *Document) fate() format.Fate {
+	if d.Document.Paused {
+		return format.Fate{Offset: d.Document.Saved}
+	}
 	return format.Fate{Verdict: format.Verdict(d.Document.Verdict), Deleted: d.Document.Deleted, Cancelled: d.Document.Cancelled}
 }
 
@@ -115,7 +119,7 @@ func (s *Step) cancel(id format.EntryID) (err error) {
 	if d.Parts != nil && d.Document.Verdict != lanternpost.Verified {
 		d.Document.Cancelled = true
 		err = s.destroy(&d, d.Document.Saved, lanternpost.Damaged) // or cancelling would be a way round every quota
-	} else if d.Document.Verdict == lanternpost.Damaged && !d.Document.Cancelled { // a later sending has freed it already
+	} else if d.Document.Verdict != lanternpost.Verified && !d.Document.Cancelled { // an editor, or a later sending, has freed it already
 		d.Document.Cancelled = true
 		s.saveDocument(&d)
 	}
@@ -127,10 +131,9 @@ func (s *Step) cancel(id format.EntryID) (err error) {
 func (s *Step) cancelRemains() {
 	for _, key := range s.tx.Keys(DocumentTable) {
 		d, err := DecodeDocument(s.tx.Get(key))
-		if err == nil && d.Parts != nil && d.Document.Verdict == lanternpost.Damaged {
+		if err == nil && d.partial() {
 			d.Document.Cancelled = true
-			s.shred(&d, d.Document.Saved)
-			s.saveDocument(&d)
+			s.discard(&d, d.Document.Saved, lanternpost.Damaged)
 		}
 	}
 }
@@ -166,14 +169,22 @@ func (s *Step) deleteDocument(position int) (d Document, err error) {
 	return d, err
 }
 
-// destroy shreds a document, and gives it a verdict if it is still arriving.
+// destroy shreds a document, and gives it a verdict if it has none.
 func (s *Step) destroy(d *Document, counted int64, verdict lanternpost.Verdict) error {
-	s.shred(d, counted)
-	if i := slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.Position == d.Position }); i >= 0 {
-		return s.finish(i, d, verdict)
+	i := s.uploadAt(d.Position)
+	if i < 0 {
+		s.discard(d, counted, verdict)
+		return nil
 	}
+	s.shred(d, counted)
+	return s.finish(i, d, verdict)
+}
+
+// discard is destroy, for a document that is not arriving.
+func (s *Step) discard(d *Document, counted int64, verdict lanternpost.Verdict) {
+	s.shred(d, counted)
+	d.Document.Verdict = cmp.Or(d.Document.Verdict, verdict)
 	s.saveDocument(d)
-	return nil
 }
 
 // shred takes out of a document's record all that tells of it, its key included, and leaves a chore

@@ -100,6 +100,7 @@ func Resume(tx Tx, w World, lookup lanternpost.ID) (*Step, error) {
 	}
 	tx.Delete(VisitKey)
 	s := &Step{Head: h, tx: tx, world: w, status: v.status, dirty: true}
+	s.noteActivity()
 	s.Attachment = Attachment{
 		Session: w.Session, Chat: v.Chat, Owed: true, Withheld: s.NoHistory,
 		Replay: s.Entries, Replayed: s.Count[lanternpost.FromEditor], Fresh: s.Out.Saved,

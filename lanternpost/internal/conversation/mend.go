@@ -326,13 +326,21 @@ func (s *Step) mendDocuments() (sound bool) {
 		if err != nil || r.Document.Verdict != lanternpost.Unfinished {
 			continue
 		}
-		i := slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.Position == r.Position && u.Size-u.Left == r.Document.Saved })
+		if r.Document.Paused && s.uploadAt(r.Position) < 0 {
+			s.rewind(&r)
+			s.saveDocument(&r)
+			continue
+		}
+		i := slices.IndexFunc(s.Uploads, func(u Upload) bool {
+			return !r.Document.Paused && u.Position == r.Position && u.Size-u.Left == r.Document.Saved
+		})
 		if i >= 0 && !s.answered(s.Uploads[i].Stream) {
 			arriving = append(arriving, s.Uploads[i])
 			continue
 		}
 		sound = false
 		r.Document.Verdict = lanternpost.Damaged
+		r.Document.Paused = false
 		s.saveDocument(&r)
 	}
 	if !bytes.Equal(index, s.tx.Get(documentsKey)) {

@@ -14,6 +14,7 @@ package conversation
 //	id/withheld            the Withholdings
 //	id/spared              the last era in which a deletion was not made again
 //	id/audiences           copies of the latest audience entries
+//	id/activity            a format.Activity, once the source has returned
 //	chore/<name>           a Chore
 //
 // A session keeps two records of its own, until it is over: own/visit, a Visit, and own/ask, what its source has asked.
@@ -45,6 +46,7 @@ const (
 	documentsKey = IDTable + "documents"
 	editorsKey   = IDTable + "editors"
 	audiencesKey = IDTable + "audiences"
+	activityKey  = IDTable + "activity"
 	askKey       = "own/ask"
 	VoidingKey   = "own/voiding" // is there while a return whose hello has Void waits for its answer
 )
@@ -169,10 +171,19 @@ type Attachment struct {
 	Withheld bool `json:",omitempty"`
 	// Search is as in [format.Hello].
 	Search bool `json:",omitempty"`
+	// FiledMessage and FiledDocument say that the session has brought one, whole.
+	FiledMessage, FiledDocument bool         `json:",omitempty"`
+	Poll                        *PendingPoll `json:",omitempty"`
 	// Notices are frames that wait for the welcome, or for room.
 	Notices []byte   `json:",omitempty"`
 	Uploads []Upload `json:",omitempty"`
 	Bearing Bearing  `json:"-"`
+}
+
+// A PendingPoll is a [format.Poll], and how many replies there were when it came.
+type PendingPoll struct {
+	Number  uint32
+	Replies int
 }
 
 // A Bearing is where the streams stood when a head was saved: see mend.go.
@@ -273,6 +284,9 @@ type Parts struct {
 	Spool wick.SessionID `json:",omitzero"`
 	// Hashing is SHA-256's state after the parts so far.
 	Hashing []byte `json:",omitempty"`
+	// Era is the cell's when the document was last offered. Revocations is as in its last Upload.
+	Era         uint32 `json:",omitempty"`
+	Revocations int    `json:",omitempty"`
 }
 
 // An EarlierKey opens the parts that start before an offset.

@@ -46,6 +46,10 @@ func (s *Step) take(frame format.Frame, run *Run) error {
 		return s.takeMessage(e, run)
 	}
 	s.fileMessages(run)
+	if p, ok := frame.(format.Poll); ok { // it takes no room, and an honest script sends any number
+		s.takePoll(p)
+		return nil
+	}
 	if err := s.chargeControl(); err != nil {
 		return err
 	}
@@ -87,6 +91,7 @@ func (s *Step) takeMessage(e format.Entry, run *Run) error {
 func (s *Step) fileMessages(run *Run) {
 	if len(run.Texts) > 0 {
 		s.Filed += int64(recordCost + run.size())
+		s.FiledMessage = true
 		s.Received = append(s.Received, s.file(*run)...)
 	}
 	*run = Run{Kind: lanternpost.FromSource}

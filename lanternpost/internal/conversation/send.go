@@ -40,10 +40,13 @@ func (s *Step) send() error {
 		}
 		s.Notices = nil
 	}
-	if s.Void {
-		return nil
+	if !s.Void {
+		if err := s.sendLog(); err != nil {
+			return err
+		}
 	}
-	return s.sendLog()
+	s.answerPoll()
+	return nil
 }
 
 // notify has the source sent a short frame, if it has a session. One that returns later is told afresh.
@@ -129,11 +132,11 @@ func (s *Step) welcome() {
 	if s.Welcome > 0 || !s.tellStates() {
 		return
 	}
-	var frames []byte
+	frames := slices.Clone(s.tx.Get(activityKey))
 	if !s.Restored.IsZero() {
-		frames = format.Encode(s.restoredFrame())
+		frames = format.Append(frames, s.restoredFrame())
 	}
-	if s.tellsTeams() {
+	if len(s.Teams) > 0 {
 		frames = format.Append(frames, format.Teams(s.Teams))
 	}
 	welcome := format.Welcome{Conversation: s.ID, Withheld: s.NoHistory}
@@ -146,14 +149,6 @@ func (s *Step) welcome() {
 		s.Welcome = end
 		s.dirty = true
 	}
-}
-
-// tellsTeams reports that the conversation has a team, and that the source's program knows the frame.
-func (s *Step) tellsTeams() bool {
-	stored := s.tx.Get(askKey)
-	_, size, _ := format.Decode(stored)
-	understands := size < len(stored) && stored[size] >= format.TeamsVersion
-	return understands && len(s.Teams) > 0
 }
 
 func (h *Head) restoredFrame() format.Restored {

@@ -21,6 +21,10 @@ const (
 	// minStored, so that neither large nor empty ones are free to a flooder.
 	maxStored = format.MaxSealed
 	minStored = 1 << 20
+	// resumeSlack is what the frames of a long upload's many sessions may have been counted for.
+	resumeSlack = 1 << 30
+	// maxDocuments is somewhat more than fit, so that those which are declined are filed too. Their index must fit a record.
+	maxDocuments = maxStored/minStored + 1024
 
 	// minSpooled is the least that is worth a record, unless it ends the document. Wick
 	// delivers a busy upload in larger pieces than this.
@@ -82,6 +86,10 @@ func (s *Step) findUpload(stream wick.StreamID) int {
 	return slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.Stream == stream })
 }
 
+func (s *Step) uploadAt(position int) int {
+	return slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.Position == position })
+}
+
 func (s *Step) takeUpload(st wick.StreamStatus) error {
 	if s.findUpload(st.ID) < 0 {
 		if err := s.takeOffer(st); err != nil {
@@ -120,27 +128,31 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 	if err := s.tx.Release(st.ID, n); err != nil {
 		return err
 	}
-	if d, found := s.findDocument(e.ID); found {
+	d, found := s.findDocument(e.ID)
+	switch {
+	case found && !d.Document.Paused:
 		return errors.Join(s.chargeControl(), s.receipt(st.ID, d.state()))
-	}
-	f := e.File
-	cut, freed := s.cutOff(e.Refers)
-	if s.Spam || s.Stored-freed+max(f.Size, minStored) > maxStored {
+	case found:
+		return s.takeUp(st.ID, &d, e, maxStored+resumeSlack)
+	case s.Count[lanternpost.Upload] >= maxDocuments:
 		return s.receipt(st.ID, stateOf(e.ID, format.Fate{Verdict: format.Declined}))
 	}
-	if freed > 0 {
-		s.shred(&cut, 0)
-		s.saveDocument(&cut)
-	}
-	s.Stored += max(f.Size, minStored)
+	d = s.fileDocument(e)
+	return s.takeUp(st.ID, &d, e, maxStored)
+}
+
+// fileDocument adds a document of which nothing has come. Even one that is to be declined is filed, so that every device is told.
+func (s *Step) fileDocument(e format.Entry) Document {
+	f := e.File
 	d := Document{
 		Entry: lanternpost.Entry{
 			Kind: lanternpost.Upload, Seq: int(e.Number),
-			Document: &lanternpost.Document{Size: f.Size, Hash: f.Hash, Sealed: f.Sealed},
+			Document: &lanternpost.Document{Size: f.Size, Hash: f.Hash, Sealed: f.Sealed, Paused: true},
 		},
 		Header: Header{e.ID, e.Refers, e.Format}, Original: f.Original,
-		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.world.Archive},
+		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.world.Archive, Revocations: s.status.Revocations},
 	}
+	s.Stored += d.stored()
 	s.noteSealed(e)
 	switch e.Format {
 	case format.Plain:
@@ -152,24 +164,45 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 	}
 	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: e.Format}})[0].Position
 	s.preview(e.Format, []byte(d.Document.Name))
-	s.saveDocument(&d)
 	s.index(&d)
+	return d
+}
+
+// takeUp has a paused document go on from a stream, unless the conversation would then store more than a limit.
+func (s *Step) takeUp(stream wick.StreamID, d *Document, offer format.Entry, limit int64) error {
+	f := offer.File
+	doc := d.Document
+	s.reckon(d, func() { doc.Paused = false })
+	d.Parts.Era = s.Era
 	s.Uploads = append(s.Uploads, Upload{
-		Stream: st.ID, Position: d.Position, Size: f.Size, Left: f.Size, Archived: d.Parts.Archived, Revocations: s.status.Revocations,
+		Stream: stream, Position: d.Position, Size: doc.Size, Left: doc.Size - doc.Saved,
+		Archived: d.Parts.Archived, Cuts: len(d.Parts.Cuts), Revocations: d.Parts.Revocations,
 	})
+	i := len(s.Uploads) - 1
+	earlier, superseded := s.partialSending(d.Header.Refers)
+	if superseded {
+		limit += earlier.Document.Saved
+	}
+	switch {
+	case s.Spam || s.Stored > limit:
+		return s.finish(i, d, lanternpost.Declined)
+	case f.Size != doc.Size || f.Hash != doc.Hash || f.Fate.Offset != doc.Saved:
+		return s.finish(i, d, lanternpost.Damaged)
+	}
+	s.saveDocument(d)
+	if superseded {
+		s.discard(&earlier, 0, lanternpost.Damaged)
+	}
 	return nil
 }
 
-// cutOff returns an earlier sending that can never be whole, and so never be read, and the room that shredding it would free.
-func (s *Step) cutOff(id format.EntryID) (d Document, room int64) {
+// partialSending finds the beginning of a document that has been sent again as another entry. Nobody can ever read it.
+func (s *Step) partialSending(id format.EntryID) (d Document, found bool) {
 	if id == 0 || id.Legacy() {
-		return d, 0
+		return d, false
 	}
-	d, found := s.findDocument(id)
-	if !found || d.Parts == nil || d.Document.Verdict != lanternpost.Damaged {
-		return d, 0
-	}
-	return d, d.Document.Saved
+	d, found = s.findDocument(id)
+	return d, found && d.partial()
 }
 
 // renewKey gives the rest of an upload a new key after a revocation, since whoever stole the spool has the old one.
@@ -256,9 +289,12 @@ func (s *Step) finish(i int, d *Document, verdict lanternpost.Verdict) error {
 	stream := s.Uploads[i].Stream
 	s.Uploads = slices.Delete(s.Uploads, i, i+1)
 	s.dirty = true
-	d.Document.Verdict = verdict
+	s.FiledDocument = s.FiledDocument || verdict == lanternpost.Verified
 	if d.Parts != nil {
 		d.Parts.Hashing = nil
+		s.reckon(d, func() { d.Document.Verdict = verdict })
+	} else {
+		d.Document.Verdict = verdict
 	}
 	s.saveDocument(d)
 	s.Received = append(s.Received, d.Described())
@@ -273,34 +309,25 @@ func (s *Step) giveUp(i int) error {
 	if err != nil {
 		return err
 	}
-	offered := d.stored()
-	d.Document.Verdict = lanternpost.Damaged
-	// Its source sends it again, so what never came must not count. What came and was not saved does, in a round figure.
-	s.Stored = max(s.Stored-offered, 0) + d.stored() + held(s.tx, s.Uploads[i].Stream)/minStored*minStored
+	s.Stored += held(s.tx, s.Uploads[i].Stream) / minStored * minStored // what came and was not saved counts, in a round figure
 	return s.finish(i, &d, lanternpost.Damaged)
 }
 
-// stored returns what a document counts towards maxStored.
-func (d *Document) stored() int64 {
-	if d.Document.Verdict == lanternpost.Damaged {
-		return max(d.Document.Saved, minStored)
-	}
-	return max(d.Document.Size, minStored)
-}
-
-// closeUploads gives every document of a session that is over its verdict, in as many steps as that
-// takes. The streams go with the session, and the archive may be down for days. So the rest of a
-// document that arrived whole becomes records, for the archive to take when it can (chore.go).
+// closeUploads finishes or pauses every document of a session that is over, in as many steps as that
+// takes. The streams go with the session, and the archive may be down for days. So what they
+// hold becomes records, for the archive to take when it can (chore.go).
 func (s *Step) closeUploads() error {
 	if err := s.takeLastOffers(); err != nil {
 		return err
 	}
 	for _, u := range slices.Clone(s.Uploads) {
 		var err error
-		i := s.findUpload(u.Stream)
-		if s.Stage == Live && held(s.tx, u.Stream) >= u.Left {
+		switch i := s.findUpload(u.Stream); {
+		case s.Stage == Live && held(s.tx, u.Stream) >= u.Left:
 			err = s.spool(i)
-		} else {
+		case s.Stage == Live && !s.Apart:
+			err = s.pause(i)
+		default:
 			err = s.giveUp(i)
 		}
 		if err != nil {

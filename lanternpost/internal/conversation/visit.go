@@ -113,15 +113,15 @@ func (v *VisitStep) greet() error {
 	switch {
 	case frame == nil:
 		return err
-	case ok && hello.Version < format.Oldest:
-		v.tx.Write(v.Chat, format.Encode(format.Probe{})) // any frame that it does not know has it say that it is too old
+	case ok && hello.Version < format.Version:
+		v.tx.Write(v.Chat, format.Encode(format.Poll{})) // any frame that it does not know has it say that it is too old
 		v.abort(reasonOutdated)
 		return nil
 	case !ok || int(hello.Revocations) != v.status.Revocations: // a proof from before a revocation may be a thief's copy
 		return format.ErrMalformed
 	}
 	if hello.Return {
-		size, err := v.keepAsk(arrived[used:], hello.Version)
+		size, err := v.keepAsk(arrived[used:])
 		if size == 0 {
 			return err
 		}
@@ -138,15 +138,15 @@ func (v *VisitStep) greet() error {
 	return v.tx.Release(v.Chat, used)
 }
 
-// keepAsk saves the Ask at the start of some bytes, with the source's version after it. It returns the Ask's size, or zero if it is not all there.
-func (v *VisitStep) keepAsk(arrived []byte, version uint8) (size int, err error) {
+// keepAsk saves the Ask at the start of some bytes. It returns the Ask's size, or zero if it is not all there.
+func (v *VisitStep) keepAsk(arrived []byte) (size int, err error) {
 	frame, size, err := format.Decode(arrived)
 	_, ok := frame.(format.Ask)
 	if frame != nil && !ok {
 		return 0, format.ErrMalformed
 	}
 	if ok {
-		v.tx.Put(askKey, append(slices.Clone(arrived[:size]), version))
+		v.tx.Put(askKey, arrived[:size])
 	}
 	return size, err
 }

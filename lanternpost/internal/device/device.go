@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"example.org/wick/lanternpost/internal/format"
@@ -43,6 +42,9 @@ type Device struct {
 	loaded  []byte   // the head, as it was
 	err     error    // the first record that could not be read
 
+	session SessionID // the present one
+	order   Runs      // see runs
+
 	dress  dress
 	behind bool // as in Hearing
 	trust  *sealing.Trust
@@ -61,11 +63,10 @@ func Load(records Records, key [32]byte) (*Device, error) {
 	if err := json.Unmarshal(d.loaded, &d.Head); err != nil {
 		return nil, err
 	}
-	if d.Version == 4 {
-		d.migrateChoice()
-		d.Version = 5
+	if err := Format.Check(d.Version); err != nil {
+		return nil, err
 	}
-	return d, Format.Check(d.Version)
+	return d, d.upgrade()
 }
 
 // New reports that the folder has had no hello, and holds nothing.
@@ -169,29 +170,6 @@ func slot(kind format.Kind) format.Kind {
 		return 0
 	}
 	return kind
-}
-
-// Order returns the log's positions as they are to be shown.
-func (d *Device) Order() []int {
-	order := make([]int, d.Entries)
-	for position := range order {
-		order[position] = position
-	}
-	return d.Arrange(order)
-}
-
-// Arrange puts some positions, which must be in ascending order, as they are to be shown.
-func (d *Device) Arrange(order []int) []int {
-	for _, s := range d.Splices {
-		moved := func(position int) bool { return position >= s.From && position < s.To }
-		if !slices.Contains(order, s.Before) {
-			continue
-		}
-		run := slices.DeleteFunc(slices.Clone(order), func(position int) bool { return !moved(position) })
-		order = slices.DeleteFunc(order, moved)
-		order = slices.Insert(order, slices.Index(order, s.Before), run...)
-	}
-	return order
 }
 
 // veil hides the hash of a sealed document's original, or shows it again. Each entry has another pad, so the

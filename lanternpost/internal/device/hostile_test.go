@@ -104,7 +104,7 @@ func TestADropARepeatAndAStrippingAreEachShown(t *testing.T) {
 	k.shows("forged, 1 verified repeated, 3 verified missing")
 	tombstone := format.Entry{ID: dropped.ID, Kind: format.Document, File: &format.File{Fate: format.Fate{Deleted: true}}}
 	k.comeBack(first, tombstone, third, welcome)
-	k.shows("forged, 1 verified repeated, 3 verified missing, plain")
+	k.shows("forged, 1 verified repeated, plain, 3 verified missing")
 }
 
 func TestABadVerdictIsReconsideredAndAGoodOneStands(t *testing.T) {

@@ -5,11 +5,12 @@
 //
 //  1. An entry is saved only once the newsroom has both welcomed the session and acknowledged the entry, or has said so.
 //  2. An entry that the newsroom lacks goes again by itself only if it was never shown as saved, and the conversation
-//     is the one that it was written for. If the device knew of no conversation, nothing must have left before.
+//     is the one that it was written for, and no other device may have sent the same since. If the device knew of no
+//     conversation, nothing must have left before. A document goes on from where the newsroom says that it stopped.
 //  3. Otherwise the person decides. What they send again is a new entry, which refers to the old. Whoever has asked
 //     for a voiding has decided: the messages that were then saved or on their way go before it.
 //
-// No entry ever leaves the log, or changes its position. This file has all that is stored.
+// No entry ever leaves the log, or changes its position, though it is shown in the newsroom's order. This file has all that is stored.
 package device
 
 import (
@@ -22,7 +23,7 @@ import (
 )
 
 // Format stands for the whole of a source's folder: its settings, these records and the outbox.
-var Format = version.Format{Name: "source's folder", Newest: 5}
+var Format = version.Format{Name: "source's folder", Newest: 6}
 
 // The records' keys and prefixes.
 const (
@@ -30,6 +31,7 @@ const (
 	entryPrefix = "entry/"  // by position: an Entry
 	bodyPrefix  = "body/"   // by position: a message's or a reply's text, or an entry's body as it came until that has a good verdict
 	idPrefix    = "name/"   // by an entry's ID: its position
+	orderKey    = "order/"  // the Runs in which the entries up to the last return are shown, unless that is by position
 	labelPrefix = "id/"     // by the hash of an entry's label: its position
 
 	keysKey       = "keys/"    // the Keys of a newsroom that seals
@@ -82,7 +84,6 @@ type Head struct {
 	Weight  [kinds]int64   // by kind: what the newsroom counts against format.MaxChat, as far as this session has shown
 	LastID  format.EntryID `json:",omitempty"` // of the source's latest message
 	Spans   int            `json:",omitempty"` // that the messages' IDs make, of which the newsroom takes format.MaxSpans
-	Splices []Splice       `json:",omitempty"`
 
 	// Entries before the position Held never go by themselves.
 	Held int `json:",omitempty"`
@@ -98,6 +99,14 @@ type Head struct {
 	// VoidingStopped says that a voiding was given up, since it would have erased a message that awaits the choice of team.
 	// It lasts until that choice, or the next voiding.
 	VoidingStopped bool `json:",omitempty"`
+
+	Polls Polls `json:",omitzero"`
+	// Session is the last that was welcomed, and Activity what it was told.
+	Session  SessionID       `json:",omitzero"`
+	Activity format.Activity `json:",omitzero"`
+	Rivals   Rivals          `json:",omitzero"`
+	// Unshown is set once another device has sent or fetched something that a withheld history keeps from this one.
+	Unshown *Unshown `json:",omitempty"`
 
 	Census Census `json:",omitzero"` // at the stage Returning
 	// Stale says that the newsroom has denied this session under an older charter than the source's.
@@ -195,6 +204,10 @@ type Entry struct {
 	Saved bool `json:",omitempty"`
 	// Replaced says that a later entry was sent in its place.
 	Replaced bool `json:",omitempty"`
+	// Held says that another device may have sent the same, so that it waits for the person.
+	Held bool `json:",omitempty"`
+	// Late says that it came in a history after an earlier one had left something out.
+	Late bool `json:",omitempty"`
 	// Covering says that a message waits until the newsroom has heard of the documents before it.
 	Covering bool      `json:",omitempty"`
 	Document *Document `json:",omitempty"`
@@ -246,10 +259,9 @@ type Upload struct {
 	Position int
 	Copy
 	Stream uint32
-	Start  int64  // where the document starts on the stream; 0 until there is one
+	From   int64  `json:",omitempty"` // how many of its bytes the newsroom had before this session
+	Start  int64  // where the rest starts on the stream; 0 until there is one
 	Run    string // of the program that opened the stream
-	// Filed says that the newsroom has it from an earlier session, and had yet to judge that.
-	Filed bool `json:",omitempty"`
 	// Reset says that it is cancelled, and keeps its turn until the newsroom has heard, or that would count one too many.
 	Reset bool `json:",omitempty"`
 }
@@ -296,12 +308,32 @@ type Census struct {
 	Restored bool `json:",omitempty"`
 	// Gap is what it has left out so far.
 	Gap *format.Gap `json:",omitempty"`
-	// Run is how many new entries have come since the last that this device had.
-	Run int `json:",omitempty"`
+	// Order has the Listed entries, as they came.
+	Order    Runs            `json:",omitempty"`
+	Activity format.Activity `json:",omitzero"`
 }
 
-// A Splice shows the entries from one position up to another before an entry that this device had sooner.
-type Splice struct{ From, To, Before int }
+// Runs are positions in the log, in some order. Each run has those from one up to another.
+type Runs [][2]int
+
+// Polls number the times that the device has asked whether replies are waiting. A hello asks that too, and its welcome answers.
+type Polls struct {
+	Run string // of the program, which polls when it starts
+	// First is the first of this run and this session.
+	First, Wanted, Written, Answered uint32
+	// Entries is how many there were at the last answer.
+	Entries int `json:",omitempty"`
+}
+
+// Rivals are what other devices have sent since this one was last welcomed, until it has compared them with what waits here.
+type Rivals struct {
+	Shown Set `json:",omitempty"` // in a history, and whole
+	// Sent says, by kind, that the newsroom has told of some, and Hidden that the history may have left those out.
+	Sent, Hidden [kinds]bool `json:",omitzero"`
+}
+
+// Unshown counts the returns that have found something kept from this device, and says where in the log the last did.
+type Unshown struct{ Returns, Position int }
 
 // A Restore says that the newsroom has gone back to a backup, and where in the log this device heard of that.
 type Restore struct {
@@ -332,6 +364,7 @@ func (s Set) remove(position int) {
 
 // A ConversationID is the newsroom's name for a conversation, and a Hash is a SHA-256. Records have both in hexadecimal.
 type (
+	SessionID      [16]byte
 	ConversationID [16]byte
 	Hash           [32]byte
 )

@@ -150,18 +150,12 @@ func (d *Device) audiencesFrom(position int) (n int) {
 	return n
 }
 
-// followsSealed reports whether an entry is shown after the first that was verified, if there is one.
+// followsSealed reports whether an entry is shown after the first that was verified, if there is one. Only a late one can come before it.
 func (d *Device) followsSealed(position int, first *int) bool {
-	return first != nil && *first < position && !d.splicedBefore(position, *first)
-}
-
-func (d *Device) splicedBefore(position, other int) bool {
-	for _, s := range d.Splices {
-		if position >= s.From && position < s.To && other < s.From {
-			return s.Before <= other
-		}
+	if first == nil || position <= *first {
+		return false
 	}
-	return false
+	return !d.Entry(position).Late || d.Arrange([]int{*first, position})[0] == *first
 }
 
 func (d *Device) keep(e *Entry, opened sealing.Opened) {
@@ -249,4 +243,13 @@ func (d *Device) Flaw(e Entry) sealing.Flaw {
 		}
 	}
 	return sealing.InOrder
+}
+
+// Placed returns what an entry's place is checked by. One that the newsroom has not filed has no place there yet.
+func (d *Device) Placed(e Entry) sealing.Placed {
+	p := sealing.Placed{Name: e.Name, Document: e.Document != nil}
+	if e.Foreign || e.Saved && !d.Absent.Has(e.Position) {
+		p.Parents = e.Parents
+	}
+	return p
 }

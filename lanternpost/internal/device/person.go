@@ -145,7 +145,13 @@ func (d *Device) Resend(m Moment, position int) error {
 	if i < 0 {
 		return ErrNoCopy
 	}
-	d.upload(m, "", *old.Document, d.Kept[i].Copy, &old)
+	if old.Document.unjudged() && !old.Saved && !d.Absent.Has(position) && !d.Unconfirmed.Has(position) { // the newsroom has its beginning
+		old.Held = false
+		d.put(old)
+		d.Uploads = append(d.Uploads, Upload{Position: position, Copy: d.Kept[i].Copy, From: old.Document.Fate.Offset})
+	} else {
+		d.upload(m, "", *old.Document, d.Kept[i].Copy, &old)
+	}
 	d.Kept = slices.Delete(d.Kept, i, i+1)
 	return nil
 }
@@ -168,7 +174,7 @@ func (d *Device) free(position int) {
 }
 
 // Cancel stops the document at a position, or whichever sending has taken its place, and has the newsroom delete
-// what it has of each sending. Cancelling twice is harmless.
+// what it has of each sending. Any device can cancel one that has failed. Cancelling twice is harmless.
 func (d *Device) Cancel(position int) error {
 	if position < 0 || position >= d.Entries {
 		return ErrTooLate
@@ -177,7 +183,7 @@ func (d *Device) Cancel(position int) error {
 	switch {
 	case e.Document != nil && e.Document.Withdrawn:
 		return nil
-	case !d.HasCopy(e.Position):
+	case !d.Cancellable(e):
 		return ErrTooLate
 	}
 	d.free(e.Position)
@@ -194,6 +200,11 @@ func (d *Device) Cancel(position int) error {
 	return nil
 }
 
+// Cancellable reports that an entry is a document which can still go from this device, or has failed.
+func (d *Device) Cancellable(e Entry) bool {
+	return d.HasCopy(e.Position) || d.Standing(e) == Failed && !e.Saved && !e.Replaced
+}
+
 func (d *Device) latestSending(e Entry) Entry {
 	for position := e.Position + 1; e.Replaced && position < d.Entries; position++ {
 		if later := d.Entry(position); later.Refers == e.ID && !later.Foreign {
@@ -203,10 +214,10 @@ func (d *Device) latestSending(e Entry) Entry {
 	return e
 }
 
-// withdraw tells the newsroom of a cancellation, if it may have anything to delete.
+// withdraw tells the newsroom of a cancellation, which tells the other devices.
 func (d *Device) withdraw(e Entry) {
 	told := slices.ContainsFunc(d.Cancels, func(c Cancel) bool { return c.Position == e.Position })
-	if e.Document.Offered && !e.Document.Fate.Deleted && !told && !d.Denied() {
+	if e.Document.Offered && !e.Document.Fate.Cancelled && !told && !d.Denied() {
 		d.Cancels = append(d.Cancels, Cancel{Position: e.Position})
 	}
 }

@@ -13,9 +13,6 @@ type Hearing struct {
 	Run string
 	// Behind says that the run has resumed a session, and has yet to open all that was waiting there.
 	Behind bool
-	// Quiet says that the newsroom seems to have nothing more to send, and Saved how much of the chat it has.
-	Quiet bool
-	Saved int64
 }
 
 // Hear comes before anything is sealed in a step.
@@ -29,8 +26,6 @@ func (d *Device) Hear(h Hearing) {
 	if q.Run != h.Run {
 		*q = Query{Run: h.Run}
 	}
-	// A newsroom of the tip line's version 3 gives no answer.
-	q.Answered = q.Answered || h.Quiet && q.End > 0 && q.End <= h.Saved
 }
 
 // AwaitsReaders reports that messages and documents wait for word from the newsroom. A conversation from before sealing may

@@ -18,8 +18,6 @@ const (
 	maxDocuments = 1 << 16
 	// maxSpanned is more IDs than a conversation can have. A short frame names many, and each costs a look.
 	maxSpanned = 1 << 19
-	// maxSplices is more than gaps that come and go will ever need.
-	maxSplices = 64
 )
 
 // Receive takes a frame from the chat of a session that is at a place. Each kind is allowed only at some stages.
@@ -45,6 +43,16 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 			f.Stored = f.Stored || earlier != nil && earlier.Stored
 			d.Census.Gap = &f
 			d.Gap = &f
+			return nil
+		}
+	case format.Poll:
+		if d.Stage == Ready && f.Number <= d.Polls.Written {
+			d.answered(f.Number)
+			return nil
+		}
+	case format.Activity:
+		if returning {
+			d.Census.Activity = f
 			return nil
 		}
 	case format.Teams:
@@ -111,8 +119,9 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 	default:
 		e = d.adopt(m, f)
 	}
-	if d.Stage == Returning {
+	if d.Stage == Returning && !d.Census.Listed.Has(e.Position) {
 		d.Census.Listed.add(e.Position)
+		d.Census.Order.add(e.Position)
 	}
 	if d.Stage == Returning && d.Absent.Has(e.Position) {
 		d.Census.Back.add(e.Position)
@@ -137,30 +146,6 @@ func (d *Device) recognise(e Entry, f format.Entry) {
 		}
 		d.learn(e, fateOf(f))
 	}
-	if run := d.Census.Run; run > 0 && d.Holed && len(d.Splices) < maxSplices && e.Position < d.Entries-run {
-		d.splice(d.Entries-run, e.Position)
-	}
-	d.Census.Run = 0
-}
-
-// splice shows the entries from a position on before an older one, but after any that the history has listed before them.
-func (d *Device) splice(from, before int) {
-	inPlace := func(position int) bool {
-		return !slices.ContainsFunc(d.Splices, func(s Splice) bool { return position >= s.From && position < s.To })
-	}
-	earliest := from
-	for position := from - 1; position >= before; position-- {
-		if position != before && !inPlace(position) {
-			continue
-		}
-		if d.Census.Listed.Has(position) {
-			break
-		}
-		earliest = position
-	}
-	if earliest < from {
-		d.Splices = append(d.Splices, Splice{from, d.Entries, earliest})
-	}
 }
 
 // adopt adds an entry that is new to this device.
@@ -169,7 +154,7 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 	if d.Stage == Returning {
 		e.Time = f.Time
 		e.DayOnly = f.Time.Equal(f.Time.Truncate(24 * time.Hour))
-		d.Census.Run++
+		e.Late = d.Holed
 	}
 	if f.Kind == format.Reply && f.Number == 0 { // as all are, if the history is withheld
 		e.Number = d.Count[f.Kind]
@@ -180,6 +165,9 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 		e.Document = d.documentOf(f)
 	}
 	d.append(&e, f.Body)
+	if e.Own() && e.Saved {
+		d.Rivals.Shown.add(e.Position)
+	}
 	switch {
 	case e.Unopened:
 		d.Unopened++
@@ -241,6 +229,9 @@ func (d *Device) takeState(f format.State) {
 func (d *Device) learn(e Entry, fate format.Fate) Entry {
 	changed := !e.Saved && fate.Verdict == format.Verified
 	e.Saved = e.Saved || changed
+	if changed && e.Foreign {
+		d.Rivals.Shown.add(e.Position)
+	}
 	news := changed
 	if doc := e.Document; doc != nil {
 		judged := fate.Verdict != format.Unfinished

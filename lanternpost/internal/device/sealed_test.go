@@ -101,10 +101,7 @@ func (w *world) requireNoAlarm(d *device.Device) {
 		w.require(e.Unopened || deleted || d.Verdict(e) == sealing.Verified, "%+v is %v at the source", e, d.Verdict(e))
 		flaw := d.Flaw(e)
 		w.require(flaw == sealing.InOrder || flaw == sealing.Missing && explained, "%+v is %v at the source", e, flaw)
-		if !e.Foreign {
-			e.Parents = nil
-		}
-		placed = append(placed, sealing.Placed{Name: e.Name, Parents: e.Parents, Document: e.Document != nil})
+		placed = append(placed, d.Placed(e))
 	}
 	_, flaws := sealing.Arrange(placed)
 	w.require(w.era > 1 || !slices.Contains(flaws, sealing.Moved), "the source finds %v", flaws)

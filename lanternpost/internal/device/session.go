@@ -18,6 +18,7 @@ func (d *Device) Leave(next Route) {
 	d.Next = next
 	d.Stale = false
 	d.Census = Census{}
+	d.pollAfresh()
 	d.Outbox = Outbox{Waiting: d.Outbox.Waiting + len(d.Outbox.Flight)}
 	d.Uploads = slices.DeleteFunc(d.Uploads, func(u Upload) bool { return u.Reset })
 	for i, u := range d.Uploads {
@@ -37,6 +38,7 @@ func (d *Device) Leave(next Route) {
 
 // Greet returns the first frames of a session, which has opened at a place. It completes the hello.
 func (d *Device) Greet(hello format.Hello, at Place) []format.Frame {
+	d.Polls.Written = d.Polls.Wanted
 	if !d.Next.Return {
 		d.Stage = Beginning
 		d.Home = &at
@@ -123,6 +125,7 @@ func (d *Device) Send(chat Chat) {
 		d.sendMessages(chat)
 	}
 	d.sendCancels(chat)
+	d.sendPoll(chat)
 	// A message that a voiding overtook would be erased unsent.
 	if d.Choices[format.Void].Wanted && d.Outbox.Waiting == 0 {
 		d.sendChoice(chat, format.Void)
@@ -202,7 +205,7 @@ func (d *Device) Offer(u Upload) (_ format.Entry, ok bool) {
 	doc.Offered = true
 	d.put(e)
 	d.Early = d.Early || d.Stage == Beginning
-	file := format.File{Size: doc.Size, Hash: doc.Hash, Sealed: doc.Sealed, Original: d.veil(e.ID, doc.Original)}
+	file := format.File{Size: doc.Size, Hash: doc.Hash, Sealed: doc.Sealed, Original: d.veil(e.ID, doc.Original), Fate: format.Fate{Offset: u.From}}
 	return d.wrap(e, format.Entry{ID: e.ID, Kind: e.Kind, Refers: e.Refers, Number: uint32(e.Number), File: &file, Body: []byte(doc.Name)})
 }
 
@@ -215,7 +218,7 @@ func (d *Device) Gone(u Upload) {
 }
 
 // Receipt takes the newsroom's word on an upload's own stream, which ends that upload.
-func (d *Device) Receipt(m Moment, u Upload, state format.State) error {
+func (d *Device) Receipt(u Upload, state format.State) error {
 	e := d.Entry(u.Position)
 	if e.Document == nil || !state.Span.Has(e.ID) || state.Fate.Verdict == format.Unfinished {
 		return format.ErrMalformed
@@ -226,10 +229,6 @@ func (d *Device) Receipt(m Moment, u Upload, state format.State) error {
 	}
 	e = d.learn(e, state.Fate)
 	d.follow(e)
-	if u.Filed && cutOff(e) {
-		d.upload(m, "", *e.Document, u.Copy, &e)
-		return nil
-	}
 	d.Freed = append(d.Freed, u.Copy)
 	return nil
 }
@@ -237,9 +236,4 @@ func (d *Device) Receipt(m Moment, u Upload, state format.State) error {
 // Drop ends an upload's turn.
 func (d *Device) Drop(u Upload) {
 	d.Uploads = slices.DeleteFunc(d.Uploads, func(other Upload) bool { return other.Position == u.Position })
-}
-
-// cutOff reports that the newsroom has the beginning of a document, and that nobody has wanted rid of it.
-func cutOff(e Entry) bool {
-	return e.Document.Fate == format.Fate{Verdict: format.Damaged} && !e.Document.Withdrawn
 }

@@ -13,13 +13,14 @@ type Standing uint8
 const (
 	Waiting     Standing = iota // it goes by itself, in this session or the next
 	Arrived                     // the newsroom has it; a document, whole
-	Settled                     // a document that was cancelled, or that editors have deleted
+	Settled                     // a document that was cancelled, or that editors have deleted once it was whole
 	Failed                      // a document that was declined, or did not arrive whole
 	Undelivered                 // the newsroom lacks it, and it was never shown as saved
 	Lost                        // the newsroom had it, and lacks it now
 	Unconfirmed                 // it was saved, and the newsroom cannot be asked whether it still has it
 	Doubtful                    // the same, but the newsroom has been restored since
 	Uncertain                   // it was never shown as saved, and nothing can say whether it arrived
+	Held                        // another device may have sent the same, so it goes only if the person sends it again
 )
 
 // Missing reports whether the person has reason to send such an entry again.
@@ -34,14 +35,16 @@ func (d *Device) Standing(e Entry) Standing {
 	absent := d.Absent.Has(e.Position)
 	unconfirmed := d.Unconfirmed.Has(e.Position)
 	switch {
-	case fate.Verdict == format.Declined && !fate.Cancelled:
-		return Failed
-	case fate.Deleted, e.Document != nil && e.Document.Withdrawn:
+	case fate.Cancelled, fate.Deleted && fate.Verdict == format.Verified, e.Document != nil && e.Document.Withdrawn:
 		return Settled
+	case fate.Verdict == format.Declined, fate.Deleted:
+		return Failed
 	case absent && e.Saved:
 		return Lost
 	case fate.Verdict == format.Damaged:
 		return Failed
+	case e.Held && !e.Saved:
+		return Held
 	case !e.Saved && (unconfirmed || absent && e.ID.Legacy()): // whose ID rests on a number that may be wrong
 		return Uncertain
 	case absent:
@@ -52,8 +55,8 @@ func (d *Device) Standing(e Entry) Standing {
 		return Unconfirmed
 	case e.Saved && (e.Document == nil || fate.Verdict == format.Verified):
 		return Arrived
-	case e.Document != nil && !d.HasCopy(e.Position): // another device was sending it
-		return Uncertain
+	case e.Document != nil && indexOf(d.Uploads, e.Position) < 0: // it was cut off, and this device is not to go on with it
+		return Failed
 	}
 	return Waiting
 }

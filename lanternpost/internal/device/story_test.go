@@ -83,7 +83,7 @@ func (k *tale) upload(doc Document) Entry {
 // want compares the entries that are not replaced, in the order of showing.
 func (k *tale) want(want string) {
 	k.t.Helper()
-	names := [...]string{"waiting", "arrived", "settled", "failed", "undelivered", "lost", "unconfirmed", "doubtful", "uncertain"}
+	names := [...]string{"waiting", "arrived", "settled", "failed", "undelivered", "lost", "unconfirmed", "doubtful", "uncertain", "held"}
 	var got []string
 	for _, position := range k.Order() {
 		e := k.Entry(position)
@@ -154,7 +154,18 @@ func TestNoReplyGoesBeforeAnEarlierOneWhereEntriesHaveCrossed(t *testing.T) {
 	k.hear(reply(1, "a"))
 	k.say("later")
 	k.comeBack(reply(1, "a"), reply(2, "b"), crossed, welcome)
-	k.want("crossed arrived, a arrived, b arrived, later waiting")
+	k.want("a arrived, b arrived, crossed arrived, later waiting")
+}
+
+func TestADocumentThatWasSentDuringAGapFollowsWhatFillsIt(t *testing.T) {
+	k := begin(t)
+	k.comeBack(format.Gap{Unavailable: true}, reply(2, "b"), welcome)
+	k.upload(Document{Name: "scan"})
+	scan := k.offer(k.Uploads[0])
+	scan.File.Fate = format.Fate{Verdict: format.Verified}
+	k.hear(reply(3, "c"))
+	k.comeBack(reply(1, "a"), reply(2, "b"), reply(3, "c"), scan, welcome)
+	k.want("a arrived, b arrived, c arrived, scan arrived")
 }
 
 func TestAGapIsToldOfUntilAReturnHasFilledIt(t *testing.T) {
@@ -206,7 +217,7 @@ func TestOnlyTheSameFileMakesUpForALostDocument(t *testing.T) {
 	scan := Document{Name: "scan", Size: 9, Sealed: true, Hash: Hash{1}, Original: Hash{7}}
 	first := k.upload(scan)
 	offer := k.offer(k.Uploads[0])
-	must.Succeed(t, k.Receipt(k.moment(), k.Uploads[0], verified(first)))
+	must.Succeed(t, k.Receipt(k.Uploads[0], verified(first)))
 	if offer.File.Original == scan.Original {
 		t.Error("the newsroom is told the original's hash")
 	}
@@ -233,7 +244,8 @@ func TestCancellingADocumentThatNeverArrivedSettlesEverySending(t *testing.T) {
 	remains := k.offer(k.Uploads[0])
 	remains.File.Fate = format.Fate{Verdict: format.Damaged}
 	k.comeBack(remains, welcome)
-	k.want("scan waiting")
+	k.want("scan failed")
+	must.Succeed(t, k.Resend(k.moment(), 0))
 	second := k.offer(k.Uploads[0])
 	k.Gone(k.Uploads[0])
 	k.Reconnect()
@@ -308,7 +320,7 @@ func TestAConvertedFolderIsJudgedByTheHistoryAndSendsNothingByItself(t *testing.
 	k := convert()
 	k.comeBack(past(format.Message, 0, "a"), past(format.Reply, 0, "r"), past(format.Message, 1, "b"), past(format.Reply, 1, "s"),
 		file(0, Hash{}, format.Fate{Verdict: format.Verified, Deleted: true}), file(1, hash, format.Fate{Verdict: format.Damaged}), welcome)
-	k.want("a arrived, r arrived, b arrived, c uncertain, gone settled, cut failed, s arrived")
+	k.want("a arrived, r arrived, b arrived, c uncertain, s arrived, gone settled, cut failed")
 	if len(k.written)+len(k.Uploads) > 0 || !k.HasCopy(5) {
 		t.Errorf("it writes %+v, and uploads %+v", k.written, k.Uploads)
 	}

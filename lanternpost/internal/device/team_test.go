@@ -55,7 +55,7 @@ func TestTheHistorysTeamOutranksAllTheEditors(t *testing.T) {
 		k.say("early")
 		k.comeBack(writtenTo(t, 5), welcome)
 		k.sendsTo()
-		k.shows("early verified, first verified")
+		k.shows("first verified, early verified")
 		k.say("later")
 		k.sendsTo(5, 5)
 	}
@@ -67,7 +67,7 @@ func TestWhatWasMeantForATeamNeverGoesToOthersByItself(t *testing.T) {
 	k.say("early")
 	k.upload(Document{Name: "minutes"})
 	k.comeBack(writtenTo(t, 0), welcome)
-	k.shows("early verified, verified, first verified")
+	k.shows("first verified, early verified, verified")
 	k.refuses(ErrChooseTeam)
 	if err := k.ChooseTeam(5); err != ErrTeamFixed {
 		t.Errorf("another team than the conversation's gives %v", err)
@@ -103,7 +103,7 @@ func TestACopyThatTheTeamCouldNotOpenIsAskedForAgain(t *testing.T) {
 	k.KnowDocumentKeys(map[uint16][]string{5: {"its own"}})
 	k.upload(Document{Name: "minutes", Sealed: true})
 	k.comeBack(writtenTo(t, 5), welcome)
-	k.shows("verified, first verified")
+	k.shows("first verified, verified")
 	if err := k.Resend(k.moment(), 0); err != ErrNoCopy || len(k.Uploads) > 0 {
 		t.Errorf("it gives %v, with %+v on its way", err, k.Uploads)
 	}
@@ -204,21 +204,16 @@ func TestAFolderThatOverrodeTheHistoryReturnsBeforeItSends(t *testing.T) {
 	k.refuses(ErrChooseTeam)
 }
 
-func TestADeviceFromBeforeSealingWaitsForTheRestrictionOrForQuiet(t *testing.T) {
-	for _, answer := range []func(*sealedTale){
-		func(k *sealedTale) { must.Succeed(t, k.Receive(k.moment(), Place{}, format.Restriction{})) },
-		func(k *sealedTale) { k.Hear(Hearing{Run: "a", Quiet: true, Saved: k.Sealing.Query.End}) },
-	} {
-		k := begun(t)
-		k.Sealing.Thread.BeganSealed = false
-		k.say("tip")
-		for range 2 {
-			k.Hear(Hearing{Run: "a", Quiet: true})
-			k.sendsTo()
-		}
-		answer(k)
-		k.sendsTo(0)
+func TestADeviceFromBeforeSealingWaitsForTheRestriction(t *testing.T) {
+	k := begun(t)
+	k.Sealing.Thread.BeganSealed = false
+	k.say("tip")
+	for range 2 {
+		k.Hear(Hearing{Run: "a"})
+		k.sendsTo()
 	}
+	must.Succeed(t, k.Receive(k.moment(), Place{}, format.Restriction{}))
+	k.sendsTo(0)
 }
 
 func TestADeviceAsksForTheRestrictionAgainUnderANewList(t *testing.T) {

@@ -27,7 +27,11 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		d.sayAgain(m, expected)
 		d.takeUpMessages(w)
 		d.Count[format.Document] = max(d.Count[format.Document], int(w.Documents))
-		d.takeUpDocuments(m)
+		d.takeUpDocuments()
+		d.reorder()
+		if known && !changed {
+			d.noteActivity(w.Withheld)
+		}
 		// A restore may have undone a choice, which then goes again.
 		noHistory := &d.Choices[format.NoHistory]
 		*noHistory = Choice{Wanted: noHistory.Wanted || w.Withheld, Saved: w.Withheld}
@@ -42,10 +46,16 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 	d.Stage = Ready
 	d.Home = &at
 	d.Conversation = w.Conversation
+	d.Session = d.session
+	d.Activity = d.Census.Activity
 	d.Early = false
 	d.Hops = 0
 	d.Census = Census{}
 	d.Denial = nil
+	d.answered(d.Polls.Written)
+	if !d.OpeningHistory() {
+		d.holdRepeats()
+	}
 }
 
 // dropGuesses is for a converted folder, which knows a deleted document by its number alone. A restore may have given that to another.
@@ -74,9 +84,13 @@ func (d *Device) judge(withheld, changed bool) {
 		e := d.Entry(position)
 		asked := e.Own() && !e.ID.Legacy() && position >= d.Census.Asked
 		stated := d.Census.Stated.Has(position)
+		if doc := e.Document; doc != nil && doc.Fate.Offset > 0 && !stated { // a restore has lost its beginning
+			doc.Fate.Offset = 0
+			d.put(e)
+		}
 		switch {
 		case stated && (!whole || e.Document != nil): // a message that was filed can have been damaged since
-		case !e.Saved && !e.Foreign && !e.Replaced && position >= d.Held && !stated && e.Document.unjudged(): // rule 2
+		case !e.Saved && !e.Foreign && !e.Replaced && !e.Held && position >= d.Held && !stated && e.Document.unjudged(): // rule 2
 		case whole || asked:
 			absent.add(position)
 		case (changed || d.Absent.Has(position)) && !d.Census.Restored: // only a restore brings anything back
@@ -114,6 +128,7 @@ func (d *Device) freeReplaced() {
 			d.free(u.Position)
 		}
 	}
+	d.holdRepeats()
 }
 
 // maxUnarrived keeps a history of nothing but failures from taking long to compare.
@@ -132,7 +147,7 @@ func (d *Device) replaceBy(later Entry, unarrived []Entry) {
 	if found && old.Kind == later.Kind && old.Position < later.Position {
 		cancelled := later.Document != nil && later.Document.Fate.Cancelled
 		// This device's copy is worth more than another's failure, and a cancelled sending does not make up for a loss.
-		if later.Saved || cancelled && !old.Saved || !cancelled && !d.HasCopy(old.Position) {
+		if later.Saved || cancelled && !old.Saved || !cancelled && (!d.HasCopy(old.Position) || old.Document.Fate.Deleted) {
 			replace(old)
 		}
 	}
@@ -141,9 +156,14 @@ func (d *Device) replaceBy(later Entry, unarrived []Entry) {
 	}
 	for _, old := range unarrived {
 		// A name that is still sealed may be another. So a copy that can still go is not given up for it.
-		if later.Document.same(old.Document) && !(later.Unopened && d.HasCopy(old.Position)) {
-			replace(d.Entry(old.Position))
+		if !later.Document.same(old.Document) || later.Unopened && d.HasCopy(old.Position) {
+			continue
 		}
+		old = d.Entry(old.Position)
+		if !old.Replaced && !old.Saved && !d.Absent.Has(old.Position) {
+			d.withdraw(old) // another device may be unable to tell that they are one file
+		}
+		replace(old)
 	}
 }
 
@@ -206,7 +226,7 @@ func (d *Device) renumber(e Entry) {
 	d.Count[e.Kind]++
 }
 
-func (d *Device) takeUpDocuments(m Moment) {
+func (d *Device) takeUpDocuments() {
 	copies := slices.Concat(d.Kept, d.Uploads)
 	slices.SortFunc(copies, func(a, b Upload) int { return cmp.Compare(a.Position, b.Position) })
 	standings := make([]Standing, len(copies))
@@ -221,10 +241,8 @@ func (d *Device) takeUpDocuments(m Moment) {
 		case e.Document == nil:
 		case e.Replaced || standing == Arrived || standing == Settled:
 			d.Freed = append(d.Freed, u.Copy)
-		case standing == Waiting:
-			d.Uploads = append(d.Uploads, Upload{Position: u.Position, Copy: u.Copy, Filed: d.Census.found(u.Position) && u.Position >= d.Held})
-		case cutOff(e) && !e.Saved && u.Position >= d.Held:
-			d.upload(m, "", *e.Document, u.Copy, &e)
+		case standing == Waiting && u.Position >= d.Held:
+			d.Uploads = append(d.Uploads, Upload{Position: u.Position, Copy: u.Copy, From: e.Document.Fate.Offset})
 		default:
 			d.Kept = append(d.Kept, u)
 		}

@@ -10,6 +10,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/device"
+	"example.org/wick/lanternpost/internal/format"
 )
 
 // A half is one direction of a stream.
@@ -25,6 +26,11 @@ type pipe struct {
 	up, down half
 	// The source has reset it, the desk has heard so, and the source knows that.
 	reset, resetHeard, gone bool
+	// An upload's has a copy's bytes from an offset on, after an offer that ends at start.
+	entry       format.EntryID
+	file        string
+	from, start int
+	checked     bool
 }
 
 type session struct {

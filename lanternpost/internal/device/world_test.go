@@ -4,6 +4,7 @@ package device_test
 // and some devices, joined as package lanternpost joins them.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -35,6 +36,7 @@ type world struct {
 	phones   []*phone
 
 	everFiled map[string]bool // by their words
+	received  []lanternpost.Entry
 	office    *office
 }
 
@@ -118,6 +120,7 @@ func (w *world) finish(box wick.SessionID, held *session, s *conversation.Step) 
 	w.must(s.Finish())
 	for _, e := range s.Received {
 		w.everFiled[whole(w.plain(e))] = true
+		w.received = append(w.received, w.plain(e))
 	}
 	if held != nil && (s.Detach || held.failed && len(s.Uploads) == 0) {
 		held.box = wick.SessionID{}
@@ -246,6 +249,7 @@ type phone struct {
 	records device.Map
 	session *session
 	thread  *sealing.Thread
+	run     int
 	lastIDs [format.Document + 1]format.EntryID
 }
 
@@ -258,6 +262,7 @@ func (w *world) newPhone(returning bool) *phone {
 }
 
 func (p *phone) restart() {
+	p.run++
 	p.thread = sealing.NewThread(sourceKeys, sealing.Source, [16]byte{}, nil)
 	for kind := range p.lastIDs {
 		p.lastIDs[kind] = format.EntryID(p.w.rand.Uint64()>>2 + 1)
@@ -287,6 +292,7 @@ func (p *phone) do(fn func(*device.Device)) {
 	if d.Stage == device.Leaving {
 		p.dial(d)
 	}
+	d.Start(fmt.Sprint(p.run), device.SessionID(p.session.id))
 	chat := &p.session.pipes[0].down
 	for d.Stage != device.Leaving && d.Stage != device.Unknown {
 		frame, n, err := format.Decode(chat.peek())
@@ -313,13 +319,14 @@ func (p *phone) dial(d *device.Device) {
 	}
 	p.session = &session{id: p.w.newName(), phone: p, pipes: []*pipe{{}}, own: device.Map{}}
 	p.w.sessions = append(p.w.sessions, p.session)
+	d.Start(fmt.Sprint(p.run), device.SessionID(p.session.id))
 	for _, frame := range d.Greet(format.Hello{}, device.Place{}) {
 		p.Write(frame)
 	}
 }
 
 // contentOf returns the bytes of the document with a name.
-func contentOf(name string) []byte { return []byte("the bytes of " + name) }
+func contentOf(name string) []byte { return bytes.Repeat([]byte("the bytes of "+name), 20) }
 
 func documentOf(name string) device.Document {
 	return device.Document{Name: name, Size: int64(len(contentOf(name))), Hash: sha256.Sum256(contentOf(name))}
@@ -333,7 +340,8 @@ func (p *phone) upload(d *device.Device) {
 			p.w.require(ok, "a document is not offered")
 			u.Stream = uint32(len(p.session.pipes))
 			u.Start = int64(len(format.Encode(offer)))
-			p.session.pipes = append(p.session.pipes, &pipe{up: half{bytes: append(format.Encode(offer), contentOf(d.Entry(u.Position).Document.Name)...)}})
+			rest := contentOf(d.Entry(u.Position).Document.Name)[u.From:]
+			p.session.pipes = append(p.session.pipes, &pipe{up: half{bytes: append(format.Encode(offer), rest...)}, entry: offer.ID, file: u.File, from: int(u.From), start: int(u.Start)})
 			d.Gone(*u)
 		}
 		if u.Start == 0 {
@@ -346,7 +354,7 @@ func (p *phone) upload(d *device.Device) {
 			d.Drop(*u)
 			i--
 		} else if !u.Reset && frame != nil {
-			p.w.must(d.Receipt(p.moment(), *u, frame.(format.State)))
+			p.w.must(d.Receipt(*u, frame.(format.State)))
 			i--
 		}
 	}

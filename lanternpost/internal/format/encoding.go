@@ -122,6 +122,10 @@ func (r *reader) frame(kind byte) Frame {
 		return r.teams()
 	case kindRestriction:
 		return r.restriction()
+	case kindPoll:
+		return Poll{r.uint32()}
+	case kindActivity:
+		return Activity{r.uint64(), r.uint64(), r.uint64()}
 	case kindProbe:
 		return Probe{}
 	case kindRestored:
@@ -149,7 +153,7 @@ func (h Hello) appendBody(b []byte) []byte {
 func (r *reader) hello() Hello {
 	h := Hello{Version: r.byte()}
 	r.require(h.Version != 0)
-	if h.Version < Oldest {
+	if h.Version < Version {
 		r.rest = nil
 		return h
 	}
@@ -199,15 +203,24 @@ func (r *reader) file() *File {
 const (
 	fateDeleted   = 4
 	fateCancelled = 8
+	fateOffset    = 16 // is never added to anything, and the offset follows
 )
 
 func appendFate(b []byte, f Fate) []byte {
+	if f.Offset > 0 {
+		return order.AppendUint64(append(b, fateOffset), uint64(f.Offset))
+	}
 	return append(b, byte(f.Verdict)|fateDeleted*bit(f.Deleted)|fateCancelled*bit(f.Cancelled))
 }
 
 func (r *reader) fate() Fate {
 	b := r.byte()
-	r.require(b < 2*fateCancelled)
+	if b == fateOffset {
+		offset := r.uint64()
+		r.require(offset > 0 && offset <= MaxSealed)
+		return Fate{Offset: int64(offset)}
+	}
+	r.require(b < fateOffset)
 	return Fate{Verdict: Verdict(b % fateDeleted), Deleted: b&fateDeleted != 0, Cancelled: b&fateCancelled != 0}
 }
 

@@ -9,16 +9,22 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
+// A session that outlasts the conversion of its spool has frames of version 4 on its streams.
 func TestGoldenFrames(t *testing.T) {
-	byVersion := [][]Frame{samples, append([]Frame{Teams{0, 5}, Restriction{true, [][64]byte{{7}}}}, samples...)}
-	for i, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
-		for _, f := range byVersion[Version-Oldest] {
+	fourth := append([]Frame{Teams{0, 5}, Restriction{true, [][64]byte{{7}}}}, samples...)
+	fifth := append([]Frame{Poll{7}, Activity{1, 2, 3}, State{Span{9, 1}, Fate{Offset: 5}}}, fourth...)
+	byVersion := [][]Frame{fourth, fifth}
+	for i, sample := range golden.Samples(t, "frames", version.Format{Oldest: 4, Newest: Version}, func() (b []byte) {
+		for _, f := range fifth {
 			b = Append(b, f)
 		}
 		return b
 	}) {
 		for _, want := range byVersion[i] {
 			got, n, err := Decode(sample)
+			if reflect.DeepEqual(want, samples[0]) && i == 0 {
+				want = Hello{Version: 3} // of a hello that is too old, only that is read
+			}
 			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("%+v is read as %+v, %v", want, got, err)
 			}

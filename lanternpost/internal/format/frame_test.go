@@ -12,7 +12,7 @@ var (
 	noon = time.Unix(1800000000, 0)
 
 	samples = []Frame{
-		Hello{Version: 3, Return: true, Proof: Proof{1, 2, 3}, Known: [16]byte{4}},
+		Hello{Version: Version, Return: true, Proof: Proof{1, 2, 3}, Known: [16]byte{4}},
 		Hello{Version: 9, Revocations: 300},
 		Entry{ID: 1, Kind: Message, Refers: 7, Body: []byte("hello")},
 		Entry{ID: LegacyID(Reply, 2, []byte("earlier")), Kind: Reply, Number: 2, Time: noon, Body: []byte("earlier")},
@@ -57,6 +57,7 @@ func TestFramesBeyondTheLimits(t *testing.T) {
 		"large and sealed":    Encode(Entry{ID: 1, Kind: Document, File: &File{Size: MaxSealed + 1, Sealed: true}}),
 		"negative size":       Encode(Entry{ID: 1, Kind: Document, File: &File{Size: -1}}),
 		"long name":           Encode(Entry{ID: 1, Kind: Document, File: &File{}, Body: make([]byte, MaxName+1)}),
+		"far offset":          Encode(State{Span{1, 1}, Fate{Offset: MaxSealed + 1}}),
 		"unknown choice":      Encode(Choice{Option: Void + 1}),
 		"empty span":          Encode(Ask{{1, 0}}),
 		"span that wraps":     Encode(Ask{{1<<64 - 1, 2}}),
@@ -94,7 +95,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		frame, n, _ := Decode(b)
-		if hello, ok := frame.(Hello); ok && hello.Version < Oldest {
+		if hello, ok := frame.(Hello); ok && hello.Version < Version {
 			return
 		}
 		if frame != nil && !bytes.Equal(Encode(frame), b[:n]) {

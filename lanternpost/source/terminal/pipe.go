@@ -36,10 +36,9 @@ func stoppage(view *source.View) error {
 	return nil
 }
 
-// await shows the news until done is content with a view, and returns that. fetched says that the view has the replies that were waiting.
-func (t *terminal) await(ctx context.Context, s *shown, done func(view *source.View, fetched bool) bool) (*source.View, error) {
-	for {
-		fetched := t.client.Fetched()
+// await shows the news until done is content with a view, and returns that. fetched says that fetching was closed before that view was taken.
+func (t *terminal) await(ctx context.Context, s *shown, fetching <-chan struct{}, done func(view *source.View, fetched bool) bool) (*source.View, error) {
+	for fetched := false; ; {
 		view, err := t.client.Glance(ctx, s.entries)
 		if err != nil {
 			return nil, err
@@ -51,6 +50,8 @@ func (t *terminal) await(ctx context.Context, s *shown, done func(view *source.V
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-fetching:
+			fetched = true
 		case <-time.After(time.Second / 4):
 		}
 	}
@@ -62,7 +63,9 @@ func (t *terminal) await(ctx context.Context, s *shown, done func(view *source.V
 func (t *terminal) catchUp(ctx context.Context, s *shown) (*source.View, error) {
 	began := time.Now()
 	heard := false
-	view, err := t.await(ctx, s, func(view *source.View, fetched bool) bool {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	view, err := t.await(ctx, s, t.client.Fetch(ctx), func(view *source.View, fetched bool) bool {
 		heard = fetched || view.Connection.Tone == source.Bad
 		return heard || time.Since(began) > t.patience
 	})
@@ -76,7 +79,7 @@ func uploading(item source.Item) bool { return item.Cancellable && item.Pending 
 
 // prepareVoiding waits for the documents on their way, and then for the replies. It fails if a voiding would lose any.
 func (t *terminal) prepareVoiding(ctx context.Context, s *shown) (*source.View, error) {
-	_, err := t.await(ctx, s, func(view *source.View, _ bool) bool {
+	_, err := t.await(ctx, s, nil, func(view *source.View, _ bool) bool {
 		return !slices.ContainsFunc(view.Items, uploading) || stoppage(view) != nil
 	})
 	if err != nil {

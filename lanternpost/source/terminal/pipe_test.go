@@ -168,3 +168,20 @@ func TestHintsOfDirectionAreNotShownAsDamage(t *testing.T) {
 		t.Errorf("got %+q", got)
 	}
 }
+
+func TestAScriptThatErasesSucceedsOnlyOnceItHasCaughtUp(t *testing.T) {
+	virtual.Test(t, testAScriptThatErasesSucceedsOnlyOnceItHasCaughtUp)
+}
+
+func testAScriptThatErasesSucceedsOnlyOnceItHasCaughtUp(t *testing.T) {
+	s := newScript(t)
+	s.r.Stop(0)
+	if _, err := s.run(Options{}, s.codename+"\n/erase\n"); err != source.ErrErasedUnfetched || s.client.Stored() {
+		t.Errorf("it ended with %v", err)
+	}
+	s = newScript(t)
+	must.Get(s.r.Rooms[0].Send(t.Context(), s.id, newsroom.Message{Text: []byte("at noon")}))(t)
+	if output, err := s.run(Options{}, s.codename+"\n/reconnect\n/erase\n"); err != nil || !strings.Contains(output, "at noon") {
+		t.Errorf("it ended with %v, after:\n%s", err, output)
+	}
+}
