@@ -15,7 +15,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/wicktest"
 )
 
@@ -64,10 +63,7 @@ func expect(t testing.TB, stream io.Reader, want string) {
 }
 
 func TestAnEchoThroughLoss(t *testing.T) {
-	virtual.Test(t, testAnEchoThroughLoss)
-}
-
-func testAnEchoThroughLoss(t *testing.T) {
+	t.Parallel()
 	network := wicktest.Start(t, wicktest.Options{Loss: 0.1, Serve: echo})
 	session := network.Dial(network.Source())
 	expect(t, say(t, session, "hello"), "hello")
@@ -85,7 +81,8 @@ func TestEachFaultHoldsBytesBackUntilItEnds(t *testing.T) {
 		"the service":       func(n *wicktest.Network) func() { return crash(n, n.Nodes) },
 	}
 	for name, begin := range faults {
-		virtual.Run(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network := wicktest.Start(t, wicktest.Options{Serve: echo})
 			session := network.Dial(network.Source())
 			end := begin(network)
@@ -107,10 +104,7 @@ func crash(n *wicktest.Network, machines []*wicktest.Machine) (restart func()) {
 }
 
 func TestASessionOutlivesEachNodeOfThree(t *testing.T) {
-	virtual.Test(t, testASessionOutlivesEachNodeOfThree)
-}
-
-func testASessionOutlivesEachNodeOfThree(t *testing.T) {
+	t.Parallel()
 	network := wicktest.Start(t, wicktest.Options{Nodes: 3, Service: intake.Config{Handle: echoWhole}})
 	session := network.Dial(network.Source())
 	for i, node := range network.Nodes {
@@ -142,10 +136,7 @@ func echoWhole(tx *wick.Tx) error {
 }
 
 func TestBothEndsCanBeConfiguredByLiterals(t *testing.T) {
-	virtual.Test(t, testBothEndsCanBeConfiguredByLiterals)
-}
-
-func testBothEndsCanBeConfiguredByLiterals(t *testing.T) {
+	t.Parallel()
 	network := wicktest.Start(t, wicktest.Options{})
 	network.Crash(network.Nodes...)
 	files := network.NodeConfig(0)
@@ -173,10 +164,7 @@ func testBothEndsCanBeConfiguredByLiterals(t *testing.T) {
 }
 
 func TestALiteralIsCheckedLikeAFile(t *testing.T) {
-	virtual.Test(t, testALiteralIsCheckedLikeAFile)
-}
-
-func testALiteralIsCheckedLikeAFile(t *testing.T) {
+	t.Parallel()
 	cfg := wick.Config{Dir: t.TempDir(), Key: [32]byte{1}, Network: &wick.Network{Hold: time.Second, KeyLifetime: time.Hour}}
 	if _, err := wick.Dial(t.Context(), wick.Address{}, cfg); err == nil || !strings.Contains(err.Error(), "authority") {
 		t.Errorf("a network with no authority gives %v", err)
@@ -187,10 +175,6 @@ func testALiteralIsCheckedLikeAFile(t *testing.T) {
 }
 
 func TestTheCollectorIsLeftAlone(t *testing.T) {
-	virtual.Test(t, testTheCollectorIsLeftAlone)
-}
-
-func testTheCollectorIsLeftAlone(t *testing.T) {
 	const ours = 250
 	defer debug.SetGCPercent(debug.SetGCPercent(ours))
 	network := wicktest.Start(t, wicktest.Options{Serve: echo})
@@ -223,10 +207,7 @@ func BenchmarkAWholeTest(b *testing.B) {
 
 // A bulk stream's window is larger than one write to the intake's store.
 func TestAServiceWritesAWholeWindowAtOnce(t *testing.T) {
-	virtual.Test(t, testAServiceWritesAWholeWindowAtOnce)
-}
-
-func testAServiceWritesAWholeWindowAtOnce(t *testing.T) {
+	t.Parallel()
 	written := make(chan error, 1)
 	network := wicktest.Start(t, wicktest.Options{Serve: func(node *intake.Node) {
 		conn, err := node.Accept()

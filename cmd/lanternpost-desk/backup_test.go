@@ -403,7 +403,6 @@ func backUpTwoCells(t *testing.T) *testservice.Service {
 
 // Cell 1 still serves as the restore begins, and is emptied while the parts are copied.
 func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
-	t.Parallel()
 	service := backUpTwoCells(t)
 	service.Stop(0)
 	standIn(t, must.Get(os.ReadFile("backup/"+spoolBackup))(t), "touch copied; until [ -e emptied ]; do sleep 0.1; done")
@@ -756,7 +755,6 @@ func testAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
 
 // The second would write its spool under the name that the first is about to put in place, without the parts that it needs.
 func TestAFolderTakesOneBackupAtATime(t *testing.T) {
-	t.Parallel()
 	layFolders(t, "old")
 	// The first run's `wick` leaves a child, as if that had outlived a backup that was killed.
 	const hold = "if mkdir held; then while [ -e held ]; do sleep 0.1; done; (while [ -e orphan ]; do sleep 0.1; done) >/dev/null 2>&1 & fi"

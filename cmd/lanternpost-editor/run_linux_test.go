@@ -45,7 +45,6 @@ func testTheAddressIsTakenAsItIsPublished(t *testing.T) {
 }
 
 func TestTheComputersAuthoritiesAreTrustedOnceCAIsNone(t *testing.T) {
-	t.Parallel()
 	server := virtual.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}\n") }))
 	defer server.Close()
 	save := func(certificate []byte) string {

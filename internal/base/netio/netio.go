@@ -15,18 +15,21 @@ type Network interface {
 	Listen(network, address string) (net.Listener, error)
 }
 
-// Current is the system's network. Only a test changes it, before anything in its process opens a socket.
-var Current Network = new(system)
+// These are functions, and not one Network, so that a program which never listens links no code for it.
+var (
+	dial   = new(net.Dialer).DialContext
+	listen = net.Listen
+)
 
-type system struct{ net.Dialer }
-
-func (*system) Listen(network, address string) (net.Listener, error) {
-	return net.Listen(network, address)
+// Swap puts n in place of the system's network. Only a test calls it, before anything in its process opens a socket.
+func Swap(n Network) {
+	dial = n.DialContext
+	listen = n.Listen
 }
 
 // Dial is [net.Dialer.DialContext].
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return Current.DialContext(ctx, network, address)
+	return dial(ctx, network, address)
 }
 
 // DialWithin returns a Dial that gives up after limit.
@@ -39,4 +42,4 @@ func DialWithin(limit time.Duration) func(ctx context.Context, network, address 
 }
 
 // Listen is [net.Listen].
-func Listen(network, address string) (net.Listener, error) { return Current.Listen(network, address) }
+func Listen(network, address string) (net.Listener, error) { return listen(network, address) }

@@ -3,7 +3,6 @@ package poller
 import (
 	"time"
 
-	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/network/link"
 )
 
@@ -17,16 +16,10 @@ type Loop interface {
 	Close()
 }
 
-// A Network is a [netio.Network] whose sockets are not the kernel's, and which so brings its own Loop.
-type Network interface {
-	NewLoop(tick time.Duration) Loop
-}
+// NewLoop returns a Loop with no links, whose ticks have begun. A test that swaps the network swaps this too.
+var NewLoop = newKernelLoop
 
-// NewLoop returns a Loop with no links, whose ticks have begun.
-func NewLoop(tick time.Duration) (Loop, error) {
-	if network, ok := netio.Current.(Network); ok {
-		return network.NewLoop(tick), nil
-	}
+func newKernelLoop(tick time.Duration) (Loop, error) {
 	poller, err := New()
 	if err != nil {
 		return nil, err

@@ -37,8 +37,10 @@ type polled struct {
 	ended   error
 }
 
-// NewLoop implements [poller.Network].
-func (*Network) NewLoop(tick time.Duration) poller.Loop { return &loop{ticker: time.NewTicker(tick)} }
+// NewLoop stands in for [poller.NewLoop].
+func NewLoop(tick time.Duration) (poller.Loop, error) {
+	return &loop{ticker: time.NewTicker(tick)}, nil
+}
 
 func (*loop) StartTick()        {}
 func (*loop) Behind() time.Time { return time.Time{} }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/netio"
+	"example.org/wick/internal/hop/poller"
 	"example.org/wick/internal/rigs/apart"
 	"example.org/wick/internal/rigs/memnet"
 )
@@ -61,7 +62,8 @@ func Step(t *testing.T, name string, f func(*testing.T)) {
 }
 
 func bubble(t *testing.T, f func(*testing.T)) {
-	netio.Current = new(memnet.Network)
+	netio.Swap(new(memnet.Network))
+	poller.NewLoop = memnet.NewLoop
 	http.DefaultTransport.(*http.Transport).DialContext = netio.Dial
 	go watchForFreezing()
 	defer forgiveLeftovers()
