@@ -18,6 +18,7 @@ import (
 // docs/sessions.md. It holds the keys by right: it is one end.
 
 const (
+	protocol     = 4 // the version, which a forward packet's seal covers
 	kindForward  = 2
 	kindReply    = 4
 	envelopeSize = 1 + 2 + len(session.ID{})
@@ -94,7 +95,7 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 	var plain []byte
 	err := errFormat
 	for _, key := range slices.Backward(k.forward) {
-		plain, err = key.Open(nil, message[envelopeSize:nonceEnd], message[nonceEnd:], []byte{kindForward})
+		plain, err = key.Open(nil, message[envelopeSize:nonceEnd], message[nonceEnd:], []byte{kindForward, protocol})
 		if err == nil {
 			break
 		}
