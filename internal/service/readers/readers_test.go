@@ -290,8 +290,9 @@ func TestAFloodKeepsToTheMemoryAndPushesOutNoEarlierReader(t *testing.T) {
 
 func TestGoldenHelloAndProbeEachOpenAReader(t *testing.T) {
 	r := record(t, 1, 3*time.Minute)
+	protocol := version.Format{Oldest: 4, Newest: 4} // the session protocol's
 	create := func() [][]byte { return [][]byte{r.arrivals[0].message, r.arrivals[len(r.arrivals)-1].message} }
-	for _, message := range slices.Concat(golden.Values(t, "reader", version.Format{Newest: 1}, create)...) {
+	for _, message := range slices.Concat(golden.Values(t, "reader", protocol, create)...) {
 		table := newTable(1<<20, 0, sendNothing)
 		give(table, sim.Genesis, r.view, 0, message)
 		if table.Counts().Readers != 1 {
