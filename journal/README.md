@@ -39,7 +39,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [directory](directory.md): one signature over a chain of hashes vouches for a day of keys, and a source joins on 15 KB.
 - [replacing-authorities](replacing-authorities.md): seats stay and keys change, by a signed chain that opens every link; the leaver has no vote, so a retired key cannot fork it.
 - [setting-up](setting-up.md): one list of hosts takes the guide from 156 commands to 19, and a test runs the guide itself.
-- [calendar](calendar.md): dates are counted from the last agreed time, and what is dated in doubt ages from the doubt's end.
+- [calendar](calendar.md): dates are counted from the last agreed time, and age is only the time that a desk saw pass.
 - [clocks](clocks.md): nodes take the time from a majority of the authorities, so one wrong clock neither deletes nor stalls anything.
 - [no-majority](no-majority.md): most gateways vouch for a restarted node's fresh keys, and `no-quorum` resumes in 7 to 10 s where it took 91.
 - [lapsed-views](lapsed-views.md): gateways keep the descriptors on disk during an outage, and hand out no view that has run out, so no clock is blamed.

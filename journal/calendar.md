@@ -40,7 +40,7 @@ A desk that has never had an agreed time deletes nothing for its age, where it h
 
 ## The limits
 
-- Clocks that agree on a wrong time are believed. Nothing inside the system can tell that from time having passed.
+- Clocks that agree on a wrong time were believed. [That is now ended](#only-time-that-was-seen).
 - A wrong guess is not mended afterwards, so what was written meanwhile keeps its date. If that is ahead, it is also deleted late.
 - The time of day is taken off old entries by their dates, doubt or no doubt, since to keep it is the greater harm.
 - A retired cell's doubts do not go with its audit lines.
@@ -50,3 +50,27 @@ A desk that has never had an agreed time deletes nothing for its age, where it h
 Five marked tests in `internal/hop/agent` demanded a right *stamp* from the clock alone. Their stories are now cases of `TestAWrongClockDatesNothingWrongly`, with the saved time in place of the audit log's.
 One of them no rule can pass: a cell that was down for longer than its sole authority is behind. `TestWhatIsDatedByAWrongGuessIsKeptItsWholeTime` has that, and demands that nothing be deleted early.
 `TestNothingEverCountsAsOlderThanItIs` mixes wrong clocks, restarts, suspensions and restores over 2,000 seeds. `TestOneClockDeletesNothingAndDatesNothingWrongly` runs a real node under an authority that is two years off, and starts one under an authority that is ten minutes off.
+
+## Only time that was seen
+
+Two ways to delete early were left: clocks that agree on a later time (K15), and a desk that woke, dated a tip by when it fell asleep, and died (K41). "Nothing can tell a leap from time having passed" was true, and beside the point.
+A desk can refuse to count either. The option that lost above, to doubt every gap, costs only later deletions, which is the safe side.
+
+The record's doubts now stand for dates that may have taken no time, and age is what is left when they are taken out. A desk vouches for what its monotonic clock saw since it read the record. Whatever the agreed time has gained beyond that is a doubt.
+Under ten minutes is carried as one number, so clocks that creep ahead gain nothing, and short restarts do not fill the record. A date that has leapt is used only after the record has been read and saved, so `Hear` and `Leapt` are gone.
+A desk whose time of day has left its monotonic clock behind reads the record before it dates anything.
+
+**Judged on paper.** A mark in each head, set when a sweep first finds it silent, needs no dates at all. But it costs a write for each conversation, does nothing for the audit log, and would start every stored conversation's age again.
+
+**What failed.** The seeded test, with no limit on how many clocks are wrong, failed on its first seed before the change. It then refuted two forms of the change.
+
+- Seed 9: a desk vouched for dates from a time when the clocks had been ahead. A count of leaps in the record did not help, since another desk had gone back without seeing a leap. Now no desk vouches beyond the record as it last changed.
+- Seed 1099: one desk vouched for a year in which the record had stood still, and another had woken and dated by that record. Now a desk also saves the time that it counts while the clocks are silent, and one that could not read the record for a minute vouches for nothing.
+
+It then passed 60,000 seeds. It fails with each of three planted bugs: believing an agreed time, ignoring a count that lags, and vouching for an absence. `TestClocksThatAgreeOnALaterYearDeleteNothing` has a real node under three authorities that are two years ahead.
+`TestRightClocksDelayNoDeletion` demanded that a month's downtime count as age, and is replaced: with any desk running, right clocks delay deletions by under a minute in 55 hours.
+
+**The cost.** Each desk reads the record every second. An outage of the whole cell delays deletions by its length, and clocks that agree on an earlier time start the ages of that stretch again.
+
+**What no desk can see.** A hypervisor may stop both of a machine's clocks. The desk then learns that it slept from the record, within a second. To date a tip before that it would have to win its shard back first, but nothing enforces that order.
+No test suspends a real machine, so the comparison of the two clocks has been checked only by reading.

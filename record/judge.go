@@ -665,7 +665,8 @@ func (c *court) listing(e *Event) {
 			since.T0 = e.T0
 		}
 		_, out := f.admits(since)
-		if out || e.List.Warned || f.renamed(e.T) || slices.Contains(f.values(since, "spam", "false"), fmt.Sprint(e.Arg != "spam")) {
+		aside := e.Arg != "aside" && slices.ContainsFunc(f.cleared, func(by *Event) bool { return by.T0 < e.T })
+		if out || aside || e.List.Warned || f.renamed(e.T) || slices.Contains(f.values(since, "spam", "false"), fmt.Sprint(e.Arg != "spam")) {
 			continue
 		}
 		owed := slices.DeleteFunc(f.owed(since.T0, e.T), func(a fact) bool { return a.tok == "" })

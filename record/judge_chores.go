@@ -3,18 +3,23 @@ package main
 // The judge of the chores.
 
 import (
+	"math"
 	"slices"
 	"strings"
 )
 
-// spared reports whether an editor surely did something to a stranger's conversation that a purge, or "delete all", must spare.
-// It does not matter when: the conversation was there to be worked on. The other sources' may be spam, or be begun afresh.
+// workedOn reports whether an editor had surely done some kind of work on a stranger's conversation by a time.
+// The other sources' may be spam, or be begun afresh.
+func (f *file) workedOn(by float64, more ...string) bool {
+	work := append([]string{"write", "assignee", "editors"}, more...)
+	return strings.HasPrefix(f.name, "c") && slices.ContainsFunc(f.events, func(e *Event) bool {
+		return e.Kind == "editor" && e.good() && e.T < by && slices.Contains(work, e.Op)
+	})
+}
+
+// spared reports whether a purge, or "delete all", must spare a conversation.
 func (f *file) spared(by *Event) bool {
-	work := []string{"write", "assignee", "editors"}
-	if by.Op == "purge" {
-		work = append(work, "label", "mark read")
-	}
-	return strings.HasPrefix(f.name, "c") && slices.ContainsFunc(f.events, func(e *Event) bool { return e.Kind == "editor" && e.good() && slices.Contains(work, e.Op) })
+	return f.workedOn(by.T0) || by.Op == "purge" && f.workedOn(by.T0, "label", "mark read")
 }
 
 // noteClearances adds a wipe for each purge or "delete all" that may have set a conversation aside, or deleted an empty one.
@@ -58,9 +63,10 @@ func (c *court) chores() {
 			c.hold(e.Op == "escaped", "P64 a page has a stranger's markup as it was sent", e)
 		}
 	}
-	purged := slices.IndexFunc(c.events, func(e *Event) bool { return e.Op == "purge" })
+	purged := slices.ContainsFunc(c.events, func(e *Event) bool { return e.Op == "purge" })
 	for _, f := range c.files {
-		if purged >= 0 && c.inspected && f.spared(c.events[purged]) && len(f.wipes) == 0 {
+		// Work that came too late to spare a conversation has brought it back.
+		if purged && c.inspected && f.workedOn(math.Inf(1)) && len(f.wipes) == len(f.cleared) {
 			c.hold(c.threads[f.id] != nil && !c.threads[f.id].Aside, "P61 a conversation that an editor had worked on was cleared away", &Event{Src: f.name})
 		}
 	}

@@ -103,10 +103,10 @@ func testWhatWasDatedInDoubtIsKeptFromTheDoubtsEnd(t *testing.T) {
 	d := c.all[1]
 	testnet.Eventually(t, "the desk lists it", func() bool { return d.catalogue.Card(s.ID) != nil })
 	must.Succeed(t, c.all[0].audit(ctx, event{Editor: "ada", Action: "replied"})) // cell 1 may have dated it
-	doubt := calendar.Doubt{From: newsroom.DayOf(c.now().Add(-time.Minute)), Until: c.now().Add(years)}
+	doubt := calendar.Doubt{From: time.Now().Add(-years), Until: time.Now()}
 	testnet.Eventually(t, "the doubt is noted", func() bool {
 		e := must.Get(d.node.Get(ctx, "calendar"))(t)
-		e.Value = encoded(calendar.Record{Doubts: []calendar.Doubt{doubt}})
+		e.Value = encoded(calendar.Record{Agreed: doubt.Until, Doubts: []calendar.Doubt{doubt}})
 		return d.node.Swap(ctx, e) == nil
 	})
 	left := func() (conversation, line bool) {
@@ -240,4 +240,26 @@ func testANetworkTimeThatGoesBackBringsBackNoInvitationOrSignIn(t *testing.T) {
 	ada.await("/people", "<title>Sign in", false)
 	o.urls = [2]string{server.URL, server.URL}
 	ada.await("/people", "<title>Sign in", true)
+}
+
+func TestClocksThatAgreeOnALaterYearDeleteNothing(t *testing.T) {
+	virtual.Test(t, testClocksThatAgreeOnALaterYearDeleteNothing)
+}
+
+func testClocksThatAgreeOnALaterYearDeleteNothing(t *testing.T) {
+	const years = 2 * 366 * 24 * time.Hour
+	ctx := t.Context()
+	r := rig.StartWithClocks(t, 3, newsroom.Config{})
+	d, id := tipAt(t, r)
+	testnet.Eventually(t, "a sweep", func() bool { return d.sweep(ctx) == nil })
+	r.SetClockBack(-years)
+	testnet.Eventually(t, "the desk believes them", func() bool {
+		date, counted := d.date()
+		return counted && time.Until(date) > years/2
+	})
+	must.Succeed(t, d.sweep(ctx))
+	must.Get(r.Rooms[0].Look(ctx, id))(t)
+	if events, _, err := d.events(ctx, ""); len(events) != 1 || events[0].Action != "replied" {
+		t.Errorf("the audit log has %+v, %v", events, err)
+	}
 }

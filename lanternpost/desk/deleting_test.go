@@ -145,7 +145,7 @@ func testADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
 	must.Get(io.ReadAll(bulk))(t) // its receipt
 
 	d := New(room, Config{Keep: time.Hour, Log: slog.New(slog.DiscardHandler)})
-	must.Succeed(t, d.expireIdle(ctx, offered.Active.Add(time.Nanosecond)))
+	must.Succeed(t, d.expire(ctx, id, offered.Active.Add(time.Nanosecond)))
 	must.Get(room.Look(ctx, id))(t)
 }
 

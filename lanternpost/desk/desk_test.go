@@ -2,6 +2,7 @@ package desk
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -63,6 +64,10 @@ func (o *office) pass(d time.Duration) { o.clock.Add(int64(d)) }
 func (o *office) setClock(d *Desk) {
 	d.now = o.now
 	d.date = func() (time.Time, bool) { return o.now(), true }
+	d.datedBefore = func(ctx context.Context, age time.Duration) (time.Time, error) {
+		date, err := d.room.DatedBefore(ctx, age)
+		return date.Add(time.Until(o.now())), err
+	}
 }
 
 func (o *office) code() string {

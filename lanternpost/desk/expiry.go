@@ -39,7 +39,7 @@ func (d *Desk) sweep(ctx context.Context) error {
 	}
 	signInTime := earlier(today, d.now())
 	return errors.Join(
-		d.evictLoiterers(ctx, today),
+		d.evictLoiterers(ctx),
 		d.expireConversations(ctx, today),
 		d.expireStaff(ctx, loginPrefix, signInTime),
 		d.expireStaff(ctx, invitationPrefix, signInTime),
@@ -64,24 +64,28 @@ func (d *Desk) stamp() time.Time {
 	return date
 }
 
-func (d *Desk) evictLoiterers(ctx context.Context, today time.Time) error {
-	before, err := d.room.DatedBefore(ctx, today.Add(-loiterLimit))
+func (d *Desk) evictLoiterers(ctx context.Context) error {
+	before, err := d.datedBefore(ctx, loiterLimit)
 	if err != nil {
 		return err
 	}
 	return d.room.Evict(ctx, before)
 }
 
-var datedBeforeMethod = intake.Method[time.Time, time.Time]("desk.dated-before/1")
+var datedBeforeMethod = intake.Method[time.Duration, time.Time]("desk.dated-before/2")
+
+func (d *Desk) datedBeforeHere(ctx context.Context, age time.Duration) (time.Time, error) {
+	return d.datedBefore(ctx, age)
+}
 
 // expiredLines returns the key after which the audit log's lines have had their time. A line may have been dated
 // by any cell, so none expires while one is silent.
-func (d *Desk) expiredLines(ctx context.Context, today time.Time) string {
-	dates, silent := fanout.Gather(ctx, d.cells, d.cells.All(), datedBeforeMethod, today.Add(-auditLifetime), fanout.Patience)
+func (d *Desk) expiredLines(ctx context.Context) string {
+	dates, silent := fanout.Gather(ctx, d.cells, d.cells.All(), datedBeforeMethod, auditLifetime, fanout.Patience)
 	if len(silent) > 0 {
 		return auditKey(time.Unix(0, 0))
 	}
-	return auditKey(slices.MinFunc(dates, time.Time.Compare))
+	return auditKey(slices.MaxFunc([]time.Time{slices.MinFunc(dates, time.Time.Compare), time.Unix(0, 0)}, time.Time.Compare))
 }
 
 var keepMethod = intake.Method[fanout.None, time.Duration]("desk.keep/1")
@@ -140,17 +144,19 @@ func (d *Desk) expireConversations(ctx context.Context, today time.Time) error {
 	if keep == 0 {
 		return nil
 	}
-	before, err := d.room.DatedBefore(ctx, today.Add(-keep))
+	// The cards come first, since the clocks may go back at any moment, and date a new tip long ago.
+	cards, _ := d.catalogue.Cards(newsroom.Place{Active: today.Add(-keep).UnixNano()})
+	before, err := d.datedBefore(ctx, keep)
 	if err != nil {
 		return err
 	}
-	return d.expireIdle(ctx, newsroom.DayOf(before)) // only whole days of silence count
-}
-
-func (d *Desk) expireIdle(ctx context.Context, idleSince time.Time) error {
-	idle, _ := d.catalogue.Cards(newsroom.Place{Active: idleSince.UnixNano()})
-	own := slices.DeleteFunc(slices.Collect(idle), func(card *newsroom.Card) bool { return !d.node.Owns(card.Box) })
-	return forEach(ctx, own, func(ctx context.Context, card *newsroom.Card) error { return d.expire(ctx, card.ID, idleSince) })
+	before = newsroom.DayOf(before) // only whole days of silence count
+	idle := slices.DeleteFunc(slices.Collect(cards), func(card *newsroom.Card) bool {
+		return !time.Unix(0, card.Active).Before(before) || !d.node.Owns(card.Box)
+	})
+	return forEach(ctx, idle, func(ctx context.Context, card *newsroom.Card) error {
+		return d.expire(ctx, card.ID, time.Unix(0, card.Active+1))
+	})
 }
 
 // expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.

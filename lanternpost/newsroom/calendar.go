@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	calendarKey = "calendar"
-	// hearClocksEvery is also how often a node reads the record, while the clocks do not agree.
-	hearClocksEvery = time.Second
+	calendarKey          = "calendar"
+	consultCalendarEvery = time.Second
 	// calendarPatience outlasts an election.
 	calendarPatience = 2 * time.Second
 )
@@ -23,21 +22,40 @@ const (
 // Date returns the date for a record that is made now. It is not counted if the node has yet to learn a time
 // on which the clocks agree. Nothing may then be deleted for its age.
 func (n *Newsroom) Date() (date time.Time, counted bool) {
-	if now, agreed := n.node.AgreedTime(); agreed {
-		return now, true
+	if n.calendar.Load().slept(time.Now()) {
+		n.consultCalendar(n.ctx)
 	}
-	return n.calendar.Load().Date(time.Now())
+	network, agreed := n.node.AgreedTime()
+	return n.calendar.Load().Date(time.Now(), calendar.Clocks{Network: network, Agreed: agreed})
 }
 
-// DatedBefore returns a date such that all which this cell has dated earlier was truly made before a time, to the day.
-// That is the time itself, unless clocks have been wrong.
-func (n *Newsroom) DatedBefore(ctx context.Context, t time.Time) (time.Time, error) {
+// A consulted calendar has the instant at which it was made.
+type consulted struct {
+	calendar.Calendar
+	at time.Time
+}
+
+// slept reports that the machine's time of day has left its monotonic clock behind, as it does in a suspension.
+func (c *consulted) slept(now time.Time) bool {
+	return now.Round(0).Sub(c.at.Round(0))-now.Sub(c.at) > consultCalendarEvery
+}
+
+func (c *consulted) consult(now time.Time, clocks calendar.Clocks, r *calendar.Record) (next calendar.Calendar, due bool) {
+	if now.Sub(c.at) > calendar.SaveEvery {
+		return c.Absent().Consult(now, clocks, r)
+	}
+	return c.Consult(now, clocks, r)
+}
+
+// DatedBefore returns a date such that all which this cell has dated earlier is truly of some age, to the day.
+// Time counts only if one of the cell's nodes saw it pass.
+func (n *Newsroom) DatedBefore(ctx context.Context, age time.Duration) (time.Time, error) {
 	record, _, err := n.readCalendar(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
-	n.calendar.Load().Consult(time.Now(), n.clocks(), &record) // for a doubt that is yet to be saved
-	return record.Before(t), nil
+	n.calendar.Load().consult(time.Now(), n.clocks(), &record) // for what is yet to be saved
+	return record.Before(age), nil
 }
 
 func (n *Newsroom) readCalendar(ctx context.Context) (record calendar.Record, e intake.Entry, err error) {
@@ -53,53 +71,39 @@ func (n *Newsroom) clocks() calendar.Clocks {
 	return calendar.Clocks{Network: network, Agreed: agreed, All: n.node.Clocks()}
 }
 
-// hearClocks reports whether they agree.
-func (n *Newsroom) hearClocks() bool {
-	clocks := n.clocks()
-	n.calendar.Store(new(n.calendar.Load().Hear(time.Now(), clocks)))
-	return clocks.Agreed
-}
-
-// consultCalendar brings the calendar and the record up to date, and reports whether that was with clocks that agree.
-func (n *Newsroom) consultCalendar(ctx context.Context) (agreed bool) {
+// consultCalendar brings the calendar and the record up to date. If it cannot, the node counts on as it was.
+func (n *Newsroom) consultCalendar(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, calendarPatience)
 	defer cancel()
 	for {
 		record, e, err := n.readCalendar(ctx)
 		if err != nil {
-			return false
+			return
 		}
-		clocks := n.clocks()
-		next, changed := n.calendar.Load().Consult(time.Now(), clocks, &record)
-		if changed {
+		now := time.Now()
+		next, due := n.calendar.Load().consult(now, n.clocks(), &record)
+		if due {
 			value, _ := json.Marshal(record) // it always encodes
 			err = n.node.Swap(ctx, intake.Entry{Key: calendarKey, Value: value, Version: e.Version})
 		}
 		if err == nil {
-			n.calendar.Store(&next)
+			n.calendar.Store(&consulted{next, now})
 		}
 		if !errors.Is(err, intake.ErrConflict) {
-			return err == nil && clocks.Agreed
+			return
 		}
 	}
 }
 
 // startCalendar gives the node a date. If the spool takes no write just now it takes no record either, and keepCalendar tries again.
 func (n *Newsroom) startCalendar() {
-	n.calendar.Store(new(calendar.Calendar))
-	n.hearClocks()
+	now := time.Now()
+	n.calendar.Store(&consulted{calendar.Guess(now, n.clocks()), now})
 	n.consultCalendar(n.ctx)
 }
 
 func (n *Newsroom) keepCalendar() {
-	var due time.Time
-	for sleep(n.ctx, hearClocksEvery) == nil {
-		if n.hearClocks() && !n.calendar.Load().Leapt() && time.Now().Before(due) {
-			continue
-		}
-		due = time.Time{}
-		if n.consultCalendar(n.ctx) {
-			due = time.Now().Add(calendar.SaveEvery)
-		}
+	for sleep(n.ctx, consultCalendarEvery) == nil {
+		n.consultCalendar(n.ctx)
 	}
 }

@@ -27,6 +27,7 @@ func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
 	n.stop() // so that no job runs
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
 	n.node = service.Nodes[0]
+	n.startCalendar()
 	n.useArchive(nil)
 	n.serveCalls()
 	close(n.started)

@@ -2,7 +2,6 @@ package calendar
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -55,9 +54,24 @@ func (c *cell) date(node int, own, authority time.Duration) time.Time {
 		clocks.All = append(clocks.All, clocks.Network)
 	}
 	n := &c.nodes[node]
-	n.Calendar, _ = n.Consult(n.monotonic, clocks, &c.record)
-	date, _ := n.Date(n.monotonic)
+	record := c.record
+	var changed bool
+	n.Calendar, changed = n.Consult(n.monotonic, clocks, &record)
+	if changed {
+		c.record = record
+	}
+	date, _ := n.Date(n.monotonic, Clocks{})
 	return date
+}
+
+// agesFromNow checks that what has a date is kept for as long again as a node now sees pass, and hardly longer.
+func (c *cell) agesFromNow(t *testing.T, name string, date time.Time) {
+	c.date(0, 0, 0)
+	c.pass(day)
+	c.date(0, 0, 0)
+	if c.record.Before(day+time.Minute).After(date) || !c.record.Before(day-time.Minute).After(date) {
+		t.Errorf("%s: what is dated %v ages by %+v", name, date, c.record)
+	}
 }
 
 func TestAWrongClockDatesNothingWrongly(t *testing.T) {
@@ -98,7 +112,7 @@ func TestANodeThatHearsNoAuthorityTakesTheDateFromAnother(t *testing.T) {
 	c.date(0, 0, 0)
 	c.pass(SaveEvery)
 	c.date(1, year, silent)
-	if _, counted := c.nodes[1].Date(c.nodes[1].monotonic); counted {
+	if _, counted := c.nodes[1].Date(c.nodes[1].monotonic, Clocks{}); counted {
 		t.Error("it would delete by a guess")
 	}
 	c.pass(time.Second)
@@ -122,37 +136,75 @@ func TestWhatIsDatedByAWrongGuessIsKeptItsWholeTime(t *testing.T) {
 	} {
 		c := newCell()
 		begin(c)
-		made := c.truth
 		date := c.date(0, 0, -year)
-		if c.record.Before(made).After(date) {
+		if c.record.Before(time.Second).After(date) {
 			t.Errorf("%s: it counts as old at once", name)
 		}
 		c.restart(0, time.Hour) // and so nothing but the record knows
+		c.agesFromNow(t, name, date)
+	}
+}
+
+// The nodes look at different moments, and restart in turn, and the authority is sometimes down.
+func TestRightClocksDelayNoDeletionWhileAnyNodeRuns(t *testing.T) {
+	c := newCell()
+	began := c.date(0, 0, 0)
+	for turn := range 600_000 {
+		i := turn % len(c.nodes)
+		c.pass(time.Second / 3)
+		switch {
+		case turn%10_000 == 0:
+			c.restart(i, time.Second)
+			c.date(i, 0, silent)
+		case turn%50_000 > 48_000:
+			c.date(i, 0, silent)
+		default:
+			c.date(i, 0, 0)
+		}
+	}
+	c.date(0, 0, 0)
+	if late := began.Sub(c.record.Before(c.truth.Sub(began))); late > time.Minute {
+		t.Errorf("deletions are %v late, by %+v", late, c.record)
+	}
+}
+
+func TestTimeThatNoNodeSawPassCountsForNoAge(t *testing.T) {
+	for name, story := range map[string]func(*cell){
+		"the cell is down":          func(c *cell) { c.restart(0, year) },
+		"the cell is suspended":     func(c *cell) { c.truth = c.truth.Add(year) },
+		"all clocks go ahead":       func(c *cell) { c.date(0, year, year) },
+		"they go back, and forward": func(c *cell) { c.date(0, -year, -year) },
+		"they creep ahead": func(c *cell) {
+			for range 100_000 {
+				c.truth = c.truth.Add(4 * time.Second)
+				c.date(0, 0, 0)
+			}
+		},
+	} {
+		c := newCell()
+		date := c.date(0, 0, 0)
+		story(c)
 		c.date(0, 0, 0)
-		if c.record.Before(made).After(date) || !c.record.Before(made.Add(time.Hour)).After(date) {
+		c.pass(day)
+		c.date(0, 0, 0)
+		if c.record.Before(day + time.Minute).After(date) {
 			t.Errorf("%s: what is dated %v ages by %+v", name, date, c.record)
+		}
+		if !c.record.Before(day-leastDoubt).After(date) || len(c.record.Doubts) > maxDoubts {
+			t.Errorf("%s: what is dated %v does not age by %+v", name, date, c.record)
 		}
 	}
 }
 
-func TestRightClocksDelayNoDeletion(t *testing.T) {
-	c := newCell()
-	for range 100 {
-		c.date(0, 0, silent)
-		c.pass(2 * time.Second)
-		c.date(0, 0, 0)
-		c.pass(30 * time.Hour)
-		c.date(0, 0, silent) // the authority is stopped first
-		c.restart(0, 30*day)
-	}
-	if !c.record.Open.IsZero() || slices.ContainsFunc(c.record.Doubts, func(d Doubt) bool { return d.Until.Sub(d.From) > day+time.Minute }) {
-		t.Errorf("the record is %+v", c.record)
-	}
-}
-
-// One clock at a time is wrong, while nodes start, are suspended and lose their authority, and the cell is restored.
+// Any of the clocks are wrong, even all alike, while nodes start, are suspended and lose their authority, and the cell is restored.
 func TestNothingEverCountsAsOlderThanItIs(t *testing.T) {
 	type stamp struct{ date, made time.Time }
+	expired := 0
+	defer func() {
+		if expired < 10_000 {
+			t.Errorf("only %d stamps ever expired", expired)
+		}
+	}()
 	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		pick := func(from ...time.Duration) time.Duration { return from[r.IntN(len(from))] }
@@ -163,14 +215,15 @@ func TestNothingEverCountsAsOlderThanItIs(t *testing.T) {
 		for range 60 {
 			i := r.IntN(len(c.nodes))
 			span := pick(time.Second, time.Hour, day, 30*day, 2*year)
-			suspended := false
 			switch r.IntN(8) {
 			case 0, 1:
 				c.restart(i, span)
 			case 2:
-				suspended = true
 				c.pass(span)
 				c.nodes[i].monotonic = c.nodes[i].monotonic.Add(-span)
+				if date, counted := c.nodes[i].Date(c.nodes[i].monotonic, Clocks{}); counted { // before it has looked at any clock
+					stamps = append(stamps, stamp{date, c.truth})
+				}
 			case 3:
 				backup = c.record
 				backedUp = len(stamps)
@@ -183,26 +236,30 @@ func TestNothingEverCountsAsOlderThanItIs(t *testing.T) {
 			default:
 				c.pass(span)
 			}
-			wrong := pick(0, 0, time.Hour, -time.Hour, 3*day, -3*day, year, -year)
-			own := wrong
-			authority := pick(0, silent)
-			if r.IntN(2) == 0 {
-				own = 0
-				authority = wrong
+			for other := range c.nodes { // each has looked all along, or knows that it has not
+				if other != i && r.IntN(3) == 0 {
+					c.nodes[other].Calendar = c.nodes[other].Absent()
+				} else if other != i {
+					c.date(other, 0, pick(0, silent))
+				}
 			}
-			lags, _ := c.nodes[i].Date(c.nodes[i].monotonic)
-			if authority == silent && (suspended || lags.Before(c.truth)) && c.nodes[i].counted {
-				own = 0 // or every clock that it has would be behind
+			wrong := func() time.Duration {
+				return pick(0, 0, time.Minute, time.Hour, -time.Hour, 3*day, -3*day, year, -year)
 			}
-			date := c.date(i, own, authority)
+			own := wrong()
+			date := c.date(i, own, pick(own, own, 0, silent, wrong()))
 			stamps = append(stamps, stamp{date, c.truth})
-			if _, counted := c.nodes[i].Date(c.nodes[i].monotonic); !counted {
+			if _, counted := c.nodes[i].Date(c.nodes[i].monotonic, Clocks{}); !counted {
 				continue
 			}
 			for _, keep := range []time.Duration{day, 30 * day, year} {
-				cutoff := c.record.Before(date.Add(-keep)).Truncate(day)
+				cutoff := c.record.Before(keep).Truncate(day)
 				for _, s := range stamps {
-					if s.date.Truncate(day).Before(cutoff) && c.truth.Sub(s.made) < keep {
+					if !s.date.Truncate(day).Before(cutoff) {
+						continue
+					}
+					expired++
+					if c.truth.Sub(s.made) < keep {
 						t.Fatalf("seed %d: %+v is deleted at %v, to be kept for %v, by %+v", seed, s, c.truth, keep, c.record)
 					}
 				}
@@ -215,16 +272,17 @@ func TestGoldenRecord(t *testing.T) { golden.Record[Record](t, "calendar", repli
 
 func TestWhatIsDatedJustAfterASuspensionIsKeptItsWholeTime(t *testing.T) {
 	const asleep = 40 * day
-	c := newCell()
-	c.date(0, 0, 0)
-	c.truth = c.truth.Add(asleep)
-	made := c.truth
-	date := c.date(0, -asleep, -asleep) // what it heard before it slept still seems fresh
-	c.pass(2 * time.Second)
-	n := &c.nodes[0]
-	n.Calendar = n.Hear(n.monotonic, Clocks{Network: c.truth, Agreed: true})
-	c.date(0, 0, 0)
-	if c.record.Before(made).After(date) || !c.record.Before(made.Add(time.Hour)).After(date) {
-		t.Errorf("what is dated %v ages by %+v", date, c.record)
+	for name, others := range map[string]bool{"the whole cell sleeps": false, "one node sleeps": true} {
+		c := newCell()
+		c.date(0, 0, 0)
+		c.date(1, 0, 0)
+		c.pass(asleep)
+		c.nodes[0].monotonic = c.nodes[0].monotonic.Add(-asleep)
+		if others {
+			c.date(1, 0, 0)
+		}
+		date := c.date(0, -asleep, -asleep) // what it heard before it slept still seems fresh
+		c.restart(0, 2*time.Second)
+		c.agesFromNow(t, name, date)
 	}
 }

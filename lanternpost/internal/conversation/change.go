@@ -32,7 +32,7 @@ func bringsBack(c filing.Change) bool {
 	if c.Spam != nil {
 		return !*c.Spam
 	}
-	return c.Label != "" || c.Assignee != nil && *c.Assignee != ""
+	return c.Label != "" || c.Editors != nil || c.Assignee != nil && *c.Assignee != ""
 }
 
 // isMade reports that the conversation is as the change would leave it, so that a repeat needs no fresh version.
