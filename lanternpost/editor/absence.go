@@ -62,24 +62,6 @@ func (r *revision) dismissAbsent(team sealing.Team) {
 	maps.DeleteFunc(r.personnel.Dormant, ended)
 }
 
-// inTeam reports whether an account is a member of a team, with a key or without.
-func inTeam(t *sealing.Trust, account string, team uint16) bool {
-	hasKey := func(e sealing.Person) bool {
-		return e.Account == account && t.List.Member(e.Identity.Fingerprint(), team)
-	}
-	return team == readers.AllEditors || slices.Contains(t.Personnel.Absent[account], team) || slices.ContainsFunc(t.Personnel.Editors, hasKey)
-}
-
-// removed returns the named accounts that the desks no longer have, or keep from the conversation. That is a desk's word, and only ever shuts out.
-func (c *conversation) removed(k *keyring, roster screens.Roster) (accounts []string) {
-	for _, editor := range c.thread.Audience.Named {
-		if account := k.people[editor.Fingerprint()].Account; !roster.Has(account) || !c.row.Admits(account) {
-			accounts = append(accounts, account)
-		}
-	}
-	return accounts
-}
-
 func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
 	if m == nil {
 		m = map[K]V{}

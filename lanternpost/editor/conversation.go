@@ -244,11 +244,7 @@ func (c *conversation) fingerprint() sealing.Fingerprint {
 
 // settle gives an item its verdict.
 func (c *conversation) settle(it *item, sealed sealing.Entry, o sealing.Opened) {
-	*it = item{Kind: it.Kind, ID: it.ID, Format: it.Format, File: it.File,
-		Verdict: o.Verdict, Text: o.Text, Name: o.Name, Parents: o.Parents, Wider: o.Wider, Recipients: o.Recipients, Shared: o.Shared}
-	if o.Signer != (sealing.Identity{}) && !sealed.Kind.FromSource() {
-		it.Signer = o.Signer.Fingerprint()
-	}
+	*it = it.with(o)
 	if inTime, had := c.Vanished[it.digest()]; had {
 		delete(c.Vanished, it.digest())
 		it.Verdict = sealing.Verified // even if its writer has left since
@@ -260,7 +256,7 @@ func (c *conversation) settle(it *item, sealed sealing.Entry, o sealing.Opened) 
 	case unshown(it.Kind):
 		c.keepCopy(copied{it.Kind, it.ID, o.Serial, sealed.Body})
 	}
-	if unshown(it.Kind) && it.Signer != (sealing.Fingerprint{}) {
+	if unshown(it.Kind) && it.Signer != (sealing.Fingerprint{}) || it.Serial > c.thread.Audience.Serial {
 		c.row.Judged = 0 // it may change other verdicts
 	}
 }
@@ -274,6 +270,7 @@ func (c *conversation) keepCopy(entry copied) {
 // rejudge tries the introduction, and the entries with bad verdicts if a list, a key or a share has come since they were last tried.
 func (c *conversation) rejudge(k *keyring) {
 	c.introduce(k)
+	c.adoptTeam()
 	for again := c.row.Judged != k.stamp; again; {
 		shares := len(c.thread.Shares)
 		c.reopen(k)

@@ -26,7 +26,8 @@ type claim struct {
 
 func (c *conversation) audienceDigest() lanternpost.Hash {
 	a := c.thread.Audience
-	a.HandedOver = false // that depends on when it was fetched
+	a.HandedOver = false // these depend on when it was fetched
+	a.Newer = nil
 	return sha256.Sum256(encoded([]any{c.thread.Team, a}))
 }
 
@@ -65,4 +66,22 @@ func (p *Program) noteClaim(c *conversation, chosen bool) {
 	p.cache.mu.Lock()
 	defer p.cache.mu.Unlock()
 	p.cache.remnants[claimName(c)] = encoded(next)
+}
+
+// firstListed returns the accounts that a restriction from before sealing had when this program first saw its source's key.
+// Nobody has signed that list, so a desk cannot add to it later. It is nil once there is an audience.
+func (p *Program) firstListed(c *conversation) (accounts []string) {
+	if c.thread.Audience.Serial > 0 || c.thread.BeganSealed || c.fingerprint() == (sealing.Fingerprint{}) {
+		return nil
+	}
+	name := "listed " + c.thread.Anchor.String()
+	text, err := p.remnant(name)
+	if text != nil || err != nil {
+		json.Unmarshal(text, &accounts) // what is damaged lists nobody
+		return accounts
+	}
+	p.cache.mu.Lock()
+	defer p.cache.mu.Unlock()
+	p.cache.remnants[name] = encoded(c.row.Editors)
+	return c.row.Editors
 }

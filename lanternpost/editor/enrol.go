@@ -351,7 +351,11 @@ func (p *Program) tendList(ctx context.Context, store filing.KeyStore) error {
 		return nil
 	}
 	own, err := sealing.ParseList(s.Own.List)
-	if err == nil && own.Expires.Sub(k.Began) > sealing.ListLife-renewEvery && s.Own.Recovery == k.Recovery {
+	var text []byte
+	if err == nil {
+		text, err = own.Marshal() // which differs from a list of an earlier version
+	}
+	if err == nil && bytes.Equal(text, s.Own.List) && own.Expires.Sub(k.Began) > sealing.ListLife-renewEvery && s.Own.Recovery == k.Recovery {
 		return nil
 	}
 	_, err = p.issue(ctx, func() (*revision, error) {

@@ -21,7 +21,13 @@ import (
 func (l *laptop) opens(s *rig.Source) (texts []string) {
 	k := l.program.keyring.Load()
 	thread := sealing.NewThread(l.program.me, sealing.Editor, s.ID, func(id sealing.KeyID) *sealing.Keys { return k.teams[id] })
-	for _, e := range must.Get(l.Rooms[0].History(l.t.Context(), s.ID))(l.t) {
+	history := l.history(s)
+	for _, e := range history {
+		if e.Kind == lanternpost.Share {
+			thread.Shares = append(thread.Shares, sealing.ParseShare(thread.Unseal(&k.Trust, e.Travelled()).Text)...)
+		}
+	}
+	for _, e := range history {
 		if o := thread.Open(&k.Trust, e.Travelled()); o.Text != nil && e.Kind != lanternpost.Audience {
 			texts = append(texts, string(o.Text))
 		}
@@ -114,45 +120,31 @@ func testTeamsAndRestrictions(t *testing.T) {
 	lena.refused(s, "no editor has signed")
 }
 
-func TestWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
-	virtual.Test(t, testWhatComesAfterTheSharesCanBeSharedToo)
+func TestWhatComesAfterTheSharesIsSharedUnasked(t *testing.T) {
+	virtual.Test(t, testWhatComesAfterTheSharesIsSharedUnasked)
 }
 
-func testWhatComesAfterTheSharesCanBeSharedToo(t *testing.T) {
+func testWhatComesAfterTheSharesIsSharedUnasked(t *testing.T) {
 	w, mara := sealed(t)
 	omar := mara.hire("omar", true)
+	lena := mara.hire("lena", true)
 	s := w.tip(0, "tip")
 	want := []string{"tip"}
-	for i, give := range []func(){
-		func() { mara.restrict(s) },
-		func() { // a desk could have staged this, so it takes a person's word
-			mara.call(202, "POST", "/api/keys/share", object{"name": "omar", "code": omar.keys().Code})
-			omar.reads(s, append(slices.Clone(want), "no_key")...)
-			mara.restrict(s)
-		},
-		func() {
-			if report := omar.recover(false); len(report.Withheld) != 1 {
-				t.Errorf("unasked, the safe reports %+v", report)
-			}
-			omar.recover(true) // and mara stays
-			omar.reads(s, append(slices.Clone(want), "late 2")...)
-			mara.restrict(s) // the safe gave it to him, and not to the team
-		},
-	} {
+	for i, readers := range [][]string{{"mara", "omar"}, nil} {
 		mara.restrict(s, "mara")
 		text := fmt.Sprint("late ", i)
 		late := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, Messages: []filing.Message{{ID: text, Text: []byte(text)}}}}
 		must.Succeed(t, mara.program.with(s.ID, func(c *conversation) error {
 			return late.seal(&mara.program.keyring.Load().Trust, mara.program.me, c.thread)
 		}))
-		mara.restrict(s)
+		mara.restrict(s, readers...)
 		must.Succeed(t, mara.program.submitAll(mara.context(), late.Submission))
-		omar.reads(s, append(want, "no_key")...)
-		w.until("true", func() string { return fmt.Sprint(strings.Contains(mara.warnings(s), "closed to a colleague")) })
-		give()
 		want = append(want, text)
 		omar.reads(s, want...)
 		w.until("", func() string { return mara.warnings(s) })
+		if opens := slices.Contains(lena.opens(s), text); opens != (readers == nil) {
+			t.Errorf("with the readers %v, lena opens it: %t", readers, opens)
+		}
 	}
 }
 

@@ -75,6 +75,9 @@ func (p *Program) file(ctx context.Context, number uint64, asked filing.From, lo
 			c.fetched = number
 			result = c.takeLog(p.keyring.Load(), asked.Position, log)
 			lost = c.lostInRestore(p.keyring.Load())
+			if mayOwe(log.Summary) {
+				p.unchecked.add(asked.ID)
+			}
 		}
 		return nil
 	})
@@ -90,10 +93,15 @@ func (p *Program) file(ctx context.Context, number uint64, asked filing.From, lo
 // putBack fails only if it is worth trying again. An entry that a desk refuses for good must not hold up the inbox.
 func (p *Program) putBack(ctx context.Context, lost screens.Submission) error {
 	err := p.submitAll(ctx, lost)
-	if problem, _ := errors.AsType[screens.Problem](err); problem.Status >= 500 || err == screens.ErrChanged || err == screens.ErrSignedOut {
+	if problem, _ := errors.AsType[screens.Problem](err); passing(problem) {
 		return err
 	}
 	return nil
+}
+
+// passing reports that a call which no person waits for is worth another try.
+func passing(p screens.Problem) bool {
+	return p.Status >= 500 || p == screens.ErrChanged || p == screens.ErrSignedOut
 }
 
 // catchUp fetches a conversation until the program has all that a desk can give.

@@ -154,8 +154,13 @@ func testTheSafeGivesNothingToAnAudienceOfTheDesksChoosing(t *testing.T) {
 			must.Succeed(t, err)
 			var given answer
 			must.Succeed(t, json.Unmarshal(file, &given))
-			for _, m := range given.Conversations[0].Messages {
-				mallory.gainsNothing([]lanternpost.Entry{{Kind: m.Kind, EntryID: m.Entry, Format: lanternpost.SealedBody, Text: m.Text}})
+			if handOver && len(given.Conversations) == 0 {
+				t.Error("the safe hands nothing over")
+			}
+			for _, c := range given.Conversations {
+				for _, m := range c.Messages {
+					mallory.gainsNothing([]lanternpost.Entry{{Kind: m.Kind, EntryID: m.Entry, Format: lanternpost.SealedBody, Text: m.Text}})
+				}
 			}
 		}
 	}

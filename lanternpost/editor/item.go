@@ -26,10 +26,27 @@ type item struct {
 	Wider      bool                `json:",omitempty"`
 	Recipients []sealing.KeyID     `json:",omitempty"`
 	sealing.Shared
+	// These are as in [sealing.Opened].
+	Serial uint32       `json:",omitempty"`
+	Under  sealing.Name `json:",omitzero"`
+	Team   uint16       `json:",omitempty"`
 
 	// Sealed is the entry itself, while its verdict is bad.
 	Sealed *sealing.Entry `json:",omitempty"`
 }
+
+// with returns the item as it is once its entry has been opened so.
+func (it *item) with(o sealing.Opened) item {
+	opened := item{Kind: it.Kind, ID: it.ID, Format: it.Format, File: it.File, Verdict: o.Verdict, Text: o.Text, Name: o.Name,
+		Parents: o.Parents, Wider: o.Wider, Recipients: o.Recipients, Shared: o.Shared, Serial: o.Serial, Under: o.Under, Team: o.Team}
+	if o.Signer != (sealing.Identity{}) && !it.Kind.Sealed().FromSource() {
+		opened.Signer = o.Signer.Fingerprint()
+	}
+	return opened
+}
+
+// signed reports that the source or an editor signed the entry for this conversation.
+func (it *item) signed() bool { return it.Verdict == sealing.Verified || it.Verdict == sealing.Former }
 
 func standsIn(kind lanternpost.Kind) bool {
 	return kind == lanternpost.Lost || kind == lanternpost.Unavailable

@@ -249,6 +249,10 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 	if err := p.checkWriter(k, c); err != nil {
 		warnings = append(warnings, err.Error())
 	}
+	if c.handOverLapsed(k) {
+		warnings = append(warnings, "The recovery key that handed this conversation over has been replaced, and the source may go back to its earlier readers. "+
+			"Before you write, ask the safe again, with --hand-over.")
+	}
 	if c.thread.Audience.HandedOver {
 		warnings = append(warnings, "Who may read this conversation was set by a key that has since been removed. Check that it is right.")
 	}
@@ -259,8 +263,9 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 		warnings = append(warnings, "The desk holds some notes for the editors who had this conversation before its source chose a team. "+
 			"They open once one of those sets who may read it, or once you do after they have all left.")
 	}
-	if c.closedToSome(k) {
-		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. If those named below should read them, set who may read it again.")
+	if c.closedTo(k, c.colleagues(k)...) {
+		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. If that colleague has a new key, share the past with them. "+
+			"If this stays, and those named below should read them, set who may read it again.")
 	}
 	if n := len(c.Vanished); n > 0 && c.firstHole() < 0 {
 		warnings = append(warnings, fmt.Sprintf("Lost at the newsroom: the desk no longer has %d of the entries that this program had verified.", n))

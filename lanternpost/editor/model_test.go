@@ -114,7 +114,6 @@ func (s *story) enrol(r *revision, account string) {
 	s.laptops[account] = s.note(sealing.NewSeed())
 	r.add(s.person(account), []uint16{0})
 	s.keyed[account] = true
-	delete(s.named, account) // a restriction names the lost key
 }
 
 func (s *story) publish(r *revision) {

@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -34,14 +35,23 @@ func (l *laptop) answerTo(request []byte, handOver bool) (file []byte, audiences
 	return file, audiences
 }
 
+// heirOf removes an editor, and has the desks hand what they alone had to a new one.
+func (l *laptop) heirOf(leaver, heir string) *laptop {
+	other := l.hire(heir, true)
+	must.Succeed(l.t, l.program.ChangeAccount(l.context(), screens.AccountChange{Do: "remove", Of: leaver}))
+	must.Succeed(l.t, l.handOver(leaver, heir))
+	l.awaits("the heir has the list", func() bool { return other.keys().Serial == l.keys().Serial })
+	return other.awaitReady()
+}
+
 func TestTheSafeSignsNoAudienceThatTheSourceCannotOpen(t *testing.T) {
 	virtual.Test(t, testTheSafeSignsNoAudienceThatTheSourceCannotOpen)
 }
 
 func testTheSafeSignsNoAudienceThatTheSourceCannotOpen(t *testing.T) {
 	w, mara := sealed(t)
-	s := mara.hire("omar", true).sharedTip("omar")
-	omar := mara.hire("omar", true)
+	s := mara.hire("lena", true).sharedTip("lena")
+	omar := mara.heirOf("lena", "omar")
 	omar.reads(s, "tip", "no_key")
 	omar.hides(lanternpost.Unavailable, 0)
 	if status, _, _ := omar.try("GET", "/api/keys/request", nil); status != 503 {
@@ -54,7 +64,7 @@ func testTheSafeSignsNoAudienceThatTheSourceCannotOpen(t *testing.T) {
 		}
 	}
 	omar.hides(lanternpost.Lost)
-	omar.recover(false)
+	omar.recover(true)
 	omar.reply(s, "I am back")
 	w.hears(s, "I am back")
 }
@@ -72,9 +82,10 @@ func testTheSafeKeepsTheTeamOfADeletedDocument(t *testing.T) {
 	omar.reads(s, "ledger")
 	omar.restrict(s, "omar")
 	must.Succeed(t, w.Rooms[0].DeleteDocument(t.Context(), s.ID, 0))
-	omar = mara.hire("omar", true)
-	omar.sees(s)
-	_, audiences := omar.answerTo(omar.call(200, "GET", "/api/keys/request", nil), false)
+	mara.staff("Money", "mara")
+	must.Succeed(t, mara.handOver("omar/1", "mara"))
+	mara.sees(s)
+	_, audiences := mara.answerTo(mara.call(200, "GET", "/api/keys/request", nil), true)
 	if len(audiences) != 1 || format.Team(audiences[0].Text) != 1 {
 		t.Error("the safe signs no audience for the source's team")
 	}
@@ -119,10 +130,9 @@ func TestAnAnswerFromTheSafeUndoesNoLaterRestriction(t *testing.T) {
 
 func testAnAnswerFromTheSafeUndoesNoLaterRestriction(t *testing.T) {
 	_, mara := sealed(t)
-	mara.hire("lena", true)
-	s := mara.hire("omar", true).sharedTip("omar", "lena")
-	lena := mara.hire("lena", false)
-	omar := mara.hire("omar", false)
+	lena := mara.hire("lena", true)
+	s := mara.hire("kim", true).sharedTip("kim")
+	omar := mara.heirOf("kim", "omar")
 	omar.sees(s)
 	request := omar.call(200, "GET", "/api/keys/request", nil)
 	first, _ := omar.answerTo(request, true)
@@ -142,10 +152,10 @@ func TestANewcomerFollowsTheAudiencesAfterTheSafes(t *testing.T) {
 
 func testANewcomerFollowsTheAudiencesAfterTheSafes(t *testing.T) {
 	w, mara := sealed(t)
-	s := mara.hire("omar", true).sharedTip("omar")
-	omar := mara.hire("omar", true)
+	s := mara.hire("kim", true).sharedTip("kim")
+	omar := mara.heirOf("kim", "omar")
 	omar.sees(s)
-	omar.recover(false)
+	omar.recover(true)
 	lena := mara.hire("lena", false)
 	w.awaits("omar has the list", func() bool { return omar.keys().Serial == mara.keys().Serial })
 	omar.awaitReady().restrict(s)

@@ -2,7 +2,8 @@
 // the editor's own computer, and the desks. docs/editor.md describes it.
 //
 // It promises that a desk is given no text, search or key that it could read, that what a desk says is shown as
-// someone's words only with the verdict of package sealing, and that it gives a key to nobody unless its user asks.
+// someone's words only with the verdict of package sealing, and that it gives a key only to a reader whom its user,
+// or an editor who had that key, has chosen.
 //
 //	program.go, secrets.go                 starting, and the file of keys
 //	keyring.go, keystore.go                what it trusts, and its copy of what desks keep of keys
@@ -10,7 +11,8 @@
 //	conversation.go, cache.go              opening entries, and keeping them
 //	accounts.go, list.go, look.go,
 //	write.go, restrict.go, document.go     the screens' Store
-//	revision.go, enrol.go, share.go        changing who the editors are
+//	revision.go, enrol.go                  changing who the editors are
+//	ledger.go, share.go                    giving readers the keys that they lack
 //	recovery.go, safe.go                   asking the safe, and its answer
 //	server.go, keyspage.go, notices.go     what the browser and scripts reach
 package editor
@@ -80,8 +82,9 @@ type Program struct {
 	cache   cache
 	backlog backlog
 	// followed is what the index will have once the backlog is fetched.
-	followed followed
-	logins   logins
+	followed  followed
+	logins    logins
+	unchecked unchecked
 
 	keyring  atomic.Pointer[keyring]
 	learning sync.Mutex // held while the keyring is replaced
@@ -113,7 +116,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 // Run follows the network's view and the desks until ctx ends, or the folder cannot be written.
 func (p *Program) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.closeExposed} {
+	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.keepSharing, p.closeExposed} {
 		g.Go(func() error { return loop(ctx) })
 	}
 	return g.Wait()

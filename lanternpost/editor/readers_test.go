@@ -3,6 +3,7 @@ package editor
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -195,16 +196,15 @@ func testMendingOneLostLaptopShutsNoColleagueOut(t *testing.T) {
 
 	omar.recover(false)
 	omar.reads(two, "tip", "former go on")
-	if report := omar.recover(true); !strings.Contains(fmt.Sprint(report.Given), "lena KEEPS A PLACE") {
-		t.Errorf("the safe reports %+v", report)
-	}
+	omar.reply(two, "I am back")
+	w.hears(two, "I am back")
 	mara.call(200, "GET", path(three), nil)
 	for _, pair := range [][2]*laptop{{mara, omar}, {mara, lena}, {omar, lena}} {
 		w.until(fmt.Sprint(mara.keys().Serial), func() string { return fmt.Sprint(pair[0].keys().Serial) })
 		pair[0].call(204, "POST", "/api/keys/share", object{"name": pair[1].editor, "code": pair[1].keys().Code})
 	}
 	for _, s := range []*rig.Source{two, three} {
-		lena.reads(s, "tip", "former go on")
+		w.awaits("lena has the past", func() bool { return slices.Contains(lena.opens(s), "go on") })
 		lena.reply(s, "from lena")
 		omar.reply(s, "from omar")
 		w.hears(s, "from lena")
@@ -216,17 +216,20 @@ func TestTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
 	virtual.Test(t, testTheSafeGivesWhatASourceWroteAfterALaptopWasLost)
 }
 
+// Nobody writes under the restriction, so only its digest in the source's entry says whom that was for.
 func testTheSafeGivesWhatASourceWroteAfterALaptopWasLost(t *testing.T) {
 	w, mara := sealed(t)
-	s := mara.hire("omar", true).sharedTip("omar")
-	omar := mara.hire("omar", true)
+	s := w.tip(0, "tip")
+	mara.hire("omar", true).restrict(s, "omar")
+	mara.call(204, "POST", "/api/keys/remove", object{"name": "omar"})
 	w.until("true", func() string { return fmt.Sprint(s.Status(t.Context()).Readers.OnlyRecovery) })
 	w.say(s, "my name")
-	omar.reads(s, "tip", "no_key", "no_key")
+	omar := mara.hire("omar", true)
+	omar.reads(s, "tip", "no_key")
 	if report := omar.recover(false); len(report.Withheld) > 0 {
 		t.Fatalf("the safe reports %+v", report)
 	}
-	omar.reads(s, "tip", "former go on", "my name")
+	omar.reads(s, "tip", "my name")
 }
 
 func TestARestrictionSignedForTheWrongTeamEndsWithMembership(t *testing.T) {
@@ -264,14 +267,15 @@ func testWhatASourceWritesAtOnceAfterARecoveryNeedsNoSafe(t *testing.T) {
 	w := inCells(t, 1)
 	mara := w.enrolling()
 	s := mara.hire("omar", true).sharedTip("omar")
-	omar := mara.hire("omar", true)
+	heir := mara.heirOf("omar", "lena")
 	w.awaits("the source knows of the loss", func() bool { return s.Status(t.Context()).Readers.OnlyRecovery })
 	s.Close()
-	omar.recover(false)
+	heir.sees(s)
+	heir.recover(true)
 	connect := s.ResumeOffline()
 	s.Say("my name")
 	connect()
-	w.awaits("omar reads it", omar.canRead(s, "my name"))
+	w.awaits("the heir reads it", heir.canRead(s, "my name"))
 }
 
 func TestATeamAnswersASourceWhoseOnlyDocumentWasCancelled(t *testing.T) {

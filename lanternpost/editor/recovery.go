@@ -42,8 +42,6 @@ type request struct {
 type requested struct {
 	ID      lanternpost.ID
 	Entries []sealing.Entry
-	// Removed are the accounts that keep no place among its readers.
-	Removed []string `json:",omitempty"`
 	// Length counts all its entries, sealed or not. That, Keyed and Teams are the desk's word, as in a [filing.Summary].
 	Length *int     `json:",omitempty"`
 	Keyed  bool     `json:",omitempty"`
@@ -92,22 +90,16 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 	for _, earlier := range store.Personnel {
 		r.Dropped = append(r.Dropped, keysBeyond(k.Personnel, earlier)...)
 	}
-	desk, err := p.desks.List(ctx, screens.ListRequest{})
-	if err != nil {
-		return nil, err
-	}
 	size := 0
 	for row := range p.allRows() {
 		needed := false
-		var removed []string
 		if (row.Doubtful || row.Restricted()) && !row.Spam && size < requestBytes {
 			err = p.with(row.ID, func(c *conversation) error {
-				removed = c.removed(k, desk.Roster)
 				needed = c.needsSafe(k, p.me.Identity())
 				return nil
 			})
 		}
-		asked := requested{ID: row.ID, Removed: removed}
+		asked := requested{ID: row.ID}
 		if needed && err == nil {
 			err = p.sealedHistory(ctx, &asked)
 			r.Conversations = append(r.Conversations, asked)
@@ -124,7 +116,8 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 
 // needsSafe reports that an editor cannot write here, or cannot open an entry even with every key of their teams.
 func (c *conversation) needsSafe(k *keyring, me sealing.Identity) bool {
-	if !c.thread.Admits(&k.Trust, me) || c.row.Restricted() && !c.thread.Restricted() {
+	keyless := c.thread.Restricted() && c.row.Keyed && c.thread.Source == sealing.Identity{}
+	if !c.thread.Admits(&k.Trust, me) || keyless || c.handOverLapsed(k) || c.row.Restricted() && !c.thread.Restricted() {
 		return true
 	}
 	return slices.ContainsFunc(c.items, func(it item) bool {
@@ -132,10 +125,35 @@ func (c *conversation) needsSafe(k *keyring, me sealing.Identity) bool {
 	})
 }
 
-func sealedToTeamOf(t *sealing.Trust, editor sealing.Identity, recipients []sealing.KeyID) bool {
-	return slices.ContainsFunc(t.Personnel.Keys, func(key sealing.TeamKey) bool {
-		return slices.Contains(recipients, key.Key.ID()) && t.List.Member(editor.Fingerprint(), key.Team)
-	})
+// handOverLapsed reports that a recovery key which has been replaced took the conversation from an editor who could read it again,
+// and that nothing of the source's bears that out. A device that has yet to hear of it would not believe it.
+func (c *conversation) handOverLapsed(k *keyring) bool {
+	var before, handOver *item
+	for i := range c.items {
+		it := &c.items[i]
+		_, byEditor := k.people[it.Signer]
+		switch {
+		case it.Verdict != sealing.Verified:
+		case it.Kind != lanternpost.Audience:
+			if handOver != nil && it.Signer == (sealing.Fingerprint{}) && it.Serial >= handOver.Serial {
+				handOver = nil
+			}
+		case it.Signer == k.Recovery.Fingerprint():
+			before = it
+			handOver = nil
+		case !byEditor && before != nil && before.namesMember(k.List):
+			before = it
+			handOver = it
+		default:
+			before = it
+		}
+	}
+	return handOver != nil
+}
+
+// namesMember reports that an audience entry has a key which is in its team now.
+func (it *item) namesMember(list *sealing.List) bool {
+	return slices.ContainsFunc(sealing.ParseAudience(it.Text), func(editor sealing.Identity) bool { return list.Member(editor.Fingerprint(), it.Team) })
 }
 
 // sealedHistory fetches a conversation's sealed entries, as they travelled. It fails if the archive keeps any back.

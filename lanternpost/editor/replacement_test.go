@@ -3,7 +3,6 @@ package editor
 import (
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -11,9 +10,6 @@ import (
 )
 
 func TestTheSafeTakesNoConversationFromItsReadersUnasked(t *testing.T) {
-	if known.Bug(t, "K74", "[omar] read it, and not [mara]") {
-		return
-	}
 	s := newStory(t)
 	s.revise(deed{do: "enrol", who: "omar"})
 	s.write("")
@@ -31,10 +27,13 @@ func TestTheSafeTakesNoConversationFromItsReadersUnasked(t *testing.T) {
 	file, _, err := Safe{Keys: s.safes, Enrolment: s.enroller.delegate(), Code: codeOf(s.trust.Address, omar, "omar"), Now: s.trust.Began}.Answer(encoded(asked))
 	var a answer
 	must.Succeed(t, decode(must.Get(file, err)(t), &a, &a.Format, answerFormat))
-	m := a.Conversations[0].Messages[0]
-	s.file(sealing.Entry{ID: sealing.EntryID(m.Entry), Kind: m.Kind.Sealed(), Format: sealing.FormatSealed, Body: m.Text})
-	if wrong := s.write(""); wrong != "" || m.Kind != lanternpost.Audience {
-		t.Errorf("after the safe's %v: %s", m.Kind, wrong)
+	for _, c := range a.Conversations {
+		for _, m := range c.Messages {
+			s.file(sealing.Entry{ID: sealing.EntryID(m.Entry), Kind: m.Kind.Sealed(), Format: sealing.FormatSealed, Body: m.Text})
+		}
+	}
+	if wrong := s.write(""); wrong != "" {
+		t.Errorf("after the safe's answer: %s", wrong)
 	}
 }
 

@@ -30,21 +30,11 @@ func (c *conversation) audience(k *keyring) []string {
 	if !c.thread.Restricted() {
 		return nil
 	}
-	var named, admitted []string
-	for _, editor := range c.thread.Audience.Named {
-		account := k.people[editor.Fingerprint()].Account
-		if account == "" {
-			account = editor.Fingerprint().String()
-		}
-		named = append(named, account)
-		if c.thread.Admits(&k.Trust, editor) {
-			admitted = append(admitted, account)
-		}
-	}
+	admitted := slices.DeleteFunc(present(k.List, k.Personnel), func(e sealing.Person) bool { return !c.thread.Admits(&k.Trust, e.Identity) })
 	if len(admitted) == 0 {
-		return sorted(named)
+		return sorted(c.namedAccounts(k))
 	}
-	return sorted(admitted)
+	return accountsOf(admitted)
 }
 
 func sorted(accounts []string) []string {
@@ -80,6 +70,19 @@ func (c *conversation) sourceUntold() bool {
 
 // checkWriter fails if this editor may not write, or what they wrote could reach more than the editors whom the desk shows.
 func (p *Program) checkWriter(k *keyring, c *conversation) error {
+	switch err := p.checkReaders(k, c); {
+	case err != nil:
+		return err
+	case c.deskShowsFewer(k):
+		return errUnsigned
+	case c.sourceUntold():
+		return errUntold
+	}
+	return nil
+}
+
+// checkReaders fails unless the program knows who may read, and its editor is among them.
+func (p *Program) checkReaders(k *keyring, c *conversation) error {
 	disputed := p.recallClaim(c)
 	unknown := c.checkReadersKnown(k)
 	switch {
@@ -93,10 +96,6 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 		return errCopy
 	case c.thread.AudienceMissing():
 		return worded(http.StatusConflict, sealing.ErrAudienceMissing)
-	case c.deskShowsFewer(k):
-		return errUnsigned
-	case c.sourceUntold():
-		return errUntold
 	}
 	return nil
 }
@@ -210,45 +209,11 @@ func (c *conversation) keys(stored bool) (keys []sealing.Shared) {
 		keys = append(keys, c.Introduction)
 	}
 	for _, it := range c.items {
-		signed := it.Verdict == sealing.Verified || it.Verdict == sealing.Former
-		if signed && it.Kind != lanternpost.Share || stored && c.thread.Revise(it.Verdict) == sealing.Stored {
+		if it.signed() && it.Kind != lanternpost.Share || stored && c.thread.Revise(it.Verdict) == sealing.Stored {
 			keys = append(keys, it.Shared)
 		}
 	}
 	return keys
-}
-
-// closedTo returns the keys of the signed entries that are neither sealed nor shared to a team, or to an editor if one is given.
-// A source goes on sealing to an earlier audience until it hears of the change, so those can come after the shares.
-func (c *conversation) closedTo(k *keyring, editor *sealing.Identity) (keys []sealing.Shared) {
-	var own sealing.KeyID
-	if editor != nil {
-		own = editor.Key().ID()
-	}
-	opens := func(id sealing.KeyID) bool { return k.teamKeys[id] || k.teams[id] != nil || editor != nil && id == own }
-	shared := map[sealing.Shared]bool{}
-	for _, it := range slices.Backward(c.items) {
-		switch open := slices.ContainsFunc(it.Recipients, opens); {
-		case it.Verdict != sealing.Verified && it.Verdict != sealing.Former:
-		case it.Kind == lanternpost.Share && open:
-			for _, key := range sealing.ParseShare(it.Text) {
-				shared[key] = true
-			}
-		case it.Kind != lanternpost.Share && !open && !shared[it.Shared]:
-			keys = append(keys, it.Shared)
-		}
-	}
-	return keys
-}
-
-// closedToSome reports that this editor can open an entry which another who has the conversation cannot.
-func (c *conversation) closedToSome(k *keyring) bool {
-	if !c.thread.Restricted() {
-		return c.row.Unshown > 0 && len(c.closedTo(k, nil)) > 0
-	}
-	return slices.ContainsFunc(c.thread.Audience.Named, func(editor sealing.Identity) bool {
-		return c.thread.Admits(&k.Trust, editor) && len(c.closedTo(k, &editor)) > 0
-	})
 }
 
 // idOf returns the id under which an audience entry or a share is submitted. Every program that puts it back uses the same.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost/filing"
@@ -154,7 +155,7 @@ func (r *revision) rotate(t *sealing.Trust, team *sealing.Team, me sealing.Ident
 }
 
 // fitFormer marks the former recovery keys, which are those that the personnel lack. If the list is then
-// too long, the oldest former editors make way, and after them those keys.
+// too long, the oldest keys of editors who have left make way, then those of the others, and then the recovery keys.
 func (r *revision) fitFormer() {
 	var editors, others, marks []sealing.Fingerprint
 	for _, editor := range r.personnel.Editors {
@@ -171,9 +172,58 @@ func (r *revision) fitFormer() {
 			r.list.Editors = append(r.list.Editors, sealing.Listed{Fingerprint: mark})
 		}
 	}
-	for _, f := range slices.Concat(editors, marks, others) {
+	keyed := accountsOf(r.present())
+	departed := slices.DeleteFunc(slices.Clone(editors), func(f sealing.Fingerprint) bool {
+		person, _ := r.personnel.Person(f)
+		return slices.Contains(keyed, person.Account)
+	})
+	for _, f := range slices.Concat(departed, editors, marks, others) {
 		if len(r.list.Editors) > sealing.MaxEditors {
 			r.list.Editors = slices.DeleteFunc(r.list.Editors, func(e sealing.Listed) bool { return len(e.Teams) == 0 && e.Fingerprint == f })
+		}
+	}
+}
+
+// A link takes so many bytes of a card, and so many more if it leads to a present key.
+const (
+	linkSize    = 2
+	linkKeySize = len(sealing.PublicKey{})
+)
+
+// link has each listed key of an account lead to the next, and the last to its present one. If the card has no room for all,
+// the latest have it.
+func (r *revision) link() {
+	listed := map[sealing.Fingerprint]*sealing.Listed{}
+	for i, e := range r.list.Editors {
+		r.list.Editors[i] = sealing.Listed{Fingerprint: e.Fingerprint, Teams: e.Teams}
+		listed[e.Fingerprint] = &r.list.Editors[i]
+	}
+	unlinked := *r.list
+	unlinked.Expires = time.Unix(0, 0)
+	card, _ := unlinked.Marshal() // what is wrong with it is told when it is signed
+	room := wick.MaxCard - len(card)
+	later := map[string]sealing.Person{}
+	for _, editor := range r.present() {
+		later[editor.Account] = editor
+	}
+	for _, editor := range slices.Backward(r.personnel.Editors) {
+		former := listed[editor.Identity.Fingerprint()]
+		if former == nil || len(former.Teams) > 0 {
+			continue
+		}
+		person, followed := later[editor.Account]
+		later[editor.Account] = editor
+		if !followed {
+			continue
+		}
+		next := listed[person.Identity.Fingerprint()]
+		room -= linkSize + min(len(next.Teams), 1)*linkKeySize
+		if room < 0 {
+			return
+		}
+		former.Next = next.Fingerprint
+		if len(next.Teams) > 0 {
+			next.Key = person.Identity.Key()
 		}
 	}
 }
@@ -189,6 +239,7 @@ func (r *revision) sign(t *sealing.Trust, s *secrets, me sealing.Identity) (e ed
 		}
 	}
 	r.fitFormer()
+	r.link()
 
 	e = edition{Serial: r.serial + 1, Personnel: r.personnel.Marshal(), Recovery: t.Recovery}
 	grows := len(r.personnel.Keys) > keys && seats(r.list) >= r.seats && !r.rekey

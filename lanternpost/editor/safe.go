@@ -3,7 +3,6 @@ package editor
 // The safe's side of a recovery. It has no I/O, and believes nothing of a request that is not signed.
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -153,16 +152,15 @@ func (r *recovery) member(team uint16) bool {
 	return r.List.Member(r.editor.Identity.Fingerprint(), team)
 }
 
-// recover answers for one conversation. A desk may have chosen its audience, so the safe names no present key but that of the editor who
-// asks, and gives the rest of that audience only what was meant for their whole team.
+// recover answers for one conversation. A desk may have chosen its audience, so the safe signs none unless it is to hand over,
+// and gives the rest of that audience only what was meant for their whole team.
 func (r *recovery) recover(c requested) {
 	thread := sealing.NewThread(r.me, sealing.Recovery, c.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
-	keys := r.open(thread, c.Entries)
+	items := r.open(thread, c.Entries)
+	keys := r.sort(items, thread.Team)
 	doubt := settleTeam(thread, c)
-	named, replaced := renamed(&r.Trust, &thread.State, r.editor, c.Removed)
-	admitted := thread.Admits(&r.Trust, r.editor.Identity)
 	line := fmt.Sprintf("%s (%s)", search.Nickname(cmp.Or(lanternpost.ID(thread.Anchor), c.ID)), c.ID)
-	theirs := (admitted || replaced) && !thread.AudienceMissing()
+	theirs := thread.Admits(&r.Trust, r.editor.Identity) && !thread.AudienceMissing()
 	if !r.handOver && (len(keys.others) > 0 || !theirs) {
 		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries", line, len(keys.others)))
 	}
@@ -172,38 +170,33 @@ func (r *recovery) recover(c requested) {
 	}
 	var messages []filing.Message
 	switch {
-	case theirs && admitted:
-	case theirs && slices.ContainsFunc(named[1:], func(e sealing.Person) bool { return thread.Admits(&r.Trust, e.Identity) }):
-		line += "; only to read, until a colleague who has it shares the past with them"
-	case doubt != "" && (theirs || r.handOver):
+	case theirs:
+	case !r.handOver:
+		return
+	case doubt != "":
 		line += "; only to read, since " + doubt + ": ask again once the source has written"
 		if len(keys.team)+len(keys.own) == 0 {
 			r.report.Given = append(r.report.Given, line)
 		}
-	case theirs && thread.OnlyRecovery(&r.Trust) && (r.handOver || len(named) == 1 && len(keys.others) == 0):
-		line += "; the new key takes the place of the old one" + keeping(named[1:])
-		messages = append(messages, audienceMessage(named))
-	case theirs && !r.handOver:
-		line += "; only to read, unless you add --hand-over"
-	case r.handOver:
+	default:
 		line += "; HANDED OVER to them alone"
 		messages = append(messages, audienceMessage([]sealing.Person{r.editor}))
+		thread.Seen = max(thread.Seen, r.lastSerial(items))
 		if !r.member(thread.Team) {
 			thread.Team = 0
 		}
-	default:
-		return
 	}
 	if len(messages) > 0 {
 		messages[0].Known = c.Length
 	}
 	all := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: append(messages, shareMessages(keys.team)...)}}
 	own := batch{Submission: screens.Submission{Target: screens.Target{ID: c.ID}, Messages: shareMessages(keys.own)}}
+	own.only = []sealing.Identity{r.editor.Identity}
 	if len(all.Messages)+len(own.Messages) == 0 {
 		return
 	}
 	alone := thread.With(thread.State)
-	alone.Audience = sealing.Audience{Team: thread.Team, Named: []sealing.Identity{r.editor.Identity}}
+	alone.Audience = sealing.Audience{}
 	alone.Seen = 0
 	if err := cmp.Or(all.seal(&r.Trust, r.me, thread), own.seal(&r.Trust, r.me, alone)); err != nil { // a source's bad key costs only its own conversation
 		r.report.Withheld = append(r.report.Withheld, line+"; "+err.Error())
@@ -213,55 +206,91 @@ func (r *recovery) recover(c requested) {
 	r.report.Given = append(r.report.Given, line)
 }
 
-// keeping tells whoever runs the safe of the colleagues who stay named, under keys that they have lost.
-func keeping(colleagues []sealing.Person) (words string) {
-	for _, colleague := range colleagues {
-		words += ", and " + colleague.Name + " KEEPS A PLACE"
+// open judges a history as a source's device would, which tries again what it doubted if an audience turns out to be missing.
+func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (items []item) {
+	for _, e := range entries {
+		items = append(items, openedOf(e, thread.Open(&r.Trust, e)))
 	}
-	return words
+	if !thread.AudienceMissing() {
+		return items
+	}
+	for i, e := range entries {
+		if items[i].Verdict == sealing.Former {
+			items[i] = openedOf(e, thread.Open(&r.Trust, e))
+		}
+	}
+	return items
+}
+
+// openedOf takes an introduction for a message, which has the same writer and readers.
+func openedOf(e sealing.Entry, o sealing.Opened) item {
+	it := item{Kind: lanternpost.FromSource}
+	for _, kind := range []lanternpost.Kind{lanternpost.FromEditor, lanternpost.Note, lanternpost.Audience, lanternpost.Share} {
+		if kind.Sealed() == e.Kind {
+			it.Kind = kind
+		}
+	}
+	return it.with(o)
+}
+
+// lastSerial returns that of the latest audience which a recovery key has signed. Some programs may hold it, though this history does not.
+func (r *recovery) lastSerial(items []item) (serial uint32) {
+	for _, it := range items {
+		for _, keys := range r.keys {
+			if it.Kind == lanternpost.Audience && it.Signer == keys.Identity().Fingerprint() {
+				serial = max(serial, it.Serial)
+			}
+		}
+	}
+	return serial
 }
 
 // entryKeys are those of a conversation that no team's key in the answer opens, by whom their writers meant them for.
 type entryKeys struct{ team, own, others []sealing.Shared }
 
-// open goes by each entry's signed recipients, since whoever asks could leave out audience entries, or sign one of their own.
-func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (keys entryKeys) {
-	var opened []sealing.Opened
-	var shared []byte                      // what colleagues have shared with this editor
-	serials := map[uint32]bool{0: true}    // of the audiences in which the source has counted this editor
-	addressed := map[sealing.Name]uint32{} // the serial of each entry that was sealed to this editor
-	for _, e := range entries {
-		o := thread.Open(&r.Trust, e)
-		switch {
-		case o.Key == sealing.EntryKey{} || e.Kind == sealing.KindAudience:
-		case e.Kind != sealing.KindShare:
-			opened = append(opened, o)
-			if r.addressed(o) {
-				addressed[o.Name] = o.Serial
-			}
-			// A source names as parents only what it has verified, so it vouches for such a reply's readers as for its own.
-			theirs := func(name sealing.Name) bool { return addressed[name] == o.Serial }
-			serials[o.Serial] = serials[o.Serial] || e.Kind.FromSource() && (theirs(o.Name) || slices.ContainsFunc(o.Parents, theirs))
-		case r.addressed(o):
-			shared = append(shared, o.Text...)
+// sort goes by the [ledger], since whoever asks could leave out audience entries, or sign one of their own.
+func (r *recovery) sort(items []item, team uint16) (keys entryKeys) {
+	l := newLedger(&r.Trust, items)
+	serials := r.vouchedSerials(items)
+	for i := range items {
+		it := &items[i]
+		if it.Key == (sealing.EntryKey{}) || unshown(it.Kind) {
+			continue
 		}
-	}
-	for _, o := range opened {
 		// While the list has expired, or all who were named have gone, a source seals to the safe alone.
-		meant := o.Verdict == sealing.Verified && len(o.Recipients) == 1 && !r.dropped[o.Recipients[0]] && serials[o.Serial] && r.member(o.Team)
+		ofTheirTeam := r.member(it.Team) && !r.dropped[it.Recipients[0]]
+		meant := ofTheirTeam && it.Verdict == sealing.Verified && len(it.Recipients) == 1 && it.Under == sealing.Name{} && serials[it.Serial]
+		g := l.grantOf(it)
 		switch {
-		case r.addressed(o) && len(o.Recipients) == 1: // to one of their teams
-		case meant && o.Serial == 0 && o.Team == thread.Team:
-			keys.team = append(keys.team, o.Shared)
-		case meant || r.addressed(o) || bytes.Contains(shared, o.Key[:]):
-			keys.own = append(keys.own, o.Shared)
+		case r.addressed(it.Recipients) && len(it.Recipients) == 1: // to one of their teams
+		case meant && it.Serial == 0 && it.Team == team:
+			keys.team = append(keys.team, it.Shared)
+		case meant || r.addressed(l.holders(it)) || ofTheirTeam && (g.accounts[r.editor.Account] || g.toTeamOf(&r.Trust, r.editor.Identity)):
+			keys.own = append(keys.own, it.Shared)
 		default:
-			keys.others = append(keys.others, o.Shared)
+			keys.others = append(keys.others, it.Shared)
 		}
 	}
 	return keys
 }
 
-func (r *recovery) addressed(o sealing.Opened) bool {
-	return slices.ContainsFunc(o.Recipients, func(id sealing.KeyID) bool { return r.theirs[id] })
+// vouchedSerials returns those of the audiences in which the source has counted this editor. An entry from before the
+// spool's level 7 gives no more of its audience than that.
+func (r *recovery) vouchedSerials(items []item) map[uint32]bool {
+	serials := map[uint32]bool{0: true}
+	addressed := map[sealing.Name]uint32{} // the serial of each entry that was sealed to this editor
+	for _, it := range items {
+		if r.addressed(it.Recipients) && !unshown(it.Kind) {
+			addressed[it.Name] = it.Serial
+		}
+		// A source names as parents only what it has verified, so it vouches for such a reply's readers as for its own.
+		theirs := func(name sealing.Name) bool { return addressed[name] == it.Serial }
+		bySource := it.signed() && it.Signer == sealing.Fingerprint{}
+		serials[it.Serial] = serials[it.Serial] || bySource && (theirs(it.Name) || slices.ContainsFunc(it.Parents, theirs))
+	}
+	return serials
+}
+
+func (r *recovery) addressed(recipients []sealing.KeyID) bool {
+	return slices.ContainsFunc(recipients, func(id sealing.KeyID) bool { return r.theirs[id] })
 }

@@ -36,6 +36,8 @@ type secrets struct {
 	Teams []teamSeed
 	// Wraps are everybody's, to put back after a restore.
 	Wraps []filing.Wrap
+	// Vouched are the keys that this editor has given the past, by their codes.
+	Vouched []sealing.Fingerprint `json:",omitempty"`
 	// News tells of those who have joined this editor's teams.
 	News []news
 }

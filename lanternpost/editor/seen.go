@@ -1,6 +1,8 @@
 package editor
 
 import (
+	"cmp"
+
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 )
@@ -24,7 +26,7 @@ func (c *conversation) namedAccounts(k *keyring) (accounts []string) {
 		return nil
 	}
 	for _, editor := range c.thread.Audience.Named {
-		accounts = append(accounts, k.people[editor.Fingerprint()].Account)
+		accounts = append(accounts, cmp.Or(k.people[editor.Fingerprint()].Account, editor.Fingerprint().String()))
 	}
 	return accounts
 }

@@ -1,13 +1,20 @@
 package editor
 
+// A program shares whatever one of a conversation's readers was meant to have, and cannot yet open. The key list says which key is an
+// account's, and a thief of the enrolment key could say anything. So a key that no audience has named gets the past only once
+// this program's editor has typed its code.
+
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -18,7 +25,6 @@ import (
 var errCatchingUp = unavailable("This program has yet to catch up with the desks, and could miss some conversations. Try again once the inbox is complete.")
 
 // Share gives an enrolled editor the earlier keys of the teams that both are in, and of the conversations that both have.
-// Where those name a key that theirs has replaced, it names the new one. The code keeps a stolen enrolment key from opening the past.
 func (p *Program) Share(ctx context.Context, name, code string) error {
 	if _, err := p.exchangeKeys(ctx); err != nil {
 		return err
@@ -55,121 +61,51 @@ func (p *Program) earlierWraps(editor sealing.Person, list *sealing.List) (wraps
 	return wraps, nil
 }
 
-// shareConversations goes through those that have had a restriction.
+// shareConversations notes that an editor's code has been typed, and returns once they have what that lets this program give.
 func (p *Program) shareConversations(ctx context.Context, editor sealing.Person) error {
+	err := p.folder.update(func(s *secrets) {
+		if key := editor.Identity.Fingerprint(); !slices.Contains(s.Vouched, key) {
+			s.Vouched = append(slices.Clip(s.Vouched), key)
+		}
+	})
+	if err != nil {
+		return local(err)
+	}
 	if !p.awaitCurrent(ctx) {
 		return errCatchingUp
 	}
-	desk, err := p.desks.List(ctx, screens.ListRequest{})
-	if err != nil {
-		return err
-	}
 	failed := 0
 	var doubted []string
-	var untold error
 	for row := range p.allRows() {
-		if row.Unshown == 0 || !row.Admits(editor.Account) {
+		if !mayOwe(row.Summary) || !row.Admits(editor.Account) {
 			continue
 		}
-		_, err := p.write(ctx, screens.Target{ID: row.ID}, false, func(k *keyring, c *conversation) (batch, error) { return p.draftShare(k, c, editor, desk.Roster) })
-		if screens.Untold(err) {
-			untold = err
+		closed := false
+		err := p.payDebts(ctx, row.ID)
+		if err == nil {
+			err = p.with(row.ID, func(c *conversation) error {
+				closed = p.recallClaim(c) || c.closedTo(p.keyring.Load(), editor)
+				return nil
+			})
 		}
-		switch err {
-		case nil, screens.ErrNoPage, untold:
-		case errCopy, errNewReader:
-			doubted = append(doubted, fmt.Sprintf("%s (%s)", search.Nickname(row.Named()), row.ID))
-		default:
+		switch {
+		case err != nil && err != screens.ErrNoPage:
 			failed++
+		case closed:
+			doubted = append(doubted, fmt.Sprintf("%s (%s)", search.Nickname(row.Named()), row.ID))
 		}
 	}
 	switch err := p.save(); {
 	case err != nil:
 		return local(err)
 	case failed > 0:
-		return unavailable(fmt.Sprintf("%s has the teams' keys, but %d of the restricted conversations could not be changed. Share with them again.", editor.Name, failed))
+		return unavailable(fmt.Sprintf("%s has the teams' keys, but not yet those of %d restricted conversations. This program goes on trying.", editor.Name, failed))
 	case len(doubted) > 0:
 		const named = 20
 		return screens.Refusal(http.StatusAccepted, fmt.Sprintf("%s is enrolled and has the past, but for %s where sharing could add a reader. Check who may read each, and set that again: %s.",
 			editor.Name, screens.Count(len(doubted), "conversation"), strings.Join(doubted[:min(len(doubted), named)], ", ")))
 	}
-	return untold
-}
-
-var errNewReader = errors.New("a share would give an entry to an account that has never had it")
-
-// draftShare gives an editor's new key the place of the old one, and what that could open. It may be empty.
-// No person has looked at this audience, and a desk may have chosen it. So the share goes only to accounts that have had all that is in it.
-func (p *Program) draftShare(k *keyring, c *conversation, editor sealing.Person, roster screens.Roster) (b batch, err error) {
-	b.Target = screens.Target{ID: c.row.ID, Seen: c.row.AllSeen()}
-	named, replaced := renamed(&k.Trust, &c.thread.State, editor, c.removed(k, roster))
-	closed := c.closedTo(k, &editor.Identity)
-	if !replaced && (len(closed) == 0 || !c.thread.Admits(&k.Trust, editor.Identity)) {
-		return b, nil
-	}
-	err = p.checkWriter(k, c)
-	if err == errCopy {
-		return b, err
-	}
-	if err != nil { // its own page says why this editor cannot write there
-		return b, nil
-	}
-	readers := slices.DeleteFunc(present(k.List, k.Personnel), func(e sealing.Person) bool { return !c.thread.Admits(&k.Trust, e.Identity) })
-	had := c.hadBy(k, append(readers, editor))
-	novel := func(key sealing.Shared) bool { return !had[key] }
-	switch {
-	case !c.thread.Restricted() || slices.ContainsFunc(closed, novel):
-		return b, errNewReader
-	case replaced:
-		b.Messages = append([]filing.Message{audienceMessage(named)}, shareMessages(slices.DeleteFunc(c.keys(false), novel))...)
-	default:
-		b.Messages = shareMessages(closed)
-	}
-	return b, nil
-}
-
-// hadBy returns the keys of the entries that have been sealed or shared to some key of each of some editors' accounts. A team's key does not count.
-func (c *conversation) hadBy(k *keyring, editors []sealing.Person) map[sealing.Shared]bool {
-	accounts := map[sealing.KeyID]string{}
-	for _, person := range k.Personnel.Editors {
-		accounts[person.Identity.Key().ID()] = person.Account
-	}
-	recipients := map[sealing.Shared][]sealing.KeyID{}
-	for _, it := range c.items {
-		keys := []sealing.Shared{it.Shared}
-		if it.Kind == lanternpost.Share {
-			keys = sealing.ParseShare(it.Text)
-		}
-		for _, key := range keys {
-			recipients[key] = append(recipients[key], it.Recipients...)
-		}
-	}
-	had := map[sealing.Shared]bool{}
-	for key, ids := range recipients {
-		had[key] = !slices.ContainsFunc(editors, func(e sealing.Person) bool {
-			return !slices.ContainsFunc(ids, func(id sealing.KeyID) bool { return accounts[id] == e.Account })
-		})
-	}
-	had[c.Introduction] = true // it has no text
-	return had
-}
-
-// renamed returns an audience with an editor's key in the place of an earlier key of their account, and whether it named only that.
-// A colleague keeps their place under the key that is named, even a lost one, unless they have left the team or are among the removed.
-func renamed(t *sealing.Trust, s *sealing.State, editor sealing.Person, removed []string) (named []sealing.Person, replaced bool) {
-	named = []sealing.Person{editor}
-	for _, identity := range s.Audience.Named {
-		person, known := t.Personnel.Person(identity.Fingerprint())
-		switch {
-		case identity == editor.Identity || !s.Restricted():
-			return nil, false
-		case person.Account == editor.Account:
-			replaced = true
-		case known && inTeam(t, person.Account, s.Team) && !slices.Contains(removed, person.Account):
-			named = append(named, person)
-		}
-	}
-	return named, replaced && t.List.Member(editor.Identity.Fingerprint(), s.Team)
+	return nil
 }
 
 func (p *Program) awaitCurrent(ctx context.Context) bool {
@@ -177,4 +113,150 @@ func (p *Program) awaitCurrent(ctx context.Context) bool {
 		current, _ := p.backlog.standing()
 		return current
 	})
+}
+
+// mayOwe is false for a conversation whose every entry is under a team's key.
+func mayOwe(s filing.Summary) bool { return s.Unshown > 0 || s.Restricted() }
+
+// unchecked are the conversations that have changed since the program last looked what it owes there.
+type unchecked struct {
+	mu  sync.Mutex
+	ids map[lanternpost.ID]bool
+}
+
+func (u *unchecked) add(id lanternpost.ID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.ids = with(u.ids, id, true)
+}
+
+func (u *unchecked) take() []lanternpost.ID {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	ids := slices.Collect(maps.Keys(u.ids))
+	u.ids = nil
+	return ids
+}
+
+// keepSharing looks at every conversation after a start or a change of keys, and at each that changes.
+func (p *Program) keepSharing(ctx context.Context) error {
+	var stamp uint64
+	for ; ctx.Err() == nil; when.Sleep(ctx, retryAfter) {
+		k := p.keyring.Load()
+		if p.checkReady(k) != nil {
+			continue
+		}
+		if k.stamp != stamp {
+			stamp = k.stamp
+			for row := range p.allRows() {
+				if mayOwe(row.Summary) {
+					p.unchecked.add(row.ID)
+				}
+			}
+		}
+		for _, id := range p.unchecked.take() {
+			p.asEditor(ctx, func(ctx context.Context) error { return p.payDebts(ctx, id) }) // which tries again if that is worth it
+		}
+	}
+	return nil
+}
+
+// payDebts files the shares that this program owes in a conversation, for one reader at a time.
+func (p *Program) payDebts(ctx context.Context, id lanternpost.ID) (err error) {
+	for range 1 + sealing.MaxNamed {
+		var owed batch
+		draft := func(k *keyring, c *conversation) (batch, error) {
+			owed = p.draftShare(k, c)
+			return owed, nil
+		}
+		err = p.with(id, func(c *conversation) error {
+			_, err := draft(p.keyring.Load(), c)
+			return err
+		})
+		if err == nil && len(owed.Messages) > 0 {
+			_, err = p.write(ctx, screens.Target{ID: id}, false, draft)
+		}
+		if err == nil && len(owed.Messages) > 0 {
+			err = p.catchUp(ctx, id)
+		}
+		if err != nil || len(owed.Messages) == 0 {
+			break
+		}
+	}
+	if problem, worded := errors.AsType[screens.Problem](err); err != nil && (!worded || passing(problem)) {
+		p.unchecked.add(id)
+	}
+	return err
+}
+
+// draftShare returns the keys that the first of the readers lacks, or nothing. It gives none while the readers are in doubt.
+func (p *Program) draftShare(k *keyring, c *conversation) (b batch) {
+	if !c.listed || !k.current || p.checkReaders(k, c) != nil {
+		return b
+	}
+	b.Target = screens.Target{ID: c.row.ID}
+	l := c.ledger(k)
+	if !c.thread.Restricted() && !c.row.Restricted() {
+		b.Messages = shareMessages(c.keysOf(func(it *item) bool {
+			if l.teamHas(it, c.thread.Team) {
+				return false
+			}
+			_, meant := l.grantOf(it).teams[c.thread.Audience.Digest()]
+			return meant
+		}))
+		return b
+	}
+	listed := p.firstListed(c)
+	for _, reader := range c.colleagues(k) {
+		vouched := slices.Contains(p.folder.secrets().Vouched, reader.Identity.Fingerprint())
+		b.only = []sealing.Identity{p.me.Identity(), reader.Identity}
+		b.Messages = shareMessages(c.keysOf(func(it *item) bool {
+			if l.has(it, reader.Identity) {
+				return false
+			}
+			g := l.grantOf(it)
+			return g.keys[reader.Identity.Key().ID()] || vouched && (g.accounts[reader.Account] || slices.Contains(listed, reader.Account))
+		}))
+		if len(b.Messages) > 0 {
+			break
+		}
+	}
+	return b
+}
+
+// ledger has the standing audience too, since a restore may have taken its entry.
+func (c *conversation) ledger(k *keyring) *ledger {
+	l := newLedger(&k.Trust, c.items)
+	l.add(c.thread.Audience, sealing.Person{})
+	return l
+}
+
+// colleagues returns the other editors whom both the audience and the desk admit.
+func (c *conversation) colleagues(k *keyring) []sealing.Person {
+	return slices.DeleteFunc(present(k.List, k.Personnel), func(e sealing.Person) bool {
+		return e.Account == c.account || !c.row.Admits(e.Account) || !c.thread.Admits(&k.Trust, e.Identity)
+	})
+}
+
+// keysOf returns the keys of some of the signed entries that have a text. A desk can move an entry that it has sealed itself
+// to another conversation, so only a person shares those.
+func (c *conversation) keysOf(wanted func(*item) bool) (keys []sealing.Shared) {
+	for i := range c.items {
+		if it := &c.items[i]; it.signed() && !unshown(it.Kind) && wanted(it) {
+			keys = append(keys, it.Shared)
+		}
+	}
+	return keys
+}
+
+// closedTo reports that this editor can open an entry which one of some colleagues cannot, though they have the conversation.
+func (c *conversation) closedTo(k *keyring, editors ...sealing.Person) bool {
+	editors = slices.DeleteFunc(c.colleagues(k), func(e sealing.Person) bool { return !slices.Contains(editors, e) })
+	if !mayOwe(c.row.Summary) || len(editors) == 0 {
+		return false
+	}
+	l := c.ledger(k)
+	return len(c.keysOf(func(it *item) bool {
+		return !l.teamHas(it, c.thread.Team) && slices.ContainsFunc(editors, func(e sealing.Person) bool { return !l.has(it, e.Identity) })
+	})) > 0
 }

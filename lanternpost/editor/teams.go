@@ -32,11 +32,12 @@ func (c *conversation) adoptTeam() {
 	maySay := func(it item) bool {
 		return standsIn(it.Kind) || it.Kind == lanternpost.FromSource || it.Kind == lanternpost.Upload && !it.deleted()
 	}
-	if c.thread.Fixed || c.thread.Team != readers.AllEditors || len(c.row.Teams) != 1 || c.outcome() != whole {
+	if c.thread.Fixed || c.thread.Team != readers.AllEditors || len(c.row.Teams) != 1 || c.row.Teams[0] == readers.AllEditors || c.outcome() != whole {
 		return
 	}
 	if slices.ContainsFunc(c.items, func(it item) bool { return it.deleted() }) && !slices.ContainsFunc(c.items, maySay) {
 		c.thread.Team = c.row.Teams[0]
+		c.row.Judged = 0 // its members' entries were judged as all editors'
 	}
 }
 

@@ -58,6 +58,8 @@ type world struct {
 	enrolment [32]byte
 	documents *age.X25519Identity
 	converted time.Time
+	// replacedSafes are the earlier recovery keys.
+	replacedSafes []sealing.Seed
 }
 
 // unsealed returns a world whose masthead is still to be signed.
@@ -267,10 +269,13 @@ func (l *laptop) start() {
 	}
 }
 
-func (l *laptop) join() *laptop {
+func (l *laptop) joining() screens.Joining {
 	path := must.Get(desk.Key{1}.Invite(l.editor, true, time.Now()))(l.t)
-	joining := screens.Joining{Invitation: strings.TrimPrefix(path, "/join/"), Passphrase: accountPassphrase, Secret: authenticator, Code: must.Get(totp.GenerateCode(authenticator, time.Now()))(l.t)}
-	l.token = must.Get(l.program.Join(l.t.Context(), joining))(l.t).Token
+	return screens.Joining{Invitation: strings.TrimPrefix(path, "/join/"), Passphrase: accountPassphrase, Secret: authenticator, Code: must.Get(totp.GenerateCode(authenticator, time.Now()))(l.t)}
+}
+
+func (l *laptop) join() *laptop {
+	l.token = must.Get(l.program.Join(l.t.Context(), l.joining()))(l.t).Token
 	return l
 }
 
@@ -398,7 +403,7 @@ func (l *laptop) lists(query string, previews ...string) {
 }
 
 func (l *laptop) safe(handOver bool) Safe {
-	return Safe{Keys: []sealing.Seed{l.recovery}, Enrolment: l.enrolment, Code: l.keys().Code, HandOver: handOver, Now: time.Now()}
+	return Safe{Keys: append([]sealing.Seed{l.recovery}, l.replacedSafes...), Enrolment: l.enrolment, Code: l.keys().Code, HandOver: handOver, Now: time.Now()}
 }
 
 func (l *laptop) recover(handOver bool) Report {

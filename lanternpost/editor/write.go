@@ -60,6 +60,8 @@ type batch struct {
 	screens.Submission
 	// change, if set, is what the messages sign. The desk makes it in the same commit.
 	change *screens.Change
+	// only, if set, are the readers for whom the messages are shares.
+	only   []sealing.Identity
 	sealed []sealing.Sealed
 }
 
@@ -144,7 +146,7 @@ func (b *batch) seal(t *sealing.Trust, me *sealing.Keys, thread *sealing.Thread)
 		kind := kindOf(m).Sealed()
 		plain[i] = sealing.Entry{ID: me.EntryID(b.ID, kind, m.ID, m.Text), Kind: kind, Body: m.Text}
 	}
-	b.sealed, err = thread.Seal(t, plain...)
+	b.sealed, err = thread.Only(b.only...).Seal(t, plain...)
 	for i, s := range b.sealed {
 		m := &b.Messages[i]
 		m.Entry = lanternpost.EntryID(s.Entry.ID)

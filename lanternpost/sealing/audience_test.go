@@ -2,7 +2,10 @@ package sealing
 
 import (
 	"math"
+	"slices"
 	"testing"
+
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestARestrictionShutsOutTheRestOfTheTeam(t *testing.T) {
@@ -97,4 +100,67 @@ func TestAHandOverHoldsAfterItsSignerHasLeft(t *testing.T) {
 	if !s.Audience.HandedOver {
 		t.Error("the source is not told who chose")
 	}
+}
+
+// replace has each of some keys lead to the next in the list, and the last take the place of the first.
+func (o *office) replace(teams map[uint16][]*Keys, keys ...*Keys) {
+	o.publish(teams)
+	for i, k := range keys {
+		at := slices.IndexFunc(o.List.Editors, func(e Listed) bool { return e.Fingerprint == k.Identity().Fingerprint() })
+		if at < 0 {
+			at = len(o.List.Editors)
+			o.List.Editors = append(o.List.Editors, Listed{Fingerprint: k.Identity().Fingerprint()})
+		}
+		o.List.Editors[at].Key = k.Identity().Key()
+		if i+1 < len(keys) {
+			o.List.Editors[at].Next = keys[i+1].Identity().Fingerprint()
+		}
+	}
+	o.List = must.Get(ParseList(must.Get(o.List.Marshal())(o.t)))(o.t)
+}
+
+func TestAnAudienceFollowsAnAccountToItsNextKey(t *testing.T) {
+	o := newOffice(t)
+	s, a, b, _ := o.begun()
+	o.want(Verified, o.write(a, KindAudience, naming(ana)), s, b)
+	o.replace(map[uint16][]*Keys{0: {dee, bo, cy}}, ana, other, dee)
+	d := o.thread(dee).With(a.State)
+	e := o.write(s, KindMessage, "for her third laptop")
+	o.want(Verified, e, d)
+	o.want(NoKey, e, a, b)
+	o.want(Former, o.forge(ana, KindReply, "from the lost one", nil), s, d)
+
+	lifting := func(k *Keys) Entry { return o.forge(k, KindAudience, "", func(l *Letter) { l.Serial = 2 }) }
+	o.want(Verified, lifting(other), s.With(s.State))
+	o.want(Verified, o.write(d, KindReply, "I am back"), s)
+	o.want(Former, lifting(ana), s)
+	o.want(Former, lifting(other), s)
+	if !o.want(Verified, lifting(dee), s).Applied {
+		t.Error("the present key changes nothing")
+	}
+}
+
+func TestTwoAudiencesOfOneSerialAreToldApart(t *testing.T) {
+	o := newOffice(t)
+	s, a, b, _ := o.begun()
+	o.want(Verified, o.write(b, KindAudience, naming(ana, bo)), s) // which a restore then loses
+	o.want(Verified, o.write(a, KindAudience, naming(ana)), s)
+	o.want(Verified, o.write(s, KindMessage, "bo reads this"), a)
+	if !a.AudienceMissing() {
+		t.Fatal("ana is not told that the source has another audience")
+	}
+	o.want(Verified, o.write(a, KindAudience, naming(ana)), s)
+	o.want(NoKey, o.write(s, KindMessage, "but not this"), b)
+}
+
+func TestAReplacedRecoveryKeyTakesNothingFromAReader(t *testing.T) {
+	o := newOffice(t)
+	s, a, _, _ := o.begun()
+	o.want(Verified, o.write(a, KindAudience, naming(ana)), s)
+	o.Recovery = desk.Identity()
+	o.replace(map[uint16][]*Keys{0: {dee, bo, cy}}, ana, dee)
+	stolen := safe.Identity().Fingerprint()
+	o.List.Editors = append(o.List.Editors, Listed{Fingerprint: stolen}, Listed{Fingerprint: RecoveryMark(stolen)})
+	o.want(Verified, o.write(o.thread(dee).With(a.State), KindReply, "from my new laptop"), s)
+	o.want(Former, o.forge(safe, KindAudience, naming(cy), func(l *Letter) { l.Serial = recoveryStep }), s)
 }

@@ -142,7 +142,12 @@ func bit(b bool) byte {
 // inner encodes what only an entry's readers see.
 func (l *Letter) inner() []byte {
 	b := slices.Concat([]byte{byte(l.origin)}, l.Anchor[:], l.Signer[:])
-	b = append(order.AppendUint32(b, l.Serial), byte(len(l.Parents)))
+	b = order.AppendUint32(b, l.Serial)
+	if l.Under != (Name{}) {
+		b[0] |= hasDigest
+		b = append(b, l.Under[:]...)
+	}
+	b = append(b, byte(len(l.Parents)))
 	for _, parent := range l.Parents {
 		b = append(b, parent[:]...)
 	}
@@ -152,10 +157,16 @@ func (l *Letter) inner() []byte {
 // parseInner fills the letter from a plaintext, and returns the signature.
 func (l *Letter) parseInner(plaintext []byte) (signature []byte, ok bool) {
 	r := newReader(plaintext)
-	l.origin = origin(r.count(0, int(unkeyed)))
+	first := r.number(1)
+	l.origin = origin(first &^ hasDigest)
+	r.Require(l.origin <= unkeyed)
 	r.Fill(l.Anchor[:])
 	r.Fill(l.Signer[:])
 	l.Serial = uint32(r.number(4))
+	if first&hasDigest != 0 {
+		r.Fill(l.Under[:])
+		r.Require(l.Under != Name{})
+	}
 	for range r.count(0, maxParents) {
 		var parent Name
 		r.Fill(parent[:])
@@ -192,7 +203,8 @@ func AudienceText(named []Identity) (text []byte) {
 	return text
 }
 
-func parseAudience(text []byte) (named []Identity) {
+// ParseAudience returns the editors in an audience entry's text.
+func ParseAudience(text []byte) (named []Identity) {
 	for editor := range slices.Chunk(text, len(Identity{})) {
 		named = append(named, Identity(editor))
 	}

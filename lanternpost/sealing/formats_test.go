@@ -105,7 +105,7 @@ func fullList() *List {
 		l.Teams = append(l.Teams, Team{uint16(3 * i), PublicKey{byte(i)}, strings.Repeat("é", MaxTeamName/2)})
 	}
 	for i := range MaxEditors {
-		l.Editors = append(l.Editors, Listed{Fingerprint{byte(i)}, []uint16{0, 45}})
+		l.Editors = append(l.Editors, Listed{Fingerprint: Fingerprint{byte(i)}, Teams: []uint16{0, 45}})
 	}
 	return l
 }
@@ -123,14 +123,16 @@ func TestAFullListFitsACard(t *testing.T) {
 		t.Errorf("other personnel give %v", err)
 	}
 	for name, spoil := range map[string]func(*List){
-		"no teams":         func(l *List) { *l = List{Expires: epoch} },
-		"no team 0":        func(l *List) { *l = List{Expires: epoch, Teams: l.Teams[1:]} },
-		"a number twice":   func(l *List) { l.Teams[1].Number = 6 },
-		"a long name":      func(l *List) { l.Teams[1].Name += "x" },
-		"a name not UTF-8": func(l *List) { l.Teams[1].Name = "\xff" },
-		"an editor twice":  func(l *List) { l.Editors[1] = l.Editors[0] },
-		"a strange team":   func(l *List) { l.Editors[1].Teams = []uint16{1} },
-		"too many editors": func(l *List) { l.Editors = append(l.Editors, Listed{Fingerprint: Fingerprint{255}}) },
+		"no teams":             func(l *List) { *l = List{Expires: epoch} },
+		"no team 0":            func(l *List) { *l = List{Expires: epoch, Teams: l.Teams[1:]} },
+		"a number twice":       func(l *List) { l.Teams[1].Number = 6 },
+		"a long name":          func(l *List) { l.Teams[1].Name += "x" },
+		"a name not UTF-8":     func(l *List) { l.Teams[1].Name = "\xff" },
+		"an editor twice":      func(l *List) { l.Editors[1] = l.Editors[0] },
+		"a strange team":       func(l *List) { l.Editors[1].Teams = []uint16{1} },
+		"a link from a member": func(l *List) { l.Editors[1].Next = l.Editors[2].Fingerprint },
+		"a link to nobody":     func(l *List) { l.Editors[1] = Listed{Fingerprint: Fingerprint{1}, Next: Fingerprint{255}} },
+		"too many editors":     func(l *List) { l.Editors = append(l.Editors, Listed{Fingerprint: Fingerprint{255}}) },
 	} {
 		l := fullList()
 		spoil(l)
@@ -143,7 +145,7 @@ func TestAFullListFitsACard(t *testing.T) {
 func FuzzParseList(f *testing.F) {
 	f.Add(must.Get(newOffice(f).List.Marshal())(f))
 	f.Fuzz(func(t *testing.T, card []byte) {
-		if l, err := ParseList(card); err == nil && !bytes.Equal(must.Get(l.Marshal())(t), card) {
+		if l, err := ParseList(card); err == nil && int(card[0]) == listFormat.Newest && !bytes.Equal(must.Get(l.Marshal())(t), card) {
 			t.Error("it has a second encoding")
 		}
 	})

@@ -14,7 +14,7 @@ import (
 	"example.org/wick/internal/base/version"
 )
 
-// The limits of a list, which keep it within a card.
+// The limits of a list. They keep it within a card, but for the keys that follow others.
 const (
 	MaxTeams    = 16
 	MaxEditors  = 144
@@ -28,7 +28,7 @@ const MaxPersonnel = 1 << 20
 const ListLife = 30 * 24 * time.Hour
 
 var (
-	listFormat      = version.Format{Name: "key list", Newest: 1}
+	listFormat      = version.Format{Name: "key list", Newest: 2}
 	personnelFormat = version.Format{Name: "personnel", Newest: 1}
 )
 
@@ -61,6 +61,10 @@ type Team struct {
 type Listed struct {
 	Fingerprint Fingerprint
 	Teams       []uint16
+	// Next, unless it is zero, is the key that a former one's account had after it.
+	Next Fingerprint
+	// Key is set if the editor is in a team, and is another's Next.
+	Key PublicKey
 }
 
 // Team returns the team that has a number, unless it is gone.
@@ -120,7 +124,8 @@ func (l *List) Marshal() ([]byte, error) {
 		b = append(append(b, byte(len(t.Name))), t.Name...)
 	}
 	b = append(b, byte(len(l.Editors)))
-	for _, e := range slices.SortedFunc(slices.Values(l.Editors), compareListed) {
+	editors := slices.SortedFunc(slices.Values(l.Editors), compareListed)
+	for _, e := range editors {
 		var bits uint16
 		for _, number := range e.Teams {
 			i := slices.IndexFunc(teams, func(t Team) bool { return t.Number == number })
@@ -130,6 +135,10 @@ func (l *List) Marshal() ([]byte, error) {
 			bits |= 1 << i
 		}
 		b = order.AppendUint16(append(b, e.Fingerprint[:]...), bits)
+	}
+	b, linked := appendLinks(b, editors)
+	if !linked {
+		return nil, ErrBadList
 	}
 	_, err := ParseList(b)
 	return b, err
@@ -162,6 +171,9 @@ func ParseList(card []byte) (*List, error) {
 		e := readListed(r, l.Teams)
 		r.Require(i == 0 || compareListed(l.Editors[i-1], e) < 0)
 		l.Editors = append(l.Editors, e)
+	}
+	if version := card[0]; version >= 2 {
+		readLinks(r, l.Editors)
 	}
 	if r.Err() != nil || r.More() {
 		return nil, ErrBadList

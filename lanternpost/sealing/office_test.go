@@ -53,7 +53,7 @@ func (o *office) publish(teams map[uint16][]*Keys) {
 		}
 	}
 	for editor, numbers := range joined {
-		list.Editors = append(list.Editors, Listed{editor.Identity().Fingerprint(), numbers})
+		list.Editors = append(list.Editors, Listed{Fingerprint: editor.Identity().Fingerprint(), Teams: numbers})
 	}
 	o.List = must.Get(ParseList(must.Get(list.Marshal())(o.t)))(o.t)
 }

@@ -22,6 +22,8 @@ type Opened struct {
 	Name    Name
 	Parents []Name
 	Serial  uint32 // of the audience under which it was written, or which it sets
+	// Under is the [Audience.Digest] of the one under which it was written. An entry from before the spool's level 7 has none.
+	Under Name
 	// Applied says that an audience entry has replaced the audience.
 	Applied bool
 	// BySafe says that it did so as the recovery key's, and so has set the team too.
@@ -49,6 +51,9 @@ const (
 	beganSealed        // a source's word
 	unkeyed            // an editor's: the source has shown no key, so the anchor is a stand-in
 )
+
+// hasDigest is added to the origin of an entry that has [Opened.Under].
+const hasDigest = 0x80
 
 // contents are what an entry says of itself. Here Verified means only that its signature is its signer's.
 type contents = Opened

@@ -81,6 +81,8 @@ func (th *Thread) draft(t *Trust, e Entry) (l Letter, err error) {
 	l.Serial = th.Audience.Serial
 	if e.Kind == KindAudience {
 		l.Serial = th.nextSerial()
+	} else {
+		l.Under = th.Audience.Digest()
 	}
 	return l, nil
 }
@@ -105,7 +107,14 @@ func (th *Thread) anchor() Fingerprint {
 
 func (th *Thread) seal(t *Trust, e Entry, l Letter) (Sealed, error) {
 	info := labelled("entry", t.Address[:])
-	v, key, err := th.contexts.address(info, l.Team, th.recipients(t, e.Kind))
+	recipients := th.recipients(t, e.Kind)
+	if th.only != nil {
+		recipients = []PublicKey{t.Recovery.Key()}
+		for _, editor := range th.only {
+			recipients = append(recipients, editor.Key())
+		}
+	}
+	v, key, err := th.contexts.address(info, l.Team, recipients)
 	if err != nil {
 		return Sealed{}, err
 	}

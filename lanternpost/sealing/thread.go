@@ -28,6 +28,8 @@ type Thread struct {
 	contexts *contexts
 	// standIn is the anchor of what editors write among themselves while the source has shown no key.
 	standIn Fingerprint
+	// only, if set, takes the place of the audience among an entry's recipients.
+	only []Identity
 }
 
 // NewThread begins a thread. teams returns the keys of a team, present or earlier, or nil if they are not at hand.
@@ -40,6 +42,13 @@ func NewThread(me *Keys, role Role, conversation [16]byte, teams func(KeyID) *Ke
 func (th *Thread) With(s State) *Thread {
 	other := *th
 	other.State = s
+	return &other
+}
+
+// Only returns a thread that seals to the recovery key and up to [MaxNamed] editors alone. It is for a share to some of the audience.
+func (th *Thread) Only(editors ...Identity) *Thread {
+	other := *th
+	other.only = editors
 	return &other
 }
 
@@ -79,8 +88,11 @@ type State struct {
 // An Audience is what the standing audience entry says. The zero value is the whole team.
 type Audience struct {
 	Serial uint32
-	Team   uint16     `json:",omitempty"` // that it was set for
-	Named  []Identity `json:",omitempty"`
+	Team   uint16 `json:",omitempty"` // that it was set for
+	// Named has a key of each account. That stands for the account's later keys too.
+	Named []Identity `json:",omitempty"`
+	// Newer has those later keys that have signed a reply. An earlier key of the same account can then change no audience.
+	Newer []Fingerprint `json:",omitempty"`
 	// HandedOver says that it let someone in, and that its signer had left by the time it came. That is usually a hand-over.
 	// But a desk with that editor's key could have made it, so tell the person.
 	HandedOver bool `json:",omitempty"`
@@ -95,10 +107,11 @@ func (s *State) UnmarshalBinary(b []byte) error {
 	return json.Unmarshal(b, s)
 }
 
-// Restricted reports whether only the editors in Audience.Named may read. A restriction that was set before the source
-// chose another team does not bind that team.
+// Restricted reports whether only the accounts in Audience.Named may read. A restriction binds only the team that it
+// was set for. Only one from before the spool's level 7 can have been set before the source chose its team.
 func (s *State) Restricted() bool {
-	return len(s.Audience.Named) > 0 && (!s.Fixed || s.Audience.Team == s.Team)
+	chosen := s.Fixed || s.Audience.Team == readers.AllEditors
+	return len(s.Audience.Named) > 0 && (!chosen || s.Audience.Team == s.Team)
 }
 
 // RestrictedByDesk reports that entries go to the editors in Unsigned.
@@ -114,8 +127,13 @@ func (s *State) Admits(t *Trust, editor Identity) bool {
 	if !t.InDate() {
 		return false
 	}
-	listed, _ := t.List.Editor(editor.Fingerprint())
-	return readers.Readers[Identity]{Teams: []uint16{s.Team}, EveryMember: !s.Restricted(), Named: s.Audience.Named}.Admits(editor, listed.Teams)
+	key := editor.Fingerprint()
+	listed, _ := t.List.Editor(key)
+	r := readers.Readers[Fingerprint]{Teams: []uint16{s.Team}, EveryMember: !s.Restricted()}
+	if s.Audience.names(t, key) {
+		r.Named = []Fingerprint{key}
+	}
+	return r.Admits(key, listed.Teams)
 }
 
 // OnlyRecovery reports that no editor could open what the source wrote now: the list has expired, or the team or
@@ -124,8 +142,8 @@ func (s *State) OnlyRecovery(t *Trust) bool {
 	return slices.Equal(s.recipients(t, KindMessage), []PublicKey{t.Recovery.Key()})
 }
 
-// recipients returns the keys to which an entry is sealed. The whole team can open an audience entry, so that an editor
-// who is named later can follow each change.
+// recipients returns the keys to which an entry is sealed. The whole team can open an audience entry or an introduction,
+// so that an editor who is named later, or has a new key, can follow each change and answer the source.
 func (s *State) recipients(t *Trust, kind Kind) []PublicKey {
 	keys := []PublicKey{t.Recovery.Key()}
 	if !t.InDate() {
@@ -136,12 +154,13 @@ func (s *State) recipients(t *Trust, kind Kind) []PublicKey {
 	switch {
 	case s.RestrictedByDesk() && kind != KindIntroduction: // whoever is to sign the restriction needs the source's key
 		named = *s.Unsigned
-	case found && (kind == KindAudience || !s.Restricted()):
+	case found && (kind == KindAudience || kind == KindIntroduction || !s.Restricted()):
 		return []PublicKey{team.Key}
 	}
 	for _, editor := range named {
-		if s.Admits(t, editor) && !slices.Contains(keys, editor.Key()) {
-			keys = append(keys, editor.Key())
+		key, member := t.List.keyNow(editor, s.Team)
+		if member && !slices.Contains(keys, key) {
+			keys = append(keys, key)
 		}
 	}
 	return keys

@@ -97,13 +97,25 @@ func (th *Thread) judge(t *Trust, l *Letter) Verdict {
 	return Forged
 }
 
-// bySafe reports that the recovery key signed a letter. One that has been replaced may have been stolen, so it counts only
-// for handing over a conversation that no editor could read, and must leave serials for its successor.
+// bySafe reports that the recovery key signed a letter. One that has been replaced may have been stolen. So it counts only for
+// an audience that a verified entry shows to be missing, or that takes the conversation from no key which could read it.
+// It must leave serials for its successor.
 func (s *State) bySafe(t *Trust, l *Letter) bool {
 	if l.Signer == t.Recovery {
 		return true
 	}
-	return l.kind == KindAudience && l.Serial <= math.MaxUint32/2 && t.InDate() && t.wasRecovery(l.Signer) && s.OnlyRecovery(t)
+	replaced := l.kind == KindAudience && l.Serial <= math.MaxUint32/2 && t.InDate() && t.wasRecovery(l.Signer)
+	return replaced && (l.Serial <= s.Seen && s.AudienceMissing() || s.abandoned(t))
+}
+
+// abandoned reports that the team has gone, or every key by which the audience is known to have read.
+func (s *State) abandoned(t *Trust) bool {
+	if !s.Restricted() {
+		return s.OnlyRecovery(t)
+	}
+	member := func(key Fingerprint) bool { return t.List.Member(key, s.Team) }
+	named := func(editor Identity) bool { return member(editor.Fingerprint()) }
+	return !slices.ContainsFunc(s.Audience.Named, named) && !slices.ContainsFunc(s.Audience.Newer, member)
 }
 
 // judgeStray is for what an editor wrote under another conversation's ID. One from before sealing may get a new ID when its
@@ -121,10 +133,12 @@ func (s *State) judgeStray(t *Trust, l *Letter) Verdict {
 // maySetAudience does not ask whether the signer is still an editor, since whoever hands a conversation over often leaves
 // before its source has heard. Only present members of the team are ever sealed to, or believed.
 func (s *State) maySetAudience(t *Trust, signer Identity) bool {
-	if s.Restricted() {
-		return slices.Contains(s.Audience.Named, signer)
+	if !s.Restricted() {
+		return t.knows(signer)
 	}
-	return t.knows(signer)
+	key := signer.Fingerprint()
+	replaces := func(newer Fingerprint) bool { return newer != key && t.follows(newer, key) }
+	return s.Audience.names(t, key) && !slices.ContainsFunc(s.Audience.Newer, replaces)
 }
 
 func (th *Thread) learn(t *Trust, l *Letter) {
@@ -150,12 +164,30 @@ func (th *Thread) learn(t *Trust, l *Letter) {
 		th.Follow(l.kind, l.Name, l.Parents)
 	}
 	th.Seen = max(th.Seen, l.Serial)
+	standing := th.Audience.Digest()
+	if l.Serial == th.Audience.Serial && l.Under != standing && l.Under != (Name{}) && l.Serial < math.MaxUint32 {
+		th.Seen = max(th.Seen, l.Serial+1) // a restore has let a serial be used twice
+	}
+	if l.kind == KindReply && l.Under == standing && th.Restricted() {
+		th.Audience.noteSigner(l.Signer)
+	}
 	l.Wider = th.Restricted() && slices.ContainsFunc(l.Recipients, func(id KeyID) bool { return th.shutsOut(t, id) })
 }
 
+func (a *Audience) noteSigner(signer Identity) {
+	if key := signer.Fingerprint(); !slices.Contains(a.Named, signer) && !slices.Contains(a.Newer, key) {
+		a.Newer = append(slices.Clip(a.Newer), key)
+	}
+}
+
+// shutsOut knows an account's later keys only by the personnel.
 func (s *State) shutsOut(t *Trust, id KeyID) bool {
 	has := func(editor Identity) bool { return editor.Key().ID() == id }
-	return !has(t.Recovery) && !slices.ContainsFunc(s.Audience.Named, has)
+	later := func(p Person) bool { return has(p.Identity) && s.Audience.names(t, p.Identity.Fingerprint()) }
+	if has(t.Recovery) || slices.ContainsFunc(s.Audience.Named, has) {
+		return false
+	}
+	return t.Personnel == nil || !slices.ContainsFunc(t.Personnel.Editors, later)
 }
 
 // An editor may raise the audience's serial by editorStep, which allows for entries that a restore has lost. Without a
@@ -169,7 +201,7 @@ func (th *Thread) nextSerial() uint32 {
 	standing := uint64(th.Audience.Serial)
 	next := min(max(standing, uint64(th.Seen))+1, standing+editorStep)
 	if th.role == Recovery {
-		next = standing + recoveryStep
+		next = max(standing, uint64(min(th.Seen, math.MaxUint32/2))) + recoveryStep
 	}
 	return uint32(min(next, math.MaxUint32))
 }
@@ -191,11 +223,13 @@ func (s *State) setAudience(t *Trust, l *Letter) (applied bool) {
 	if l.Serial <= s.Audience.Serial || !recovery && l.Serial-s.Audience.Serial > s.maxStep(l) {
 		return false
 	}
-	named := parseAudience(l.Text)
-	newcomer := func(editor Identity) bool { return !slices.Contains(s.Audience.Named, editor) }
+	named := ParseAudience(l.Text)
+	newcomer := func(editor Identity) bool { return !s.Audience.names(t, editor.Fingerprint()) }
 	widens := s.Restricted() && (len(named) == 0 || l.Team != s.Audience.Team || slices.ContainsFunc(named, newcomer))
 	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: named, HandedOver: widens && l.Signer != t.Recovery && !t.present(l.Signer)}
-	s.Seen = 0
+	if !recovery || l.Signer == t.Recovery { // a replaced key may have signed the next one too
+		s.Seen = 0
+	}
 	l.BySafe = recovery
 	if recovery {
 		s.Team = l.Team

@@ -123,6 +123,9 @@ func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, tr
 	}
 	letter.AfterGap = e.Kind == format.Audience && d.Holed && d.audiencesFrom(e.Position) == format.KeptAudiences
 	opened := th.Take(trust, letter)
+	if th.Seen > s.Thread.Seen && th.AudienceMissing() { // it may be one that was doubted
+		s.Judged = 0
+	}
 	if d.bygone(e.Position) {
 		s.Thread.BeganSealed = th.BeganSealed
 		return opened

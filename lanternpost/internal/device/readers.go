@@ -29,12 +29,13 @@ func (d *Device) Hear(h Hearing) {
 }
 
 // AwaitsReaders reports that messages and documents wait for word from the newsroom. A conversation from before sealing may
-// have a restriction that nobody has signed. And if all the readers have gone, the safe may have named others.
+// have a restriction that nobody has signed. And the readers of a restricted one may have changed while the device was off.
 func (d *Device) AwaitsReaders() bool {
 	if d.dress != sealed {
 		return false
 	}
-	return d.querying() || d.behind && d.trust.InDate() && new(d.Sealing.outgoing()).OnlyRecovery(d.trust)
+	thread := d.Sealing.outgoing()
+	return d.querying() || d.behind && d.trust.InDate() && (thread.Restricted() || thread.OnlyRecovery(d.trust))
 }
 
 // outgoing returns the thread by which entries are sealed.

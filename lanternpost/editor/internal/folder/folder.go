@@ -51,7 +51,7 @@ var hashKiB uint32 = 256 << 10
 func StretchLittle() { hashKiB = 64 }
 
 // Format is the first byte of the file of keys. It covers the index too.
-var Format = version.Format{Name: "editor's folder", Oldest: 1, Newest: 1}
+var Format = version.Format{Name: "editor's folder", Oldest: 1, Newest: 2}
 
 // Test for these with [errors.Is].
 var (
@@ -118,12 +118,12 @@ func (f *Folder) read(passphrase string, keys any) error {
 	if len(rest) < saltSize {
 		return ErrPassphrase
 	}
-	f.header = stored[:len(stored)-len(rest)+saltSize]
 	f.cipher = stretch(passphrase, rest[:saltSize])
-	text, err := f.cipher.Open(nil, nil, rest[saltSize:], f.header)
+	text, err := f.cipher.Open(nil, nil, rest[saltSize:], stored[:len(stored)-len(rest)+saltSize])
 	if err != nil {
 		return ErrPassphrase
 	}
+	f.header = append(Format.Append(nil), rest[:saltSize]...) // each version only adds to the one before
 	return json.Unmarshal(text, keys)
 }
 
