@@ -47,6 +47,8 @@ var (
 	ErrChooseTeam = device.ErrChooseTeam
 	// ErrTeamFixed means that something has been written to another team.
 	ErrTeamFixed = device.ErrTeamFixed
+	// ErrOtherTeam is an [ErrTeamFixed] from a device that cannot tell which team that was.
+	ErrOtherTeam = device.ErrOtherTeam
 	// ErrNoSuchTeam means that a team is not among [Readers.Teams].
 	ErrNoSuchTeam = device.ErrNoSuchTeam
 )

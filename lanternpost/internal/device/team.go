@@ -5,6 +5,7 @@ package device
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.org/wick/lanternpost/internal/format"
@@ -15,6 +16,7 @@ import (
 var (
 	ErrChooseTeam = errors.New("this device cannot tell who is to read: choose that, then send again")
 	ErrTeamFixed  = errors.New("this conversation already has its readers: begin another to write to someone else")
+	ErrOtherTeam  = fmt.Errorf("choose the same readers as before, since %w", ErrTeamFixed)
 	ErrNoSuchTeam = errors.New("the newsroom offers no such team or journalist: choose again")
 )
 
@@ -32,7 +34,7 @@ func (d *Device) ChooseTeam(team uint16) error {
 	case !d.offers(team):
 		return ErrNoSuchTeam
 	case d.ruledOut(team):
-		return ErrTeamFixed
+		return ErrOtherTeam
 	case s == nil:
 		d.Undecided = false
 		return nil

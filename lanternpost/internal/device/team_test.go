@@ -181,7 +181,7 @@ func TestAFolderThatOverrodeTheHistoryAsksOnce(t *testing.T) {
 	k.comeBack(first, format.Teams{5}, welcome)
 	k.sendsTo()
 	k.refuses(ErrChooseTeam)
-	if err := k.ChooseTeam(0); err != ErrTeamFixed {
+	if err := k.ChooseTeam(0); err != ErrOtherTeam {
 		t.Errorf("all the editors gives %v", err)
 	}
 	must.Succeed(t, k.ChooseTeam(5))
@@ -344,7 +344,7 @@ func TestADeviceWithNoHistoryRefusesAnotherTeam(t *testing.T) {
 	k.comeBack(format.Teams{7}, withheld)
 	k.sendsTo()
 	k.refuses(ErrChooseTeam)
-	if got := []error{k.ChooseTeam(0), k.ChooseTeam(5), k.ChooseTeam(7)}; !slices.Equal(got, []error{ErrTeamFixed, ErrTeamFixed, nil}) {
+	if got := []error{k.ChooseTeam(0), k.ChooseTeam(5), k.ChooseTeam(7)}; !slices.Equal(got, []error{ErrOtherTeam, ErrOtherTeam, nil}) {
 		t.Errorf("its answers give %v", got)
 	}
 	k.say("later")
