@@ -8,13 +8,12 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
-	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/replica"
 )
 
 // ReadBackup tells of every record and shared entry in a file from `wick cluster backup`, in no order. It is for
@@ -39,8 +38,12 @@ func ReadBackupContext(ctx context.Context, cfg Config, path string, record func
 		return cmp.Or(ctx.Err(), unpackAll(e, "", record))
 	}
 	read := func(open func() (io.ReadCloser, error)) error {
-		cell := rewrite.Cell{Now: time.Now(), Revocations: int(keys.Charter.Revocations), PackTables: cfg.PackTables}
-		return rewrite.Of(ctx).ReadBackup(cfg.storeUnder(keys), cell, open, tell)
+		backup, err := open()
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		return replica.ReadBackup(cfg.storeUnder(keys), backup, tell)
 	}
 	several, err := zip.OpenReader(path)
 	if err != nil {

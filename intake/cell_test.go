@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -278,117 +277,6 @@ func testARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
 	if !knows(s.Nodes[0], 1) {
 		t.Errorf("the cells are %v", s.Nodes[0].Cells())
 	}
-}
-
-// The other may be in the middle of an upgrade.
-func TestANewCellTakesNoSessionUntilAnotherHasAnswered(t *testing.T) {
-	virtual.Test(t, testANewCellTakesNoSessionUntilAnotherHasAnswered)
-}
-
-func testANewCellTakesNoSessionUntilAnotherHasAnswered(t *testing.T) {
-	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
-	s.Stop(0)
-	s.AddCell()
-	s.StartNodes([]int{1})
-	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 2 })
-	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if session, err := wick.Dial(briefly, s.Address, sourceFor(s, 1)); err == nil {
-		session.Close()
-		t.Error("it takes one while the other cell is down")
-	}
-	s.Start()
-	must.Get(s.Dial(sourceFor(s, 1)))(t)
-
-	s.Stop(0)
-	s.Stop(1)
-	s.StartNodes([]int{1})
-	must.Get(s.Dial(sourceFor(s, 1)))(t) // from then on it stands alone
-}
-
-func TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
-	virtual.Test(t, testACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers)
-}
-
-func testACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
-	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
-	earlier := s.Nodes[0].Level() - 1
-	s.Nodes[0].FeignLevel(earlier)
-	s.AddCell()
-	s.StartNodes([]int{1})
-	if level := s.Nodes[1].Level(); level != earlier {
-		t.Fatalf("its spool is of level %d, which the earlier release refuses", level)
-	}
-	s.Start()
-	must.Get(s.Dial(sourceFor(s, 1)))(t)
-	if level := s.Nodes[1].Level(); level != earlier {
-		t.Errorf("once it serves, its spool is of level %d", level)
-	}
-}
-
-// The two start before the first cell has ever run, and so may hear only of each other.
-func TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T) {
-	virtual.Test(t, testNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay)
-}
-
-func testNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T) {
-	s := testservice.New(t, testnet.Options{Authorities: 1, Cells: 3}, intake.Config{})
-	first := []int{1, 2}
-	s.StartNodes(first)
-	s.StartNodes([]int{0})
-	for _, i := range first {
-		testnet.Eventually(t, "the cell to take sessions", s.Nodes[i].IsIntroduced)
-		if level := s.Nodes[i].Level(); level != replica.SpoolFormat.Newest {
-			t.Errorf("cell %d is at level %d", s.Nodes[i].Cell(), level)
-		}
-	}
-}
-
-func TestANewCellWithTheNumberZeroHasTheLevelOfTheOthers(t *testing.T) {
-	virtual.Test(t, testANewCellWithTheNumberZeroHasTheLevelOfTheOthers)
-}
-
-func testANewCellWithTheNumberZeroHasTheLevelOfTheOthers(t *testing.T) {
-	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
-	earlier := s.Nodes[1].Level() - 1
-	s.Nodes[1].FeignLevel(earlier)
-	remakeCellZero(t, s)
-	must.Get(s.Dial(sourceFor(s, 0)))(t)
-	if level := s.Nodes[0].Level(); level != earlier {
-		t.Errorf("it takes sessions at level %d, which the earlier release could not read", level)
-	}
-
-	s.Nodes[1].FeignLevel(earlier + 1)
-	s.Stop(0)
-	s.Start()
-	if level := s.Nodes[0].Level(); level != earlier {
-		t.Errorf("it has finished its own upgrade, and has level %d", level)
-	}
-}
-
-func TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown(t *testing.T) {
-	virtual.Test(t, testANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown)
-}
-
-func testANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown(t *testing.T) {
-	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
-	s.Stop(1)
-	remakeCellZero(t, s)
-	if s.Nodes[0].IsIntroduced() && s.Nodes[0].Level() > replica.SpoolFormat.Oldest {
-		t.Error("it takes sessions at a level that the other may lack")
-	}
-	s.Start()
-	must.Get(s.Dial(sourceFor(s, 0)))(t)
-	if level := s.Nodes[0].Level(); level != s.Nodes[1].Level() {
-		t.Errorf("once the other is back, it has level %d", level)
-	}
-}
-
-func remakeCellZero(t *testing.T, s *testservice.Service) {
-	s.Stop(0)
-	must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
-	must.Succeed(t, intake.Create(s.Configs[0]))
-	s.StartNodes([]int{0})
 }
 
 func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {

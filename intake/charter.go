@@ -43,6 +43,18 @@ func checkListed(c *charter.Charter, cell wick.Cell) error {
 	return nil
 }
 
+// checkNumberUnused keeps a new cell, whose spool has nothing yet, from taking the number of a retired one.
+func (n *Node) checkNumberUnused() error {
+	if n.neighbours.latestCharter().Cells[n.cfg.Cell] != charter.Retired {
+		return nil
+	}
+	saved, _, err := n.store.Range(n.ctx, "", "", 1)
+	if err != nil || len(saved) > 0 {
+		return err
+	}
+	return fmt.Errorf("the charter has retired cell %d, and a number is never used again: give this cell a new one, and create it again", n.cfg.Cell)
+}
+
 // listAdvice says what the operator should do about a charter's list of cells, or is empty.
 func listAdvice(c *charter.Charter, own wick.Cell) string {
 	switch {

@@ -10,13 +10,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
-	"example.org/wick/internal/service/store/replica"
 )
 
 // unlistedRoot returns a copy of the service's root with no list of cells, as an earlier release wrote it.
@@ -68,33 +66,6 @@ func testAServiceWithNoListServesButCannotSayWhichCellsThereAre(t *testing.T) {
 		t.Error("the list is taken for a card")
 	}
 	converse(t, s.Nodes[0], session, "after")
-}
-
-func TestALoneCellRisesOnlyIfItIsNewAndTheCharterListsNoOther(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		prepare func(*testing.T, *testservice.Service)
-		want    int
-	}{
-		"new":     {func(*testing.T, *testservice.Service) {}, replica.SpoolFormat.Newest},
-		"no list": {func(t *testing.T, s *testservice.Service) { s.Configs[0].Key = unlistedRoot(t, s) }, replica.SpoolFormat.Oldest},
-		"empty, in an upgrade": {func(t *testing.T, s *testservice.Service) {
-			cfg := must.Get(spoolconfig.Of(s.Configs[0]))(t)
-			cfg.StartLow = true
-			spool := must.Get(replica.Open(t.Context(), cfg))(t)
-			must.Succeed(t, spool.ReachLevel(t.Context(), replica.SpoolFormat.Oldest))
-			must.Succeed(t, spool.Close())
-		}, replica.SpoolFormat.Oldest},
-	} {
-		virtual.Run(t, name, func(t *testing.T) {
-			s := testservice.New(t, testnet.Options{}, intake.Config{})
-			c.prepare(t, s)
-			s.Start()
-			if n := s.Nodes[0]; !n.IsIntroduced() || n.Level() != c.want {
-				t.Errorf("it has level %d; it takes sessions: %t", n.Level(), n.IsIntroduced())
-			}
-		})
-	}
 }
 
 // The restored node's own file is from before the other cell too, so only the view can tell it.

@@ -22,7 +22,7 @@ func TestACheckFailsOnWhatAStartWouldRefuse(t *testing.T) {
 		"absent.toml":   func(c *intake.Config) { c.Network = "absent.toml" },
 		"cannot listen": func(c *intake.Config) { c.Listen = "192.0.2.77:4700" },
 		"another key":   func(c *intake.Config) { c.Cell = 1 },
-		"cannot serve it": func(c *intake.Config) {
+		"newer release": func(c *intake.Config) {
 			c.Dir = t.TempDir()
 			must.Succeed(t, os.Mkdir(filepath.Join(c.Dir, "member"), 0o700))
 			must.Succeed(t, os.WriteFile(filepath.Join(c.Dir, "member", "level"), []byte(replica.SpoolFormat.Line(replica.SpoolFormat.Newest+1)), 0o600))

@@ -30,7 +30,7 @@ var (
 //	total, err := count.Ask(ctx, node, cell, query) // on any
 //
 // Nodes are upgraded one at a time. So if the types change in a way that an older node would misread,
-// give the name a new version, and serve both: see [Node.Level].
+// give the name a new version, and serve both.
 type Method[In, Out any] string
 
 // Serve has this node answer the method, on a goroutine for each request. Until then, requests go to

@@ -52,7 +52,7 @@ That key now follows from the box's ID. The lookup key would also cover a return
 
 ## What was measured
 
-The pauses are in [docs/upgrades.md](../docs/upgrades.md#upgrade-a-newsroom-to-level-5). In memory a packed conversation takes 15 µs (`BenchmarkPackedConversations`), or 14 s of the 56 s
+The pause was up to 167 s for a full line of three desks. In memory a packed conversation takes 15 µs (`BenchmarkPackedConversations`), or 14 s of the 56 s
 that a lone desk took for 900,000. The rest is the store: reading the vaults three times, and some 700 commits of a megabyte, one after another. Overlapping those with the
 rewriting could save perhaps a quarter. It happens once, so I left it.
 

@@ -277,6 +277,10 @@ func (s *storm) disaster(r *rand.Rand) {
 	e := Event{Kind: "fault", Op: "disaster", Node: names(lost), T0: now()}
 	s.stop(syscall.SIGKILL, lost...)
 	backup := filepath.Join(s.dir, "backup")
+	if s.upgrades {
+		s.convert(r, first, "backup", "desk.toml", backup, backup+"-converted")
+		backup += "-converted"
+	}
 	if s.salvages {
 		backup = s.salvage(first, e.T0)
 	}

@@ -1,17 +1,20 @@
 package main
 
-// The shapes that begin on the programs of an earlier release, and convert all that those have stored while the faults go on.
+// The shapes that begin on the programs of an earlier release, and convert all that those have stored in the middle of the storm.
 
 import (
+	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"example.org/wick/lanternpost"
 )
@@ -49,44 +52,54 @@ func (p *person) nameLight() {
 	p.earlierID.Store(lightSecret(p.codename).ID().String())
 }
 
-// upgrade follows docs/upgrades.md. Any node or source that a fault restarts meanwhile has the new release too.
+// upgrade follows docs/upgrades.md: each cell in turn is stopped, converted and started. The faults then go on while the
+// other nodes are restarted. Any node or source that one of those restarts has the new release too.
 func (s *storm) upgrade(r *rand.Rand) {
 	e := Event{Kind: "fault", Op: "upgrade", Node: names(s.desks), T0: now()}
 	s.listCells()
-	earlier.Store(nil)
-	for _, n := range s.nodes {
-		within(90, func() bool { return s.hit("stop", []*node{n}, 0, s.halt(syscall.SIGTERM, []*node{n})) })
-	}
-	finish := func() bool {
-		return s.operator("finish upgrade", pick(r, s.desks), "wick", "cluster", "finish-upgrade", "intake.toml")
-	}
-	if !within(20, finish) {
-		s.calm.Lock()
-		if !within(90, finish) {
-			mark("stuck", "the upgrade could not be finished")
-		}
-		s.calm.Unlock()
-	}
-	for range 3 { // while they convert
-		sleep(0.5 * r.Float64())
-		hit := s.cell(r.IntN(s.cells))
-		if r.IntN(2) == 0 {
-			hit = []*node{pick(r, hit)}
-		}
-		s.hit("kill", hit, 0, s.halt(syscall.SIGKILL, hit))
-		within(10, func() bool {
-			out, _ := hit[0].operate(5, "wick", "cluster", "status", "intake.toml")
-			return strings.Contains(out, "convert") || strings.Contains(out, "serving")
-		})
-	}
+	s.disks.Lock()
 	s.calm.Lock()
 	within(90, s.well)
+	earlier.Store(nil)
+	for cell := range s.cells {
+		desks := s.cell(cell)
+		s.stop(pick(r, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}), desks...)
+		for _, n := range desks {
+			must(os.RemoveAll(n.spool() + ".old")) // no node would start on it
+			s.convert(r, n, "spool", "desk.toml")
+			s.start(n)
+		}
+	}
+	within(90, s.well)
 	s.calm.Unlock()
+	s.disks.Unlock()
+	for _, n := range s.nodes {
+		if n.role != "desk" {
+			within(90, func() bool { return s.hit("stop", []*node{n}, 0, s.halt(syscall.SIGTERM, []*node{n})) })
+		}
+	}
 	note(e)
 	each(everyone, func(p *person) {
 		sleep(15 * rand.Float64())
 		p.installNewer()
 	})
+}
+
+// convert runs the converter, which is first killed a few times.
+func (s *storm) convert(r *rand.Rand, n *node, args ...string) {
+	args = append([]string{"wick-convert"}, args...)
+	for range 3 {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(r.Int64N(int64(300*time.Millisecond))))
+		err := n.command(ctx, args...).Run()
+		cancel()
+		if err == nil {
+			return
+		}
+	}
+	said, err := n.operate(120, args...)
+	if err != nil && !strings.Contains(said, "it is whole") {
+		mark("stuck", "the converter has failed: "+said)
+	}
 }
 
 // listCells has the root sign its first list of cells, and gives that to every desk.

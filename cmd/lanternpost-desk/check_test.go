@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost/archive"
 )
 
 func TestCheckSaysWhatToDo(t *testing.T) {
@@ -109,7 +110,7 @@ func TestCheckFailsOnAFolderThatCannotBeMade(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must.Succeed(t, os.Symlink("unmounted/tips", "link"))
 	for folder, good := range map[string]bool{"new/documents": true, "link": false, "link/documents": false} {
-		if _, err := (config{Documents: folder}).checkArchive(t.Context()); (err == nil) != good {
+		if _, err := (config{Place: archive.Place{Documents: folder}}).checkArchive(t.Context()); (err == nil) != good {
 			t.Errorf("%s gives %v", folder, err)
 		}
 	}

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
-	"strings"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/base/settings"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -33,14 +31,7 @@ type config struct {
 	// rule for that, or its spool is filling. See journal/deleting.md.
 	KeepDays    int `toml:"keep_days"`
 	FoldSeconds int `toml:"fold_seconds"`
-	// Documents or Bucket moves documents and old history out of the spool, which a full line otherwise fills in half an hour. Off because
-	// only the operator can name a place. Set one for any busy line. See journal/folding.md.
-	Documents string `toml:"documents"`
-	Bucket    *struct {
-		URL         string `toml:"url"`
-		Region      string `toml:"region"`
-		Credentials string `toml:"credentials"`
-	} `toml:"bucket"`
+	archive.Place
 	// Has editors look at the desk at fixed times; the gain was not measured. Off because it needs a mail server or a webhook. Set it if
 	// nobody keeps the desk open. See journal/reminders.md.
 	Reminders *reminders `toml:"reminders"`
@@ -58,18 +49,11 @@ func loadConfig(path string) (c config, err error) {
 	if err := c.parse(text); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
-	paths := []*string{&c.Intake, &c.Certificate, &c.CertificateKey, &c.Documents}
-	if c.Bucket != nil {
-		paths = append(paths, &c.Bucket.Credentials)
-	}
+	paths := append(c.Paths(), &c.Intake, &c.Certificate, &c.CertificateKey)
 	if c.Reminders != nil && c.Reminders.Mail != nil {
 		paths = append(paths, &c.Reminders.Mail.Credentials, &c.Reminders.Mail.CA)
 	}
-	for _, p := range paths {
-		if *p != "" && !filepath.IsAbs(*p) {
-			*p = filepath.Join(filepath.Dir(path), *p)
-		}
-	}
+	settings.Resolve(path, paths...)
 	c.node, err = intake.LoadConfig(c.Intake)
 	if err != nil {
 		return c, err
@@ -129,17 +113,4 @@ func (c config) url() string {
 	return "https://" + net.JoinHostPort(c.host(), port)
 }
 
-func (c config) archive() (newsroom.Archive, error) {
-	if c.Documents != "" {
-		return newsroom.Folder(c.Documents), durable.MkdirAll(c.Documents, 0o700)
-	}
-	if c.Bucket == nil {
-		return nil, nil
-	}
-	text, err := settings.ReadText(c.Bucket.Credentials)
-	keys := strings.Fields(string(text))
-	if err != nil || len(keys) != 2 {
-		return nil, errors.Join(errors.New("set the bucket's credentials to a file of two lines: the access key, then the secret key"), err)
-	}
-	return newsroom.NewBucket(newsroom.BucketConfig{URL: c.Bucket.URL, Region: c.Bucket.Region, AccessKey: keys[0], SecretKey: keys[1]})
-}
+func (c config) archive() (newsroom.Archive, error) { return c.Open() }

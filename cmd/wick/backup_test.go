@@ -193,7 +193,6 @@ func testANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup(t *testing.T) {
 	if err := intake.ReadBackup(cfg, path+incompleteSuffix, func(intake.Record) {}, func(intake.Entry) {}); err != nil {
 		t.Errorf("its own cell is not saved: %v", err)
 	}
-	wantError(t, (&clusterFinishUpgrade{file}).Run(ctx), "which cells there are")
 }
 
 func TestALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup(t *testing.T) {

@@ -22,7 +22,6 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
-	"example.org/wick/internal/service/store/replica"
 )
 
 func fileOf(t *testing.T, cfg intake.Config) intakeFile {
@@ -329,14 +328,5 @@ func testABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
 	s.Start()
 	if got := must.Get(s.Nodes[0].Record(ctx, id, "note/"))(t); string(got) != "kept" {
 		t.Errorf("the restored cell has %q", got)
-	}
-}
-
-func TestStatusFailsWhileTheServiceIsPaused(t *testing.T) {
-	t.Parallel()
-	node := replica.NodeStatus{Up: true}
-	node.Paused = "run `wick cluster finish-upgrade`"
-	if printCells(io.Discard, []cellStatus{{nodes: []replica.NodeStatus{node}}}) == nil {
-		t.Error("status succeeds while nobody is served")
 	}
 }

@@ -55,9 +55,6 @@ func (c *clusterStatus) printOnly(ctx context.Context, w io.Writer, counts func(
 			states[i].keepOnly(counts)
 		}
 	}
-	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
-		defer upgradeOf(states).print(w)
-	}
 	return cmp.Or(printCells(w, states), s.checkMembers(states))
 }
 
@@ -102,13 +99,10 @@ type cellStatus struct {
 	nodes []replica.NodeStatus
 	state *cells.State // nil if no node could say
 	err   error        // why its nodes could not even be asked
-
-	mayPause bool // a pause for a conversion is no failure
 }
 
-// keepOnly drops the troubles that do not count. It is for a script that restarts nodes, and must get as far as the pause.
+// keepOnly drops the troubles that do not count.
 func (c *cellStatus) keepOnly(counts func(health.Verdict) health.Verdict) {
-	c.mayPause = true
 	for i, node := range c.nodes {
 		c.nodes[i].Verdict = counts(node.Verdict)
 	}
@@ -133,7 +127,7 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 		status.nodes = admin.Status(ctx)
 		return nil
 	})
-	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" && n.Paused == "" }
+	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" }
 	if !slices.ContainsFunc(status.nodes, serving) {
 		return status
 	}
@@ -146,17 +140,12 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 	return status
 }
 
-// isPaused reports that every node waits for the operator.
-func (c cellStatus) isPaused() bool {
-	return len(c.nodes) > 0 && !slices.ContainsFunc(c.nodes, func(n replica.NodeStatus) bool { return n.Paused == "" && !n.Removed })
-}
-
 // printAlone is for a service with one cell, whose operator need not know the word.
 func (c cellStatus) printAlone(w io.Writer) error {
 	if c.err != nil {
 		return c.err
 	}
-	well := printNodes(w, c.nodes) && (c.mayPause || !c.isPaused())
+	well := printNodes(w, c.nodes)
 	c.printReaders(w)
 	if c.Admission == directory.Closed {
 		fmt.Fprintf(w, "New sessions are refused, until `wick cluster open` is run for cell %d.\n", c.Number)
@@ -175,9 +164,6 @@ func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 	case c.err != nil:
 		fmt.Fprintf(w, "Cell %d: %v\n", c.Number, c.err)
 		return false
-	case c.isPaused():
-		fmt.Fprintf(w, "Cell %d: paused\n", c.Number)
-		return printNodes(w, c.nodes) && c.mayPause
 	case c.state == nil:
 		fmt.Fprintf(w, "Cell %d: not serving\n", c.Number)
 	default:
@@ -225,14 +211,6 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	case n.Waiting != "":
 		fmt.Fprintf(table, "%s\t-\t%d\t%s\t-\twaiting for %s\n", n.Address, n.Commit, n.Release, n.Waiting)
 		return false
-	case n.Paused != "":
-		for _, t := range n.Verdict {
-			if t.Kind == health.DiskFull {
-				n.Paused += "; and " + t.Why
-			}
-		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tpaused: %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Paused)
-		return true
 	}
 	fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, stateOf(n))
 	return len(n.Verdict) == 0

@@ -78,7 +78,7 @@ func (b *Bucket) Put(ctx context.Context, name string, n int, part []byte) error
 
 // Get implements Archive.
 func (b *Bucket) Get(ctx context.Context, name string, n int) ([]byte, error) {
-	stored, err := b.object(ctx, name, n)
+	stored, err := b.Object(ctx, name, n)
 	part, err := checkSum(stored, err)
 	if err == ErrLost {
 		err = b.confirmDamage(ctx, name, name+"/"+strconv.Itoa(n), len(stored))
@@ -86,8 +86,8 @@ func (b *Bucket) Get(ctx context.Context, name string, n int) ([]byte, error) {
 	return part, err
 }
 
-// object returns a part as it is stored.
-func (b *Bucket) object(ctx context.Context, name string, n int) ([]byte, error) {
+// Object returns a part as it is stored, with no check.
+func (b *Bucket) Object(ctx context.Context, name string, n int) ([]byte, error) {
 	object, err := b.client.GetObject(ctx, b.name, name+"/"+strconv.Itoa(n), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, err

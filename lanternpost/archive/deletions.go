@@ -18,7 +18,7 @@ import (
 func LaterDeletions(listed map[string]bool, cfg intake.Config, backup string) (memos []string, err error) {
 	keys := map[wick.SessionID]conversation.Key{}
 	shreddings := map[wick.SessionID][]conversation.Act{}
-	err = readBackup(cfg, backup, func(r intake.Record) {
+	err = intake.ReadBackup(cfg, backup, func(r intake.Record) {
 		if r.Key == conversation.HeadKey {
 			if h, _ := conversation.DecodeHead(r.Value); h.Stage == conversation.Live { // no memo is heeded for one that cannot be read
 				keys[r.Session] = h.Key

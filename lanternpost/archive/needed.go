@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"cmp"
-	"context"
 	"encoding/json"
 	"strings"
 
@@ -19,15 +17,11 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 	documents := map[wick.SessionID][]conversation.Document{}
 	spooled := map[string]bool{}
 	void := map[wick.SessionID]bool{} // their records are on the way out
-	var unread error
-	err = readBackup(cfg, backup, func(r intake.Record) {
+	err = intake.ReadBackup(cfg, backup, func(r intake.Record) {
 		var document conversation.Document
 		switch {
 		case r.Key == conversation.HeadKey:
-			h, err := conversation.DecodeHead(r.Value)
-			if err == conversation.ErrOldHead {
-				unread = err
-			}
+			h, _ := conversation.DecodeHead(r.Value) // one that cannot be read needs nothing
 			void[r.Session] = h.Stage != conversation.Live
 			for i, s := range h.Segments {
 				parts[r.Session] = append(parts[r.Session], Part{Name: h.Key.Name(), Number: s.Number(i)})
@@ -44,7 +38,6 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 			needed = append(needed, Part{Name: key.Name()})
 		}
 	})
-	err = cmp.Or(err, unread)
 	for session, records := range documents {
 		for _, r := range records {
 			for from := int64(0); from < r.Document.Saved; from += int64(r.ArchivedSize(from)) {
@@ -60,10 +53,4 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 		}
 	}
 	return needed, err
-}
-
-// readBackup reads a backup of any level as this release would have written it.
-func readBackup(cfg intake.Config, backup string, record func(intake.Record), entry func(intake.Entry)) error {
-	cfg.PackTables = conversation.PackTables
-	return intake.ReadBackupContext(Converting(context.Background(), nil), cfg, backup, record, entry)
 }

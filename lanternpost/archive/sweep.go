@@ -20,7 +20,7 @@ import (
 func Unnamed(listed map[string]bool, cfg intake.Config, backup string, kept func(intake.Entry) Key) (unnamed []string, err error) {
 	named := map[string]bool{}
 	var unread error
-	err = readBackup(cfg, backup, func(r intake.Record) {
+	err = intake.ReadBackup(cfg, backup, func(r intake.Record) {
 		if r.Key == conversation.HeadKey {
 			h, err := conversation.DecodeHead(r.Value)
 			named[h.Key.Name()] = true

@@ -30,15 +30,12 @@ const (
 	placePrefix = "bequest/"
 	// placeLasts is far longer than a bequest takes.
 	placeLasts = 10 * time.Minute
-	// placeLevel is the spool's level from which lines have places.
-	placeLevel = 4
 )
 
 var (
 	expectMethod = intake.Method[[]string, map[string]int64]("desk.expect/1")
-	// fillMethod takes lines that have the versions of their places. inheritMethod is for level 3, which has none.
-	fillMethod    = intake.Method[[]intake.Entry, fanout.None]("desk.fill/1")
-	inheritMethod = intake.Method[[]intake.Entry, fanout.None]("desk.inherit")
+	// fillMethod takes lines that have the versions of their places.
+	fillMethod = intake.Method[[]intake.Entry, fanout.None]("desk.fill/1")
 )
 
 var errHeirCloses = errors.New("this cell is closed too")
@@ -121,10 +118,6 @@ func (d *Desk) bequeath(ctx context.Context, lines []intake.Entry) error {
 }
 
 func (d *Desk) bequeathTo(ctx context.Context, heir wick.Cell, lines []intake.Entry) error {
-	if d.node.Level() < placeLevel {
-		_, err := fanout.Ask(ctx, d.cells, heir, inheritMethod, lines, fanout.Patience)
-		return err
-	}
 	var keys []string
 	for _, line := range lines {
 		keys = append(keys, line.Key)
@@ -187,14 +180,4 @@ func (d *Desk) expirePlaces(ctx context.Context, past time.Time) error {
 	places, err := d.entries(ctx, placePrefix, "", unlimited)
 	old := slices.DeleteFunc(places, func(e intake.Entry) bool { return past.Sub(decoded[time.Time](e.Value)) < placeLasts })
 	return cmp.Or(err, forEach(ctx, old, d.forget))
-}
-
-// inherit saves another cell's lines.
-func (d *Desk) inherit(ctx context.Context, lines []intake.Entry) (fanout.None, error) {
-	if d.closing() {
-		return fanout.None{}, errHeirCloses
-	}
-	return fanout.None{}, forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error {
-		return d.swap(ctx, intake.Entry{Key: line.Key, Value: line.Value}) // it may be there already
-	})
 }

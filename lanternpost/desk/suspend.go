@@ -13,7 +13,7 @@ const eraKey = "desk-era"
 
 // An eraNote names the latest era whose accounts are known to be sound.
 type eraNote struct {
-	Era uint64
+	Era uint64 // zero in a spool from before there were memos
 	// Suspended is when a restore last found no memo, if one has.
 	Suspended time.Time `json:",omitzero"`
 }
@@ -25,7 +25,7 @@ func (d *Desk) restoredSince(ctx context.Context, memosWait bool) (bool, error) 
 	if e.Value == nil {
 		return memosWait, err
 	}
-	return note.Era != d.node.Era(), err
+	return note.Era != 0 && note.Era != d.node.Era(), err
 }
 
 // noteEra saves that the present era has been seen to, unless another node has.

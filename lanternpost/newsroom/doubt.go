@@ -113,18 +113,15 @@ func (n *Newsroom) doubted(ctx context.Context) (time.Time, error) {
 // keepFillingGaps runs until ctx ends. The memos must have been heeded. The archive's probe tells of any failure.
 func (n *Newsroom) keepFillingGaps(ctx context.Context) {
 	var mended time.Time
-	mendedAt := 0 // a level. Until the upgrade is finished, an earlier desk may leave more empty memos.
 	for ; n.HasArchive() && ctx.Err() == nil; sleep(ctx, gapsEvery) {
 		if !n.node.Leads() {
 			continue
 		}
 		n.fillGaps(ctx)
-		level := n.node.Level()
-		if level == mendedAt && time.Since(mended) < mendEvery {
+		if time.Since(mended) < mendEvery {
 			continue
 		}
 		if err := n.mendRestrictions(ctx); err == nil {
-			mendedAt = level
 			mended = time.Now()
 		}
 	}

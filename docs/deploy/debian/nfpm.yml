@@ -19,6 +19,7 @@ contents:
   - {src: "${FOLDER}", dst: /usr/lib/wick, type: tree, expand: true, file_info: {mode: 0755}}
   - {src: ../lib/wick/wick, dst: /usr/bin/wick, type: symlink}
   - {src: ../lib/wick/wick-connect, dst: /usr/bin/wick-connect, type: symlink}
+  - {src: ../lib/wick/wick-convert, dst: /usr/bin/wick-convert, type: symlink}
   - {src: ../lib/wick/wick-node, dst: /usr/bin/wick-node, type: symlink}
   - {src: ../lib/wick/lanternpost, dst: /usr/bin/lanternpost, type: symlink}
   - {src: ../lib/wick/lanternpost-desk, dst: /usr/bin/lanternpost-desk, type: symlink}

@@ -16,6 +16,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store"
@@ -45,11 +46,14 @@ func MakeWay(cfg intake.Config, path, next string) error {
 		}
 		same = same && saved && lineage.Continues(earlier[number])
 	}
+	if version.Foreign(err) {
+		return Keep(path, "it is of another release's level")
+	}
 	if err != nil {
 		return Keep(path, "it cannot be read with this node's key, or is damaged")
 	}
 	if !same {
-		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, made afresh, or upgraded, or a cell retired")
+		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, or made afresh, or a cell retired")
 	}
 	return nil
 }

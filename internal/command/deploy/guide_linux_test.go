@@ -120,7 +120,7 @@ func buildCheckout(t *testing.T, source string) string {
 	checkout := t.TempDir()
 	dist := filepath.Join(checkout, "dist", "linux-"+runtime.GOARCH)
 	shell(t, source, fmt.Sprintf(`
-		go build -o %[2]s/ ./cmd/wick ./cmd/wick-node ./cmd/lanternpost-desk ./cmd/lanternpost-page
+		go build -o %[2]s/ ./cmd/wick ./cmd/wick-node $(ls -d ./cmd/wick-convert 2>/dev/null) ./cmd/lanternpost-desk ./cmd/lanternpost-page
 		[ ! -e cmd/lanternpost-editor ] || go build -o %[2]s/ ./cmd/lanternpost-editor
 		GOOS=js GOARCH=wasm GOFLAGS=-trimpath go build -o %[2]s/lanternpost.wasm ./cmd/lanternpost-wasm
 		cp "$(go env GOROOT)/lib/wasm/wasm_exec.js" %[2]s/

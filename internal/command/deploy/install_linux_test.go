@@ -15,7 +15,7 @@ import (
 // note what it is asked to change, in the file done, and first runs the script in the file fault.
 const pretendMachines = `
 	mkdir -p bin keys dist/linux-amd64
-	cd dist/linux-amd64 && touch wick wick-node lanternpost-desk && cd ../..
+	cd dist/linux-amd64 && touch wick wick-convert wick-node lanternpost-desk && cd ../..
 	touch service.key done
 	for host in relay1 relay2 desk1 desk2; do
 		mkdir -p machines/$host/etc

@@ -11,7 +11,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
-// TestUpgradeByTheGuide sets a tip line up by the earlier release's guide, and follows docs/upgrades.md: forward, back and forward.
+// TestUpgradeByTheGuide sets a tip line up by the earlier release's guide, and follows docs/upgrades.md.
 func TestUpgradeByTheGuide(t *testing.T) {
 	if checkout := os.Getenv(checkoutVariable); checkout != "" {
 		followUpgrade(t, checkout)
@@ -43,7 +43,8 @@ const earlierSource = `
 
 func followUpgrade(t *testing.T, checkout string) {
 	earlier := checkout + "/earlier"
-	steps := readCommands(t, "../../../docs/upgrades.md").blocks["Upgrade a newsroom to level 5"]
+	blocks := readCommands(t, "../../../docs/upgrades.md").blocks
+	steps := blocks["To a new level"]
 	makeInternet(t)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -60,12 +61,10 @@ func followUpgrade(t *testing.T, checkout string) {
 	shell(t, earlier, earlierSource)
 
 	wantSaid(do(t, "! "+checkout+"/dist/linux-amd64/wick network init"), "wick key cells")
-	wantSaid(shell(t, checkout, steps[0]), "IS PAUSED")
-
-	do(t, "rm -r dist; mv dist.earlier dist; wick network init; sh install.sh")
-	openDocuments(t, "desk2", 1)
-
-	t.Log(shell(t, checkout, "set -x\n"+steps[0]+steps[1]))
+	shell(t, checkout, steps[0])
+	do(t, blocks["From level 4 or earlier"][0])
+	wantSaid(do(t, "wick network init; ! sh install.sh desk1.example.org"), "wick-convert spool") // which has stopped nothing
+	t.Log(do(t, "set -x\n"+steps[1]))
 	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 1)
 	openDocuments(t, "desk3", 2)
 	wantSaid(do(t, "sh install.sh desk1.example.org"), "needs no restart")

@@ -16,7 +16,8 @@ import (
 
 func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 	t.Parallel()
-	w := openWithThis(t, fixture.Level4, finishUpgrade)
+	w := openStored(t, 4, fixture.Level4)
+	w.convertSpools(t)
 	source := w.Sources["answered"]
 	var ann *fixture.Editor
 	w.Eventually("a sign-in", func() (err error) {
@@ -59,8 +60,7 @@ func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 	must.Succeed(t, d.Kill())
 
 	w.StopDesks()
-	restoreBackup(t, w)
-	w.AwaitDesks()
+	w.restoreBackup(t)
 	d = w.Chat(t.TempDir(), source.Codename)
 	d.Await("Connected to the newsroom")
 	d.Type("back again")
@@ -70,7 +70,7 @@ func TestAnEarlierReleasesBackupKeepsAChoiceOfALaterConversation(t *testing.T) {
 	}
 }
 
-func memosIn(w *fixture.World) (names []string) {
+func memosIn(w stored) (names []string) {
 	for name, stored := range w.Objects() {
 		if strings.HasSuffix(name, "-memo/0") && len(stored) == crc32.Size { // it is empty, unlike the editors'
 			names = append(names, name)

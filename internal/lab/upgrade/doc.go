@@ -1,13 +1,12 @@
-// Package upgrade has only tests. They hold each release to docs/upgrades.md, with real builds of two
-// releases: this one and the one before, and this one and a rehearsal of the next.
+// Package upgrade has only tests. They hold each release to docs/upgrades.md with real programs: on what earlier
+// commits stored, and beside rehearsals of the next release.
 //
 //	builds_test.go   makes the builds
 //	service_test.go  runs a newsroom of two cells, and part of its network, from them
 //	load_test.go     keeps sources and editors talking, and checks every message
 //	visitor_test.go  a source who uses the real program
-//	upgrade_test.go  the upgrade itself
-//	convert_test.go  the one that pauses, to convert the spool to level 5
-//	pause_test.go    how long that takes, on a large spool
+//	upgrade_test.go  an upgrade node by node, and one to the next level
+//	convert_test.go  runs the converter, and kills it
 //	stored_test.go   spools and backups that earlier commits wrote; sources_test.go has their sources and editors go on
 //	formats_test.go  every format is in the document's table, and has golden samples
 package upgrade

@@ -113,10 +113,8 @@ func startService(t *testing.T, b build, cells, nodesPerCell int) *service {
 	key := filepath.Join(s.dir, "service.key")
 	said := must.Get(s.run(b, "wick", "keygen", "--service", key))(t)
 	s.address = must.Get(wick.ParseAddress(regexp.MustCompile(`wick1\w+`).FindString(said)))(t)
-	if strings.Contains(must.Get(s.run(b, "wick", "key", "show", key))(t), "\ncells ") { // an earlier release has no list
-		for cell := range cells {
-			must.Get(s.run(b, "wick", "key", "cells", key, "--add", fmt.Sprint(cell)))(t)
-		}
+	for cell := range cells {
+		must.Get(s.run(b, "wick", "key", "cells", key, "--add", fmt.Sprint(cell)))(t)
 	}
 	s.net = testnet.Start(t, testnet.Options{Service: s.address, Cells: cells, Intakes: nodesPerCell})
 
@@ -164,14 +162,11 @@ func (s *service) awaitWell(asker build) (status string) {
 	s.t.Helper()
 	eventually(s.t, "every node to serve", func() (err error) {
 		status, err = s.cluster(asker, "status")
-		if err != nil && strings.Contains(status+err.Error(), "IS PAUSED") {
-			status, err = s.cluster(asker, "status", "--serving")
-		}
 		if err != nil {
 			return err
 		}
 		for _, d := range s.desks {
-			row := regexp.QuoteMeta(d.intake.Cluster) + ` +([1-9]\d* +\d+ +` + d.build.release + ` .* serving|0 +\d+ +` + d.build.release + ` .* paused)`
+			row := regexp.QuoteMeta(d.intake.Cluster) + ` +[1-9]\d* +\d+ +` + d.build.release + ` .* serving`
 			if !regexp.MustCompile(row).MatchString(status) {
 				return fmt.Errorf("no row like %q in\n%s", row, status)
 			}

@@ -13,13 +13,17 @@ import (
 )
 
 // goOn has a source of the story write and be answered, from a folder. Nothing that was there may come again at either end.
-func goOn(t *testing.T, w *fixture.World, ann *fixture.Editor, name, folder string, shownOnce ...string) (screen string) {
+func goOn(t *testing.T, w stored, ann *fixture.Editor, name, folder string, shownOnce ...string) (screen string) {
 	t.Helper()
 	source := w.Sources[name]
 	before := must.Get(ann.Read(source.ID))(t)
 	d := w.Chat(folder, source.Codename)
 	defer d.Kill()
 	d.Await("Connected to the newsroom")
+	if w.Sealed && name == "withheld" { // with no history, it cannot tell whom it has written to
+		d.Await("Choose who is to read")
+		d.Type("/to 0")
+	}
 	d.Type("still here, says " + name)
 	ann.AwaitText(source.ID, "still here, says "+name)
 	reply := "so are we, " + name
@@ -46,15 +50,27 @@ func goOn(t *testing.T, w *fixture.World, ann *fixture.Editor, name, folder stri
 }
 
 // someGoOn tries an old folder, and an old codename on a new device.
-func someGoOn(t *testing.T, w *fixture.World, ann *fixture.Editor) {
+func someGoOn(t *testing.T, w stored, ann *fixture.Editor) {
 	goOn(t, w, ann, "long", w.Folder("long"), "the first tip of long", "question 0", "question 19", "a reply that waits for long")
 	goOn(t, w, ann, "answered", t.TempDir(), "the first tip of answered", "a reply that waits for answered")
-	if screen := goOn(t, w, ann, "withheld", t.TempDir(), "a reply that waits for withheld"); strings.Contains(screen, "no return may show") {
+	if !w.restored {
+		if screen := goOn(t, w, ann, "withheld", t.TempDir(), "a reply that waits for withheld"); strings.Contains(screen, "no return may show") {
+			t.Errorf("a history that was withheld has come back:\n%s", screen)
+		}
+		return
+	}
+	// Its source may have read the waiting reply since the backup, so the codename brings back not even that.
+	d := w.Chat(t.TempDir(), w.Sources["withheld"].Codename)
+	defer d.Kill()
+	d.Await("Connected to the newsroom")
+	ann.Reply(w.Sources["withheld"].ID, "a later reply")
+	d.Await("a later reply")
+	if screen := d.Screen(); strings.Contains(screen, "no return may show") || strings.Contains(screen, "a reply that waits") {
 		t.Errorf("a history that was withheld has come back:\n%s", screen)
 	}
 }
 
-func allGoOn(t *testing.T, w *fixture.World, ann *fixture.Editor) {
+func allGoOn(t *testing.T, w stored, ann *fixture.Editor) {
 	someGoOn(t, w, ann)
 	goOn(t, w, ann, "replaced", w.Folder("replaced"), "an answer before the return", "an answer after the return", "a message that never left replaced")
 	goOn(t, w, ann, "half-returned", w.Folder("half-returned"), "the first tip of overtaken", "a reply that waits for overtaken")
@@ -69,6 +85,30 @@ func allGoOn(t *testing.T, w *fixture.World, ann *fixture.Editor) {
 		d := w.Chat(t.TempDir(), w.Sources[name].Codename)
 		d.Await("no conversation under")
 		d.Kill()
+	}
+}
+
+// sessionsGoOn is for the levels whose sessions outlast the conversion. No source has to return, and what was on its way arrives.
+func sessionsGoOn(t *testing.T, w stored, ann *fixture.Editor) {
+	for name, arrived := range map[string]func(fixture.Conversation) bool{
+		"unsent": func(c fixture.Conversation) bool {
+			_, found := c.Find("a message that never left unsent")
+			return found
+		},
+		"uploading": func(c fixture.Conversation) bool {
+			large, _ := c.Find("large.txt")
+			return large.Document.Verdict == "verified"
+		},
+	} {
+		d := w.Chat(w.Folder(name), w.Sources[name].Codename)
+		defer d.Kill()
+		ann.Await(w.Sources[name].ID, "what was on its way from "+name, arrived)
+	}
+	someGoOn(t, w, ann)
+	for _, name := range []string{"long", "unsent", "uploading"} {
+		if c := must.Get(ann.Read(w.Sources[name].ID))(t); c.Returns > 0 {
+			t.Errorf("%s has lost its session, and has had to return", name)
+		}
 	}
 }
 

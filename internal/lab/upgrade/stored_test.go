@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,109 +14,125 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
+// A stored is one of the fixtures, as this commit's programs find it.
+type stored struct {
+	*fixture.World
+	level    int
+	this     build
+	restored bool
+}
+
 // TestWhatEarlierCommitsStoredOpens follows docs/upgrades.md, with the real programs, from each way of having stored a tip line.
 func TestWhatEarlierCommitsStoredOpens(t *testing.T) {
 	t.Parallel()
+	type sources func(*testing.T, stored, *fixture.Editor)
 	for _, c := range []struct {
-		commit, way string
-		open        func(*testing.T, *fixture.World)
-		sources     func(*testing.T, *fixture.World, *fixture.Editor)
+		level         int
+		commit        string
+		spool, backup sources
 	}{
-		{fixture.Level4, "spool", finishUpgrade, allGoOn},
-		{fixture.Level4, "backup", restoreBackup, someGoOn},
-		{fixture.Level3, "spool", finishUpgrade, someGoOn},
-		{fixture.Level3, "backup", restoreBackup, nil},
-		{fixture.Level2, "spool", salvageSpools, someGoOn},
-		{fixture.Level2, "backup", restoreBackup, nil},
-		{fixture.Level1, "spool", salvageSpools, someGoOn},
-		{fixture.Level1, "backup", restoreSpoolBackup, nil},
+		{6, fixture.Level6, sessionsGoOn, someGoOn},
+		{6, fixture.Level6Sealed, sessionsGoOn, nil},
+		{5, fixture.Level5, sessionsGoOn, nil},
+		{5, fixture.Level5Sealed, someGoOn, nil},
+		{4, fixture.Level4, allGoOn, someGoOn},
+		{3, fixture.Level3, someGoOn, nil},
+		{2, fixture.Level2, someGoOn, nil},
+		{1, fixture.Level1, someGoOn, nil},
 	} {
-		t.Run(c.commit+" "+c.way, func(t *testing.T) {
-			t.Parallel()
-			w := openWithThis(t, c.commit, c.open)
+		open := func(t *testing.T, convert func(*stored, *testing.T), goOn sources) {
+			w := openStored(t, c.level, c.commit)
+			convert(&w, t)
 			ann := compareAnswers(t, w)
-			editorsGoOn(t, w, ann)
-			if c.sources != nil {
-				c.sources(t, w, ann)
+			editorsGoOn(t, w.World, ann)
+			if goOn != nil {
+				goOn(t, w, ann)
 			}
+		}
+		t.Run(c.commit, func(t *testing.T) { // in turn, since a fixture's machines have their addresses on record
+			t.Parallel()
+			t.Run("spool", func(t *testing.T) { open(t, (*stored).convertSpools, c.spool) })
+			t.Run("backup", func(t *testing.T) { open(t, (*stored).restoreBackup, c.backup) })
 		})
 	}
 }
 
-// openWithThis has this commit's programs serve what an earlier one stored.
-func openWithThis(t *testing.T, commit string, open func(*testing.T, *fixture.World)) *fixture.World {
-	this := buildThis(t)
-	w := fixture.Open(t, commit)
-	w.Programs = this.dir
-	must.Get(w.Run(w.Path("cell0"), "wick", "key", "cells", "../root.key", "service.key", "--add", "0,1"))(t)
+// openStored starts all but the desks.
+func openStored(t *testing.T, level int, commit string) stored {
+	w := stored{fixture.Open(t, commit), level, buildThis(t), false}
+	w.Programs = w.this.dir
+	if level < 5 {
+		must.Get(w.Run(w.Path("cell0"), "wick", "key", "cells", "../root.key", "service.key", "--add", "0,1"))(t)
+	}
 	w.Renew()
+	for cell := range fixture.Cells { // or each desk would listen for half a minute, as on any disk that has lain idle
+		must.Succeed(t, os.RemoveAll(filepath.Join(w.Spool(cell), "member", "last-served")))
+	}
+	if level == 1 {
+		w.MoveBucketAside()
+	}
 	w.StartBucket()
 	w.StartNetwork()
-	open(t, w)
-	w.AwaitDesks()
 	return w
 }
 
-func finishUpgrade(t *testing.T, w *fixture.World) {
-	w.StartDesks()
-	w.Eventually("the desks to pause", func() error {
-		_, err := w.Run(w.Etc(0), "wick", "cluster", "status", "intake.toml", "--serving")
-		return err
-	})
-	if status := must.Get(w.Run(w.Etc(0), "wick", "cluster", "status", "intake.toml", "--serving"))(t); !strings.Contains(status, "PAUSED") {
-		t.Fatalf("the status does not say that the service is paused:\n%s", status)
+// flags are the converter's.
+func (w stored) flags() []string {
+	if w.level == 1 {
+		return []string{"--old-archive", fixture.OldDeskFile}
 	}
-	must.Get(w.Run(w.Etc(0), "wick", "cluster", "finish-upgrade", "intake.toml"))(t)
+	return nil
 }
 
-// restoreEach moves the spools away, and restores each cell on its own desk. The first fails, to name the other.
-func restoreEach(t *testing.T, w *fixture.World, restore func(cell int) (string, error)) {
+// expectSentTo fails unless a command refuses, names the converter's, and leaves a folder as it was.
+func (w stored) expectSentTo(t *testing.T, conversion, folder string, cell int, program string, args ...string) {
+	t.Helper()
+	before := fingerprint(t, folder)
+	said, err := w.Run(w.Etc(cell), program, args...)
+	if err == nil || !strings.Contains(said, conversion) || strings.Contains(said, "damaged") || !maps.Equal(before, fingerprint(t, folder)) {
+		t.Errorf("%s %s has changed something, or does not say what to do: %s", program, args, said)
+	}
+}
+
+func (w *stored) convertSpools(t *testing.T) {
 	for cell := range fixture.Cells {
-		must.Succeed(t, os.Rename(w.Spool(cell), w.Spool(cell)+"-old"))
-		said, _ := restore(cell)
-		if strings.Contains(said, "these parts") {
-			t.Errorf("the restore names lost parts: %s", said)
+		w.expectSentTo(t, "wick-convert spool", w.Spool(cell), cell, "lanternpost-desk", "run", "desk.toml")
+		w.expectSentTo(t, "the desk's file", w.Spool(cell), cell, "wick-convert", "spool", "intake.toml")
+		said := convertSpoolWithKills(t, w.this, w.Etc(cell), w.Spool(cell), append(w.flags(), "desk.toml")...)
+		if again := must.Get(w.Run(w.Etc(cell), "wick-convert", "spool", "desk.toml"))(t); !strings.Contains(again, "already") {
+			t.Errorf("the converter has said %q, and then %q", said, again)
 		}
 	}
 	w.StartDesks()
+	w.AwaitDesks()
 }
 
-func restoreBackup(t *testing.T, w *fixture.World) {
-	restoreEach(t, w, func(cell int) (string, error) {
-		return w.Run(w.Etc(cell), "lanternpost-desk", "restore", "desk.toml", w.Path("backup"))
-	})
-}
-
-func restoreSpoolBackup(t *testing.T, w *fixture.World) {
-	restoreEach(t, w, func(cell int) (string, error) {
-		return w.Run(w.Etc(cell), "wick", "cluster", "restore", "intake.toml", w.Path("backup", "spool.backup"))
-	})
-}
-
-func salvageSpools(t *testing.T, w *fixture.World) {
-	var before []map[string][32]byte
+// restoreBackup moves the spools away, and restores each cell on its own desk. The first fails, to name the other.
+func (w *stored) restoreBackup(t *testing.T) {
+	w.restored = true
+	backup := w.Path("backup")
+	restore := []string{"lanternpost-desk", "restore", "desk.toml"}
+	if w.level == 1 {
+		backup = w.Path("backup", "spool.backup")
+		restore = []string{"wick", "cluster", "restore", "intake.toml"}
+	}
 	for cell := range fixture.Cells {
-		before = append(before, fingerprint(t, w.Spool(cell)))
-		said, err := w.Run(w.Etc(cell), "lanternpost-desk", "run", "desk.toml")
-		if err == nil || !strings.Contains(said, "salvage") || !maps.Equal(before[cell], fingerprint(t, w.Spool(cell))) {
-			t.Errorf("a desk has changed its spool, or does not say what to do with it: %s", said)
+		must.Succeed(t, os.Rename(w.Spool(cell), filepath.Join(t.TempDir(), "spool")))
+	}
+	w.expectSentTo(t, "wick-convert backup", backup, 0, restore[0], append(restore[1:], backup)...)
+	converted := convertBackupWithKills(t, w.this, w.Etc(0), "desk.toml", backup, w.flags()...)
+	for cell := range fixture.Cells {
+		said, _ := w.Run(w.Etc(cell), restore[0], append(restore[1:], converted)...)
+		if strings.Contains(said, "these parts") || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
+			t.Errorf("the restore says: %s", said)
 		}
 	}
-	restoreEach(t, w, func(cell int) (string, error) {
-		file := string(must.Get(os.ReadFile(filepath.Join(w.Etc(cell), "intake.toml")))(t))
-		must.Succeed(t, os.WriteFile(filepath.Join(w.Etc(cell), "old.toml"), []byte(strings.Replace(file, "/spool", "/spool-old", 1)), 0o600))
-		must.Get(w.Run(w.Etc(cell), "wick", "cluster", "salvage", "old.toml", "old.backup"))(t)
-		for path, sum := range fingerprint(t, w.Spool(cell)+"-old") {
-			if before[cell][strings.Replace(path, "/spool-old", "/spool", 1)] != sum {
-				t.Errorf("the salvage has changed %s", path)
-			}
-		}
-		return must.Get(w.Run(w.Etc(cell), "wick", "cluster", "restore", "intake.toml", "old.backup"))(t), nil
-	})
+	w.StartDesks()
+	w.AwaitDesks()
 }
 
 // compareAnswers asks all that the story's editors asked, and returns the administrator.
-func compareAnswers(t *testing.T, w *fixture.World) *fixture.Editor {
+func compareAnswers(t *testing.T, w stored) *fixture.Editor {
 	var ann *fixture.Editor
 	w.Eventually("a sign-in", func() (err error) {
 		ann, err = w.TrySignIn("ann")
@@ -126,6 +143,10 @@ func compareAnswers(t *testing.T, w *fixture.World) *fixture.Editor {
 	if _, err := w.TrySignIn("carl"); err == nil {
 		t.Error("an editor who was removed has signed in")
 	}
+	ann.Await(w.Sources["held"].ID, "a document that waited for the archive", func(c fixture.Conversation) bool {
+		held, _ := c.Find("held.txt")
+		return held.Document.Verdict == "verified"
+	})
 	for name, editor := range map[string]*fixture.Editor{"ann": ann, "bea": bea} {
 		var now fixture.Answers
 		w.Eventually("whole answers", func() (err error) {
@@ -142,7 +163,7 @@ func compareAnswers(t *testing.T, w *fixture.World) *fixture.Editor {
 type object = map[string]any
 
 // expected returns an editor's answers as they must be now.
-func expected(t *testing.T, w *fixture.World, was, now fixture.Answers) fixture.Answers {
+func expected(t *testing.T, w stored, was, now fixture.Answers) fixture.Answers {
 	path := func(source string) string { return "/api/conversations/" + w.Sources[source].ID }
 	page := func(a fixture.Answers, source string) object { return a[path(source)+"?from=0"].(object) }
 	document := func(source string) object {
@@ -157,7 +178,11 @@ func expected(t *testing.T, w *fixture.World, was, now fixture.Answers) fixture.
 		}
 	}
 	set := func(source, field string, value any) {
-		page(was, source)[field] = value
+		for asked, answer := range was {
+			if strings.HasPrefix(asked, path(source)+"?from=") {
+				answer.(object)[field] = value
+			}
+		}
 		eachRow(func(row object) {
 			if row["id"] == w.Sources[source].ID {
 				row[field] = value
@@ -165,18 +190,36 @@ func expected(t *testing.T, w *fixture.World, was, now fixture.Answers) fixture.
 		})
 	}
 
-	// Every session has ended. Of the two documents that were arriving, one is cut off. The other had all
-	// its bytes acknowledged, and so must be whole, and is news.
+	// Of the two documents that were arriving, one had all its bytes acknowledged, and so must be whole, and is news.
 	if document("uploading")["verdict"] != "unfinished" || document("held")["verdict"] != "unfinished" {
 		t.Fatal("the story has no documents that are arriving")
 	}
-	document("uploading")["verdict"] = "damaged"
 	held := document("held")
 	held["verdict"] = "verified"
 	held["saved"] = held["size"]
 	was[path("held")+"/documents/1"] = held["sha256"]
 	set("held", "active", page(now, "held")["active"])
 
+	if w.restored { // which voids every version that an editor has
+		eachRow(func(row object) { delete(row, "version") })
+		for _, answer := range was {
+			page, _ := answer.(object)
+			delete(page, "version")
+		}
+	}
+	// A program that reads an entry again calls its signer former if she has left the conversation since, as ann has this one.
+	if restricted, reads := was[path("restricted")+"?from=0"].(object); reads && w.Sealed {
+		if entry := page(now, "restricted")["entries"].([]any)[2].(object); entry["seal"] == "former" {
+			restricted["entries"].([]any)[2].(object)["seal"] = "former"
+		}
+	}
+	if w.level >= 5 {
+		set("held", "version", page(now, "held")["version"])
+		return was
+	}
+
+	// Every session has ended, so the other is cut off.
+	document("uploading")["verdict"] = "damaged"
 	// The changelog has these two: a deleted document no longer counts, and bea's restricted conversation hides her searches.
 	set("shredded", "documents", 1.0)
 	eachRow(func(event object) {

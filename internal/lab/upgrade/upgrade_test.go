@@ -5,7 +5,6 @@ package upgrade
 import (
 	"bufio"
 	"crypto/sha256"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -21,19 +20,6 @@ const (
 	nodesPerCell = 3
 )
 
-func TestUpgradeFromThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	upgrade(t, buildPrevious(t), buildThis(t))
-}
-
-func TestUpgradeToTheNextRelease(t *testing.T) {
-	t.Parallel()
-	raised := upgrade(t, buildThis(t), buildNext(t))
-	if !raised.spool || !raised.folder {
-		t.Errorf("the rehearsal should write newer formats, and did so only of %+v", raised)
-	}
-}
-
 // A later release may retire what a source speaks. The source must be told, and lose nothing by it.
 func TestARetiredSourceIsToldPlainly(t *testing.T) {
 	t.Parallel()
@@ -48,26 +34,24 @@ func TestARetiredSourceIsToldPlainly(t *testing.T) {
 	v.check()
 }
 
-// newer says which formats the later of two releases turned out to write in a later version.
-type newer struct{ spool, folder bool }
-
-// upgrade goes forward one node at a time, back, and forward again, and then finishes, all under load.
-func upgrade(t *testing.T, old, new build) (raised newer) {
+// A release of the same level goes in one node at a time, and out again, all under load.
+func TestUpgradeNodeByNode(t *testing.T) {
+	t.Parallel()
+	old := buildThis(t)
+	new := buildNext(t)
 	s := startService(t, old, cells, nodesPerCell)
 	l := startLoad(s, old)
 	oldSource := l.newVisitor(old)
 	newSource := l.newVisitor(new) // before its newsroom has upgraded
 	l.awaitProgress()
 
-	const last = nodesPerCell - 1
-	forward := func(nodes int) {
-		s.swapHops(new)
-		for i := range nodes {
-			s.swap(new, i, nodesPerCell+i)
-			l.awaitProgress()
-		}
+	s.swapHops(new)
+	for i := range nodesPerCell {
+		s.swap(new, i, nodesPerCell+i)
+		l.awaitProgress()
 	}
-	forward(nodesPerCell)
+	must.Succeed(t, oldSource.say(old, "an old program still works"))
+	must.Succeed(t, oldSource.say(new, "and a new one takes up its folder"))
 	s.swapHops(old)
 	for i := range nodesPerCell { // going back, as from a release that crashes
 		s.desks[i].kill()
@@ -75,61 +59,73 @@ func upgrade(t *testing.T, old, new build) (raised newer) {
 		s.swap(old, i, nodesPerCell+i)
 		l.awaitProgress()
 	}
-	forward(last)
-	s.swap(new, last) // one cell is done, and the other has one node to go
-	_, tooEarly := s.cluster(new, "finish-upgrade")
-	s.swap(old, last)
-	l.awaitProgress()
-	s.swap(new, last, nodesPerCell+last)
 
-	raised.spool = strings.Contains(s.awaitWell(new), "finish-upgrade")
-	if raised.spool && tooEarly == nil {
-		t.Error("the upgrade was finished with a node left behind")
+	if !newSource.tryOld(old) {
+		t.Error("the rehearsal should write a newer folder")
 	}
-	t.Log(must.Get(s.cluster(new, "finish-upgrade"))(t))
-	if raised.spool {
-		eventually(t, "nothing to be left to finish", func() error {
-			if status := s.awaitWell(new); strings.Contains(status, "finish-upgrade") {
-				return fmt.Errorf("the status is\n%s", status)
-			}
-			return nil
-		})
-		l.awaitProgress()
-		s.expectShutOut(old, new)
-	}
-	l.awaitProgress()
-
-	must.Succeed(t, oldSource.say(old, "an old program still works"))
-	must.Succeed(t, oldSource.say(new, "and a new one takes up its folder"))
-	raised.folder = newSource.tryOld(old)
 	must.Succeed(t, newSource.say(new, "nothing was harmed"))
 	oldSource.check()
 	newSource.check()
 	l.check()
-	return raised
 }
 
-// expectShutOut tries the old build on a finished cluster's disk, on an empty one, and on its backup.
+// Two cells of three are killed under load, one desk after another, so that their logs differ. Every session must
+// outlast the conversion, with all that either end was told is saved.
+func TestUpgradeToTheNextLevel(t *testing.T) {
+	t.Parallel()
+	old := buildThis(t)
+	new := buildNextLevel(t)
+	s := startService(t, old, cells, nodesPerCell)
+	l := startLoad(s, old)
+	l.awaitProgress()
+
+	first := s.desks[0]
+	if said, err := s.run(new, "wick-convert", "spool", first.Args[1]); err == nil || !strings.Contains(said, "is in use") {
+		t.Errorf("the converter has not refused a node that runs: %s", said)
+	}
+	for cell := range cells { // the other cell runs the other level meanwhile
+		desks := s.desks[cell*nodesPerCell:][:nodesPerCell]
+		desks[cell].kill()
+		if cell == 0 {
+			l.awaitProgress()
+		}
+		for _, d := range desks {
+			d.kill()
+		}
+		for _, d := range desks {
+			convertSpoolWithKills(t, new, s.dir, d.intake.Dir, d.Args[1])
+			d.start(new)
+		}
+	}
+	s.awaitWell(new)
+	l.awaitProgress()
+	s.expectShutOut(old, new)
+	l.check()
+}
+
+// expectShutOut tries the old build on a converted disk, on an empty one, and on a backup.
 func (s *service) expectShutOut(old, new build) {
 	d := s.desks[1]
 	d.stop()
+	backup := filepath.Join(s.dir, "backup")
+	must.Get(s.run(new, "wick", "cluster", "salvage", "--accept-loss", d.intakeFile, backup))(s.t)
+	refuses := func(what, program string, args ...string) {
+		said, err := s.run(old, program, args...)
+		expectRefusal(s.t, what, said, err)
+	}
 	before := fingerprint(s.t, d.intake.Dir)
-	said, err := s.run(old, d.program, d.Args...)
-	expectRefusal(s.t, "an old node", said, err)
-	said, err = s.run(old, "wick", "cluster", "salvage", "--accept-loss", d.intakeFile, filepath.Join(s.dir, "salvaged"))
-	expectRefusal(s.t, "an old salvage", said, err)
+	refuses("an old node", d.program, d.Args...)
+	refuses("an old salvage", "wick", "cluster", "salvage", "--accept-loss", d.intakeFile, filepath.Join(s.dir, "salvaged"))
+	refuses("an old converter", "wick-convert", "spool", d.Args[1])
+	refuses("an old converter, on a backup", "wick-convert", "backup", d.Args[1], backup, filepath.Join(s.dir, "copy"))
 	if !maps.Equal(before, fingerprint(s.t, d.intake.Dir)) {
 		s.t.Error("the old build changed the disk")
 	}
 
-	backup := filepath.Join(s.dir, "backup")
-	must.Get(s.run(new, "wick", "cluster", "salvage", "--accept-loss", d.intakeFile, backup))(s.t)
 	kept := d.intake.Dir + "-kept"
 	must.Succeed(s.t, os.Rename(d.intake.Dir, kept))
-	said, err = s.run(old, d.program, d.Args...)
-	expectRefusal(s.t, "an old node with an empty disk", said, err)
-	said, err = s.run(old, "wick", "cluster", "restore", d.intakeFile, backup)
-	expectRefusal(s.t, "an old restore", said, err)
+	refuses("an old node with an empty disk", d.program, d.Args...)
+	refuses("an old restore", "wick", "cluster", "restore", d.intakeFile, backup)
 	must.Succeed(s.t, os.RemoveAll(d.intake.Dir))
 	must.Succeed(s.t, os.Rename(kept, d.intake.Dir))
 
@@ -137,7 +133,7 @@ func (s *service) expectShutOut(old, new build) {
 	s.awaitWell(new)
 }
 
-// fingerprint returns the hash of every file in a folder.
+// fingerprint returns the hash of every file in a folder, by its name there.
 func fingerprint(t *testing.T, dir string) map[string][32]byte {
 	hashes := map[string][32]byte{}
 	must.Succeed(t, filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
@@ -145,7 +141,7 @@ func fingerprint(t *testing.T, dir string) map[string][32]byte {
 			return err
 		}
 		content, err := os.ReadFile(path)
-		hashes[path] = sha256.Sum256(content)
+		hashes[strings.TrimPrefix(path, dir)] = sha256.Sum256(content)
 		return err
 	}))
 	return hashes

@@ -21,7 +21,7 @@ type peer struct {
 	vitals   Vitals
 	answered int // ticks for which its last answer still counts
 	called   int // and its last call
-	// untold says that it answers, and has no vitals to give: it is starting, or of an earlier release.
+	// untold says that it answers, and has no vitals to give: it is starting.
 	untold bool
 	broken spell
 	trips  []time.Duration // of the latest calls to it

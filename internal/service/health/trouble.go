@@ -130,11 +130,6 @@ func (v Verdict) AgainstRestart() Verdict {
 	})
 }
 
-// DoubtsView reports whether the node's view of the mix network may be old.
-func (v Verdict) DoubtsView() bool {
-	return slices.ContainsFunc(v, func(t Trouble) bool { return t.Kind == StaleView || t.Kind == NoRelays })
-}
-
 // SwallowsPackets reports whether sources should send their packets to the other nodes alone, since
 // this one would not pass them on in time.
 func (v Verdict) SwallowsPackets() bool {

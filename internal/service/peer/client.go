@@ -225,7 +225,7 @@ func (r route) post(ctx context.Context, method string, body io.Reader) (io.Read
 	if err != nil {
 		return nil, err
 	}
-	req.URL.Path = Path + method
+	req.URL.Path = pathOf(method)
 	attachTicket(req)
 	resp, err := r.via.RoundTrip(req)
 	if err != nil {

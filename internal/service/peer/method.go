@@ -27,7 +27,7 @@ const MaxBody = 16 << 20
 
 // A Method is a name that ends in a version, such as "wick.report/1", with the types of its request and
 // its answer. A change that an older node would misread takes a new version, and nodes serve both
-// until the cluster's upgrade is finished.
+// unless it comes with a new [Level].
 type Method[In, Out any] string
 
 // Reserved begins the names of Wick's own methods, and of none of a service's.

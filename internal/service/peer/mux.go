@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Path begins the path of every call. The method follows.
+	// Path begins the path of every call: see level.go.
 	Path = "/wick/"
 	// codeHeader has the number of an error, whose text is the body.
 	codeHeader = "Wick-Error"
@@ -67,7 +67,11 @@ func (mux *Mux) Send(ctx context.Context, method string, request []byte) ([]byte
 // ServeHTTP answers a request whose path begins with [Path].
 func (mux *Mux) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	stack.Grow()
-	method := req.URL.Path[len(Path):]
+	method, err := methodIn(req.URL.Path)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
 	if method == pipelineMethod {
 		mux.servePipeline(w, req)
 		return

@@ -21,8 +21,6 @@ import (
 
 const (
 	pipelineMethod = "wick.pipeline/1"
-	// PipelineLevel is the level of the spool from which every node of a cell takes pipelines.
-	PipelineLevel = 5
 	// freightNumber is that of every call that wants no answer.
 	freightNumber = 0
 	// maxFreight may wait to be written. What comes behind more is dropped.

@@ -1,79 +1,103 @@
-// Package rewrite converts a whole cell, for a service that cannot use what an earlier release stored. It works on the
-// spool's keys, while no node has a shard.
+// Package rewrite converts a whole cell from an earlier level of the spool. Only the converter links it. It works on a
+// copy in memory, of which nothing is saved until all is done, so a step need not allow for a crash.
 //
-// It promises that a conversion may be cut short at any commit, and go on at any node, and changes each session once.
-//
-//	rewrite.go  steps, and how they survive a crash
-//	stored.go   one session, as a conversion finds it
-//	keys.go     where sessions, records and shared entries are
-//	memory.go   converting a backup, only to read it
+//	conversion.go  the order of the steps
+//	level7.go      the transport's own steps to level 7
+//	rewrite.go     what a step can read and change
+//	stored.go      one session, as a step finds it
+//	keys.go        where sessions, records and shared entries are
+//	memory.go      the copy
 package rewrite
 
 import (
-	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/daybook"
 	"example.org/wick/internal/service/store/replica"
 )
 
-// A Conversion is one service's.
-type Conversion struct {
-	// Level is the first that the service can use as it is.
+// A Step is one part of a conversion.
+type Step struct {
+	// Level is the first that does not need the step.
 	Level int
-	// Run must give all that it changes to [Rewrite.Step]. After a crash or an error it is called again.
-	Run func(*Rewrite) error
+	Name  string
+	Do    func(*Rewrite) error
 }
 
-type conversionKey struct{}
-
-// With returns a context that gives a conversion to an intake node which is started with it, or to the reader of a backup.
-// It travels so because their Config is public, and it is not.
-func With(ctx context.Context, c Conversion) context.Context {
-	return context.WithValue(ctx, conversionKey{}, c)
-}
-
-// Of returns what With put in ctx. Otherwise it only ends the sessions of a backup that is too old for them to go on.
-func Of(ctx context.Context) Conversion {
-	if c, ok := ctx.Value(conversionKey{}).(Conversion); ok {
-		return c
-	}
-	return Conversion{Level: replica.SpoolFormat.Oldest, Run: func(w *Rewrite) error {
-		return w.Step("end sessions", func() error { return w.EachSession(func(*Stored) error { return nil }) })
-	}}
-}
-
-// A Spool is a cell's keys: a running cluster's, or a backup's in memory.
-type Spool interface {
-	// Page returns at most limit entries that start with prefix and sort later than after. It sees every commit that has returned.
-	Page(prefix, after string, limit int) ([]store.Entry, error)
-	// Commit makes all the changes or none, and none unless the first one's key is at a revision.
-	Commit(revision int64, changes []store.Change) error
-}
-
-// A Cell is what a conversion is given.
-type Cell struct {
-	Spool Spool
-	// Now is the network's time, and Revocations how often the service has revoked its keys.
-	Now         time.Time
+// A Rewrite is a cell that is being converted.
+type Rewrite struct {
+	Spool *Memory
+	// From is the level at which the cell was stored.
+	From int
+	// Revocations is how often the service has revoked its keys.
 	Revocations int
-	// Era is the cluster's, if there is one.
+	Now         time.Time
+	// Era is the cluster's. It is zero for a backup, whose restore will begin another.
 	Era uint64
-	// PackTables are those that a session may have in a vault.
+	// PackTables are those that a session in a vault may gain, and stay there.
 	PackTables []string
-	// Batch is about how many bytes a commit has. Zero means a full group's.
-	Batch int
+	// Findings say what the steps could not put right, each in a sentence for the operator.
+	Findings []string
+
+	tables []string // that any session has a key in
 }
 
-// Convert goes on from where the note at [replica.ConvertKey] says, and at last deletes that. It gives
-// [store.ErrConflict] if another node has taken over.
-func (c Conversion) Convert(cell Cell) error {
-	w, err := resume(cell)
-	if err == nil && w.From() < c.Level {
-		err = c.Run(w)
+// Report adds a finding.
+func (w *Rewrite) Report(format string, args ...any) {
+	w.Findings = append(w.Findings, fmt.Sprintf(format, args...))
+}
+
+// Convert brings the cell to the present level, by a service's steps and the transport's. At each level the service's come first.
+func (w *Rewrite) Convert(service ...Step) error {
+	if err := w.postDaybook(); err != nil {
+		return fmt.Errorf("reading the daybook: %w", err)
 	}
+	steps := slices.Concat(service, []Step{{5, "end sessions", endEarliestSessions}}, stepsTo7)
+	slices.SortStableFunc(steps, func(a, b Step) int { return a.Level - b.Level })
+	for _, step := range steps {
+		if w.From >= step.Level {
+			continue
+		}
+		if err := step.Do(w); err != nil {
+			return fmt.Errorf("%s: %w", step.Name, err)
+		}
+	}
+	return nil
+}
+
+// endEarliestSessions ends those of levels 1 and 2, which cannot go on. A service's own steps have first taken what it wants from their streams.
+func endEarliestSessions(w *Rewrite) error {
+	if w.From > 2 {
+		return nil
+	}
+	return w.EndEachSession(func(*Stored) error { return nil })
+}
+
+// postDaybook gives every value a key of its own, so that the steps need read nothing else.
+func (w *Rewrite) postDaybook() error {
+	read := func(prefix, after string, limit int) ([]store.Entry, error) {
+		return w.Spool.Page(prefix, after, limit), nil
+	}
+	var shards []int
+	for shard := range store.Shards {
+		shards = append(shards, shard)
+	}
+	books, err := daybook.Open(read, shards)
 	if err != nil {
 		return err
 	}
-	return cell.Spool.Commit(w.revision, []store.Change{{Key: replica.ConvertKey, Delete: true}})
+	noKeys := func(string, string, int) ([]replica.Entry, error) { return nil, nil }
+	for _, book := range books {
+		notes, _ := book.Range(noKeys, "", "", 0) // only the keys can fail
+		for _, note := range notes {
+			w.Spool.Put(note)
+		}
+	}
+	for e := range w.Spool.Scan(daybookSpace) {
+		w.Spool.Delete(e.Key)
+	}
+	return nil
 }

@@ -5,10 +5,10 @@ package rewrite
 import (
 	"encoding/hex"
 	"fmt"
-	"iter"
 	"strings"
 
 	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/vault"
 )
 
 const (
@@ -16,6 +16,8 @@ const (
 	tombSpace   = "t/" // t/<session>
 	recordSpace = "r/" // r/<table>/<session><the rest of the record's key>
 	sharedSpace = "e/" // e/<the entry's key>
+
+	daybookSpace = "j/"
 )
 
 // An ID is a session's.
@@ -23,7 +25,7 @@ type ID = [16]byte
 
 const idDigits = 2 * len(ID{})
 
-// A Record is one of a session's, or else a shared entry.
+// A Record is one of a session's.
 type Record struct {
 	Session ID
 	Key     string
@@ -63,34 +65,10 @@ func parseRecord(e store.Entry) (Record, error) {
 	return Record{id, tableOf(e.Key[len(recordSpace):]) + rest, e.Value}, err
 }
 
-// scan yields the entries that start with prefix and sort later than after. It reads few at a time, since a value may be a part of a document.
-func scan(spool Spool, prefix, after string) iter.Seq2[store.Entry, error] {
-	const limit = 64
-	return func(yield func(store.Entry, error) bool) {
-		for after := after; ; {
-			page, err := spool.Page(prefix, after, limit)
-			if err != nil {
-				yield(store.Entry{}, err)
-				return
-			}
-			for _, e := range page {
-				if !yield(e, nil) {
-					return
-				}
-				after = e.Key
-			}
-			if len(page) < limit {
-				return
-			}
-		}
+func parseVault(e store.Entry) (vault.Vault, error) {
+	v, err := vault.Parse(e)
+	if err != nil {
+		return v, fmt.Errorf("the record %q: %w", e.Key, err)
 	}
-}
-
-// get returns nil if there is no such key.
-func get(spool Spool, key string) ([]byte, error) {
-	page, err := spool.Page(key, "", 1)
-	if len(page) == 0 || page[0].Key != key {
-		return nil, err
-	}
-	return page[0].Value, nil
+	return v, nil
 }

@@ -15,15 +15,14 @@ import (
 	"example.org/wick/internal/service/store/vault"
 )
 
-// A Stored is one session of a cell that is being converted. If one of its reads fails, so does the whole change.
+// A Stored is one session of a cell that is being converted.
 type Stored struct {
 	ID ID
-	// Streams is empty if the session's state is gone, or cannot be read.
+	// Streams is set only if the session is to end. It is empty if its state is gone, or cannot be read.
 	Streams []Stream
 
-	keyed   Spool             // has its keys; nil if it is in a vault
+	keyed   *Memory           // has its keys; nil if it is in a vault
 	changed map[string][]byte // a nil value is a deletion
-	err     error
 }
 
 // A Stream is a stream as it was last saved.
@@ -43,9 +42,7 @@ func (s *Stored) Get(key string) []byte {
 	if value, changed := s.changed[key]; changed || s.keyed == nil {
 		return value
 	}
-	value, err := get(s.keyed, recordKey(s.ID, key))
-	s.err = cmp.Or(s.err, err)
-	return value
+	return s.keyed.Get(recordKey(s.ID, key)).Value
 }
 
 // Keys returns, in order, those of the records that start with prefix, which names a whole table or less.
@@ -66,13 +63,9 @@ func (s *Stored) unchanged(prefix string) iter.Seq[string] {
 		if s.keyed == nil {
 			return
 		}
-		for e, err := range scan(s.keyed, recordKey(s.ID, prefix), "") {
-			var r Record
-			if err == nil {
-				r, err = parseRecord(e)
-			}
-			s.err = cmp.Or(s.err, err)
-			if _, changed := s.changed[r.Key]; err != nil || !changed && !yield(r.Key) {
+		for e := range s.keyed.Scan(recordKey(s.ID, prefix)) {
+			r, _ := parseRecord(e) // its key begins as it should
+			if _, changed := s.changed[r.Key]; !changed && !yield(r.Key) {
 				return
 			}
 		}
@@ -113,66 +106,67 @@ func (s *Stored) asKeys() (changes []store.Change) {
 	return changes
 }
 
-// changeSession returns what saves a change to a session, and perhaps ends it. One that was in a vault is left unpacked.
-func (w *Rewrite) changeSession(id ID, end bool, change func(*Stored) error) (changes []store.Change, unpacked bool, err error) {
+// changeSession saves a change to a session, and perhaps ends it. One that was in a vault is left unpacked.
+func (w *Rewrite) changeSession(id ID, end bool, change func(*Stored) error) error {
 	s := &Stored{ID: id, keyed: w.Spool, changed: map[string][]byte{}}
-	v, err := w.vaultOf(id)
+	tomb, err := w.unpack(s)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
-	var tomb []byte
-	if packed := v.Find(id); packed != nil {
-		unpacked = true
-		tomb = packed.Tomb
-		for _, r := range packed.Records {
-			if s.Get(r.Key) == nil { // after a salvage it may have both, and readers go by the key
-				s.Put(r.Key, r.Value)
-			}
+	state := w.Spool.Page(statePrefix(id), "", 0)
+	if end {
+		cause := s.readState(state)
+		if tomb == nil {
+			tomb = []byte{byte(cause)}
 		}
-		v.Remove(id)
-		changes = v.Changes()
-	}
-	var state []session.Change
-	for e, err := range scan(w.Spool, statePrefix(id), "") {
-		if err != nil {
-			return nil, false, err
-		}
-		state = append(state, session.Change{Key: e.Key[len(statePrefix(id)):], Value: e.Value})
-		if end {
-			changes = append(changes, store.Change{Key: e.Key, Delete: true})
+		for _, e := range state {
+			w.Spool.Delete(e.Key)
 		}
 	}
-	cause := s.readState(state)
 	if err := change(s); err != nil {
-		return nil, false, err
-	}
-	buried, err := get(w.Spool, tombKey(id))
-	if tomb == nil {
-		tomb = []byte{byte(cause)}
+		return err
 	}
 	switch {
-	case !end && state != nil:
+	case !end && (state != nil || len(s.changed) == 0):
 	case !s.hasRecords(w.tables):
-		changes = append(changes, store.Change{Key: tombKey(id), Delete: true})
-	case buried == nil:
-		changes = append(changes, store.Change{Key: tombKey(id), Value: tomb})
+		w.Spool.Delete(tombKey(id))
+	case tomb != nil && w.Spool.Get(tombKey(id)).Value == nil:
+		w.Spool.Put(store.Entry{Key: tombKey(id), Value: tomb})
 	}
-	return append(changes, s.asKeys()...), unpacked, cmp.Or(err, s.err)
+	w.Spool.apply(s.asKeys()...)
+	return nil
 }
 
-// vaultOf returns the vault that would have a session.
-func (w *Rewrite) vaultOf(id ID) (vault.Vault, error) {
-	prefix, after := vault.Seek(id)
-	found, err := w.Spool.Page(prefix, after, 1)
+// unpack takes a session out of its vault, if it is in one, and returns its tomb there.
+func (w *Rewrite) unpack(s *Stored) (tomb []byte, err error) {
+	prefix, after := vault.Seek(s.ID)
+	found := w.Spool.Page(prefix, after, 1)
 	if len(found) == 0 {
-		return vault.Vault{}, err
+		return nil, nil
 	}
-	return vault.Parse(found[0])
+	v, err := parseVault(found[0])
+	packed := v.Find(s.ID)
+	if packed == nil || err != nil {
+		return nil, err
+	}
+	tomb = packed.Tomb
+	for _, r := range packed.Records {
+		if s.Get(r.Key) == nil { // after a salvage it may have both, and readers go by the key
+			s.Put(r.Key, r.Value)
+		}
+	}
+	v.Remove(s.ID)
+	w.Spool.apply(v.Changes()...)
+	return tomb, nil
 }
 
 // readState fills in the streams, and returns how the session ends. Every version of the state up to 4 begins alike.
-func (s *Stored) readState(state []session.Change) session.Cause {
+func (s *Stored) readState(entries []store.Entry) session.Cause {
 	const stateKey = "s"
+	var state []session.Change
+	for _, e := range entries {
+		state = append(state, session.Change{Key: e.Key[len(statePrefix(s.ID)):], Value: e.Value})
+	}
 	at := slices.IndexFunc(state, func(c session.Change) bool { return c.Key == stateKey })
 	if at < 0 {
 		return session.LostState
@@ -204,30 +198,33 @@ func (s *Stored) readState(state []session.Change) session.Cause {
 	return cmp.Or(cause, session.Aborted)
 }
 
-// changeVault returns what saves a change to each of a vault's sessions. One that gains a table which is not packed leaves it.
-func (w *Rewrite) changeVault(v vault.Vault, change func(*Stored) error) (changes []store.Change, err error) {
+// changeVault saves a change to each of a vault's sessions. One that gains a table which is not packed leaves it.
+func (w *Rewrite) changeVault(v vault.Vault, change func(*Stored) error) error {
 	kept := vault.Vault{Key: v.Key}
 	for _, packed := range v.Sessions {
 		s := &Stored{ID: packed.ID, changed: make(map[string][]byte, len(packed.Records))}
+		tables := slices.Clone(w.PackTables)
 		for _, r := range packed.Records {
 			s.Put(r.Key, r.Value)
+			tables = append(tables, tableOf(r.Key))
 		}
 		if err := change(s); err != nil {
-			return nil, err
+			return err
 		}
 		packed.Records = nil
 		fits := true
 		for _, key := range s.Keys("") {
-			fits = fits && slices.Contains(w.PackTables, tableOf(key))
+			fits = fits && slices.Contains(tables, tableOf(key))
 			packed.Records = append(packed.Records, vault.Record{Key: key, Value: s.changed[key]})
 		}
 		switch {
 		case !fits:
-			changes = append(changes, store.Change{Key: tombKey(s.ID), Value: packed.Tomb})
-			changes = append(changes, s.asKeys()...)
+			w.Spool.Put(store.Entry{Key: tombKey(s.ID), Value: packed.Tomb})
+			w.Spool.apply(s.asKeys()...)
 		case len(packed.Records) > 0:
 			kept.Sessions = append(kept.Sessions, packed)
 		}
 	}
-	return append(changes, kept.Changes()...), nil
+	w.Spool.apply(kept.Changes()...)
+	return nil
 }

@@ -83,7 +83,7 @@ func (sh *Shard) Commit(changes []Change, done func(error)) error {
 	}
 	c := commit{changes: slices.Clone(changes), ops: make([]replica.Op, len(changes)), size: replica.Size(changes), done: done}
 	for i, change := range changes {
-		if daybook.Suits(change) && s.Level() >= daybook.Level {
+		if daybook.Suits(change) {
 			c.changes[i].Value = slices.Clone(change.Value)
 		} else {
 			c.ops[i] = s.replica.Seal(change)

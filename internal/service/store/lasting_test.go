@@ -26,7 +26,6 @@ var (
 	// Finds waits that cannot end. Off because a story takes up to a minute. Use it after a change to
 	// the guard or to pledges. See journal/cell-waits.md.
 	stories = flag.Uint64("stories", 0, "how many seeds, from -seed on, TestAMajorityServesThroughLastingFaults tries")
-	earlier = flag.String("earlier", "", "this test's program in an earlier release, which each node of a story runs until it is restarted")
 )
 
 const (
@@ -216,13 +215,9 @@ func tell(t *testing.T, rng *rand.Rand) {
 		s.faults[p] = new(lasting)
 		p.Lasting = filepath.Join(t.TempDir(), "faults")
 		p.Process = child.Again(nodeVariable, p.settings)
-		if *earlier != "" {
-			p.Path = *earlier
-		}
 	})
 	for _, p := range s.nodes {
 		p.remember()
-		p.Path = child.Again(nodeVariable, p.settings).Path
 	}
 	s.leaderFirst()
 	rng.Shuffle(size, func(i, j int) { s.nodes[i], s.nodes[j] = s.nodes[j], s.nodes[i] })

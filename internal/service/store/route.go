@@ -213,7 +213,7 @@ func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method str
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.tenancy[shard], cancel)()
-	return s.way(r.remote[shard], s.pipelined)(ctx, method, request)
+	return s.way(r.remote[shard], s.replica.Peers().Pipelined)(ctx, method, request)
 }
 
 // NextPackets returns when packets are best given to Send: just in time to leave for the next beat.
@@ -225,16 +225,9 @@ func (s *Store) nextDeparture(left time.Time) time.Time {
 	return s.replica.NextBeat(left.Add(sendAhead)).Add(-sendAhead)
 }
 
-func (s *Store) pipelined(address string) peer.Send {
-	if s.Level() < peer.PipelineLevel {
-		return s.replica.Peers().Shared(address)
-	}
-	return s.replica.Peers().Pipelined(address)
-}
-
 // freight returns the way to a node for what has no answer, and may be lost.
 func (s *Store) freight(address string) peer.Send {
-	if s.Level() < peer.PipelineLevel || s.replica.Detour(address) != "" {
+	if s.replica.Detour(address) != "" {
 		return s.way(address, s.replica.Peers().Apart)
 	}
 	return s.replica.Peers().Freight(address)

@@ -15,7 +15,7 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
-// countSpace has each tenure's count, by its word. Earlier releases pass over it, so it takes no level.
+// countSpace has each tenure's count, by its word.
 const countSpace = replica.TableSpace + "n/"
 
 // A Progress names a commit, and so all that came before it.

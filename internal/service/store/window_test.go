@@ -112,7 +112,7 @@ func testCommitsAreSavedOnceAndInOrderWhileTheLeadMoves(t *testing.T) {
 			changes = append(changes, Change{Key: "large", Value: make([]byte, replica.MaxGroup)})
 		}
 		outcomes = append(outcomes, startSaving(sh, changes...))
-		if leader := slices.IndexFunc(nodes, (*testNode).Leading); leader >= 0 && i%25 == 1 {
+		if leader := slices.IndexFunc(nodes, func(n *testNode) bool { return n.replica.Leading() }); leader >= 0 && i%25 == 1 {
 			go nodes[leader].replica.PassLead(ctx, nodes[(leader+1)%len(nodes)].cfg.Address)
 		}
 		time.Sleep(10 * time.Millisecond)

@@ -5,15 +5,14 @@ import "example.org/wick/internal/service/store/replica"
 // A node that is worse off than another withdraws: it hands all its shards over, and takes no more until package
 // health says so. Its vote and its copy of the data stay. It tells the others by the value of its fence.
 
-// withdrawnFlag is the bit of that value that says so. Earlier releases read the other bits as a grade, so
-// a node sets them all, which is the worst.
+// withdrawnFlag is the bit of that value that says so.
 const withdrawnFlag = 0x80
 
 // condition returns the value of this node's fence. A second byte says that it is not ready: see [Handler].
 func (s *Store) condition(ready bool) []byte {
 	condition := []byte{0}
 	if s.checkup.withdrawn.Load() {
-		condition[0] = 0xff
+		condition[0] = withdrawnFlag
 	}
 	if !ready {
 		condition = append(condition, 1)

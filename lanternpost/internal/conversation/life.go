@@ -196,9 +196,6 @@ func (s *Step) ChooseAgain(option format.Option) error {
 		}
 		s.abort(reasonVoid)
 	}
-	if option == format.NoHistory {
-		s.beginWithholding()
-	}
 	s.apply(format.Choice{Option: option}, ChoreMemo)
 	if option == format.Void {
 		s.Unseen = &Unseen{Position: s.RestoredAt, Seq: s.Out.Saved} // the restore has lost which of its replies were shown

@@ -21,7 +21,7 @@ func TestRecordsBesideTheMarksOutlastASealingThatTakesThemForMarks(t *testing.T)
 	h := Head{Summary: Summary{Opened: noon, Editors: []string{"ana"}}, Stage: Live, PlainEnd: 1 << 24}
 	s := &Step{Head: h, tx: tx, world: World{Now: time.Now, Restored: noon.Add(-time.Hour)}}
 	s.RecordRestriction(Restriction{})
-	s.beginWithholding()
+	s.passOverReplies(1, nil)
 	s.noteBeginning()
 	for _, key := range []string{RestrictionKey, withheldKey, begunAfterKey} {
 		if sealed := s.blankMarks(tx.Get(key)); len(sealed) == 0 || !bytes.Equal(sealed, tx.Get(key)) {

@@ -44,9 +44,6 @@ func (s *Step) Withholdings() (ws Withholdings) {
 	return ws
 }
 
-// beginWithholding notes that the history is withheld from a later time than the backup's.
-func (s *Step) beginWithholding() { s.tx.Put(withheldKey, marshalPadded(Withholdings{})) }
-
 // noteBeginning saves what [Step.beganAfter] will need.
 func (s *Step) noteBeginning() {
 	if restored := s.world.Restored; s.Opened.After(restored) && !DayOf(s.Opened).After(restored) {
@@ -70,18 +67,15 @@ func (s *Step) WithholdRestored(doubted time.Time) {
 		s.NoHistory = true
 		s.Withheld = true
 		s.note(NoteDoubted)
-		s.beginWithholding()
 	}
 	if !s.NoHistory {
 		return
 	}
-	chosenSince := s.tx.Get(withheldKey) != nil
 	ask := s.asked()
 	end := s.Out.Saved
 	onDevice := map[int]bool{}
 	for position, r := range s.unfolded() { // no reply that waits is folded
-		// A reply from before level 5 may have waited only for the upgrade, which can itself take a restore.
-		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt && (chosenSince || r.Entry != 0 && !r.Entry.Legacy()) {
+		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt {
 			end = max(end, r.Seq+1)
 			onDevice[r.Seq] = includes(ask, r.Entry)
 		}

@@ -40,6 +40,6 @@ func BenchmarkPackedConversations(b *testing.B) {
 		}
 	}
 	for b.Loop() {
-		must.Succeed(b, convert(cellOn(spoolOf(4, entries))))
+		must.Succeed(b, convert(cellOf(4, entries)))
 	}
 }

@@ -16,7 +16,7 @@ func dropCopies(w *rewrite.Rewrite) error {
 		if err != nil {
 			return err
 		}
-		h, err := decodeHead(w.From(), r.Value)
+		h, err := decodeHead(w.From, r.Value)
 		if err != nil {
 			return fmt.Errorf("the head of %x: %w", r.Session, err)
 		}
@@ -26,7 +26,7 @@ func dropCopies(w *rewrite.Rewrite) error {
 	}
 	for _, id := range copied {
 		err := w.Session(id, func(s *rewrite.Stored) error {
-			h, err := decodeHead(w.From(), s.Get(conversation.HeadKey))
+			h, err := decodeHead(w.From, s.Get(conversation.HeadKey))
 			if h.Stage == frozen { // only a salvage leaves it otherwise, and it may then have more than its copy
 				dropRecords(s)
 			}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -22,16 +23,17 @@ import (
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
-var commits = map[int]string{1: fixture.Level1, 2: fixture.Level2, 3: fixture.Level3, 4: fixture.Level4}
+var commits = map[int]string{1: fixture.Level1, 2: fixture.Level2, 3: fixture.Level3, 4: fixture.Level4, 5: fixture.Level5, 6: fixture.Level6}
 
 // now is some days after every fixture was written.
 var now = time.Date(2027, 1, 20, 9, 30, 0, 0, time.UTC)
 
+// atEachLevel is for those before level 5.
 func atEachLevel(t *testing.T, test func(t *testing.T, level int, w *fixture.World)) {
-	for level, commit := range commits {
+	for level := 1; level < 5; level++ {
 		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
 			t.Parallel()
-			test(t, level, fixture.Open(t, commit))
+			test(t, level, fixture.Open(t, commits[level]))
 		})
 	}
 }
@@ -46,30 +48,23 @@ func backedUp(t testing.TB, w *fixture.World, cell int) (entries []store.Entry) 
 	defer backup.Close()
 	for number, file := range cells.PartsOf(&backup.Reader) {
 		if int(number) == cell {
-			must.Succeed(t, replica.ReadBackup(storeOf(t, w, cell), must.Get(file.Open())(t), func(e store.Entry) error {
-				entries = append(entries, e)
-				return nil
-			}))
+			must.Get(replica.ReadBackupImage(storeOf(t, w, cell), must.Get(file.Open())(t), func(e store.Entry) { entries = append(entries, e) }))(t)
 		}
 	}
 	return entries
 }
 
-func spoolOf(level int, entries []store.Entry) *rewrite.Memory {
-	m := rewrite.NewMemory()
+func cellOf(level int, entries []store.Entry) *rewrite.Rewrite {
+	w := &rewrite.Rewrite{Spool: rewrite.NewMemory(), From: level, Now: now, PackTables: conversation.PackTables}
 	for _, e := range entries {
-		m.Put(e)
+		w.Spool.Put(e)
 	}
-	m.Put(store.Entry{Key: replica.ConvertKey, Value: replica.ConvertNote(level)})
-	return m
+	return w
 }
 
-func cellOn(spool rewrite.Spool) rewrite.Cell {
-	return rewrite.Cell{Spool: spool, Now: now, PackTables: []string{"head", "log", "id", "document"}}
-}
-
-func convert(cell rewrite.Cell) error {
-	return Conversion(context.Background(), new(Archive)).Convert(cell)
+func convert(w *rewrite.Rewrite) error {
+	none := func(context.Context, string, int) ([]byte, error) { return nil, fs.ErrNotExist }
+	return w.Convert(Steps(context.Background(), &Archive{Old: none, AcceptLoss: true})...)
 }
 
 // A box is what the newsroom would find of a conversation.
@@ -84,10 +79,10 @@ type box struct {
 	spare     *conversation.Summary
 }
 
-// boxesIn reads a spool of level 5, and fails if a record has no head, or a pointer leads astray.
-func boxesIn(t testing.TB, m *rewrite.Memory) map[rewrite.ID]*box {
+// boxesIn reads a converted cell, and fails if a record has no head, or a pointer leads astray.
+func boxesIn(t testing.TB, w *rewrite.Rewrite) map[rewrite.ID]*box {
 	t.Helper()
-	w := &rewrite.Rewrite{Cell: cellOn(m)}
+	m := w.Spool
 	boxes := map[rewrite.ID]*box{}
 	each := func(table string, fn func(*box, rewrite.Record)) {
 		for r, err := range w.Table(table) {
@@ -124,11 +119,11 @@ func boxesIn(t testing.TB, m *rewrite.Memory) map[rewrite.ID]*box {
 		}
 	})
 	salt := m.Get("e/" + conversation.SaltKey).Value
-	for e := range w.Entries(conversation.PointerPrefix) {
-		for _, p := range conversation.DecodePointers(e.Value) {
+	for key, pointers := range w.Entries(conversation.PointerPrefix) {
+		for _, p := range conversation.DecodePointers(pointers) {
 			b := boxes[p.Box]
-			if b == nil || b.Head.ID != p.Name || e.Key != conversation.PointerKey(salt, p.Name) {
-				t.Fatalf("%s has a pointer from %v that leads astray", e.Key, p.Name)
+			if b == nil || b.Head.ID != p.Name || key != conversation.PointerKey(salt, p.Name) {
+				t.Fatalf("%s has a pointer from %v that leads astray", key, p.Name)
 			}
 			b.Pointers++
 		}

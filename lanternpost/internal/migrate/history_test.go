@@ -32,8 +32,8 @@ func TestEveryMomentOfTheStoryConverts(t *testing.T) {
 			last := map[lanternpost.ID]conversation.Head{}
 			for _, entries := range moments(t, w, cell) {
 				count++
-				m := spoolOf(level, entries)
-				must.Succeed(t, convert(cellOn(m)))
+				m := cellOf(level, entries)
+				must.Succeed(t, convert(m))
 				heads := map[lanternpost.ID]conversation.Head{}
 				for id, b := range boxesIn(t, m) {
 					b.checkSound(t, id)

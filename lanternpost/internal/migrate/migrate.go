@@ -1,11 +1,13 @@
-// Package migrate converts a newsroom's spool of level 1, 2, 3 or 4 to level 5. It alone knows the earlier layouts.
+// Package migrate has the steps that bring a newsroom's spool to the present level. It alone knows the earlier layouts,
+// and only the converter links it.
 //
 // Before level 5 a conversation lived in its latest session, and each return copied it. That session's ID now names its
-// box, so no record moves, and the conversation keeps the ID that editors know. Only an archive of level 1 is changed.
+// box, so no record moves, and the conversation keeps the ID that editors know. Only an archive of level 1 must be copied.
 //
 // It promises that whatever a source was told is saved, or an editor could see, is there afterwards, at the same
-// position. That holds however often the conversion is cut short: see [rewrite.Rewrite].
+// position. What it cannot put right, it reports.
 //
+//	level7.go   the steps to level 7. The other files lead to level 5, which level 6 could read
 //	heads.go    the earlier heads
 //	level1.go   the log of level 1, which had no pages
 //	copies.go   first step: drop the copies that returns have left
@@ -18,65 +20,60 @@ package migrate
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"encoding/json"
+	"slices"
 
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
-// Level is the one that the conversion leads to.
-const Level = 5
-
 // tables are those that have a conversation's own records. Parts and chores may be needed by another session's.
 var tables = []string{conversation.HeadKey, conversation.LogTable, conversation.IDTable, conversation.DocumentTable}
 
-// Conversion returns the conversion, for a newsroom that has an archive, or nil.
-func Conversion(ctx context.Context, archive *Archive) rewrite.Conversion {
-	return rewrite.Conversion{Level: Level, Run: func(w *rewrite.Rewrite) error {
-		convert := func(stored *rewrite.Stored) error {
-			s := session{Stored: stored, level: w.From(), now: w.Now, revocations: w.Revocations, hasArchive: archive != nil}
-			return s.convert()
+// Steps returns them all, for a newsroom that has an archive, or nil.
+func Steps(ctx context.Context, archive *Archive) []rewrite.Step {
+	rewriteSessions := func(w *rewrite.Rewrite) error {
+		return w.EndEachSession(func(stored *rewrite.Stored) error { return newSession(w, stored, archive != nil).convert() })
+	}
+	return slices.Concat([]rewrite.Step{
+		{Level: 5, Name: "drop copies", Do: dropCopies},
+		{Level: 5, Name: "rewrite sessions", Do: rewriteSessions},
+		{Level: 5, Name: "divide parts", Do: divideParts},
+		{Level: 5, Name: "write ratchet", Do: writeRatchet},
+		{Level: 5, Name: "write pointers", Do: writePointers},
+		{Level: 5, Name: "copy parts", Do: func(w *rewrite.Rewrite) error { return archive.copyParts(ctx, w) }},
+		{Level: 5, Name: "mend entries", Do: mendEntries},
+	}, stepsTo7)
+}
+
+// IsNewsroom reports whether a cell has what only a newsroom stores: its era, or at levels 1 and 2 an editor's account.
+func IsNewsroom(w *rewrite.Rewrite) bool {
+	for _, value := range w.Entries("account/") {
+		var account struct{ Salt, Hash, Secret any }
+		if json.Unmarshal(value, &account) == nil && account.Salt != nil && account.Hash != nil && account.Secret != nil {
+			return true
 		}
-		steps := []struct {
-			name string
-			do   func(*rewrite.Rewrite) error
-		}{
-			{"drop copies", dropCopies},
-			{"rewrite sessions", func(w *rewrite.Rewrite) error { return w.EachSession(convert) }},
-			{"divide parts", divideParts},
-			{"write ratchet", writeRatchet},
-			{"write pointers", writePointers},
-			{"rewrite parts", func(w *rewrite.Rewrite) error { return archive.rewriteParts(ctx, w) }},
-			{"mend entries", mendEntries},
-		}
-		for _, step := range steps {
-			if err := w.Step(step.name, func() error { return step.do(w) }); err != nil {
-				return err
-			}
-		}
-		return nil
-	}}
+	}
+	return w.Entry("conversation-era") != nil
 }
 
 // mendEntries removes the shared entries of levels 1 and 2 that nothing reads any more: counts of failed sign-ins,
 // and the mark of a cell that had outlived the others.
 //
-// Those levels come only through a restore, and had no names for eras. So the newsroom is given an earlier one, and looks
-// for memos. The desk is given the present one, or it would suspend every account for want of a memo that nobody ever wrote.
+// Those levels had no names for eras. So a backup's newsroom is given an earlier one, and looks for memos. The desk is
+// given none, or it would suspend every account for want of a memo that nobody ever wrote.
 func mendEntries(w *rewrite.Rewrite) error {
-	if w.From() > 2 {
+	if w.From > 2 {
 		return nil
 	}
 	for _, prefix := range []string{"attempts/", "survivor"} {
-		for e, err := range w.Entries(prefix) {
-			if err == nil {
-				err = w.PutEntry(e.Key, nil)
-			}
-			if err != nil {
-				return err
-			}
+		for key := range w.Entries(prefix) {
+			w.PutEntry(key, nil)
 		}
 	}
-	return errors.Join(w.PutEntry("conversation-era", []byte("0")), w.PutEntry("desk-era", fmt.Appendf(nil, `{"Era":%d}`, w.Era)))
+	if w.Era == 0 {
+		w.PutEntry("conversation-era", []byte("0"))
+	}
+	w.PutEntry("desk-era", []byte(`{"Era":0}`))
+	return nil
 }

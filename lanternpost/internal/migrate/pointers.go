@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 
 	"example.org/wick"
 	"example.org/wick/internal/service/rewrite"
@@ -37,16 +35,13 @@ func (c claim) beats(other claim) bool {
 	return cmp.Or(cmp.Compare(c.returns, other.returns), cmp.Compare(other.opened, c.opened), bytes.Compare(c.box[:], other.box[:])) > 0
 }
 
-// writePointers replaces the lines of sessions with one pointer for each name. It goes by the heads alone, and so can begin again.
+// writePointers replaces the lines of sessions with one pointer for each name. It goes by the heads alone.
 func writePointers(w *rewrite.Rewrite) error {
 	claims, beaten, err := gatherClaims(w)
 	if err != nil {
 		return err
 	}
-	salvaged, err := wasSalvaged(w)
-	if err != nil {
-		return err
-	}
+	salvaged := wasSalvaged(w)
 	for _, box := range beaten {
 		if err := w.Session(box, func(s *rewrite.Stored) error { return yield(w, s, salvaged) }); err != nil {
 			return err
@@ -61,18 +56,11 @@ func writePointers(w *rewrite.Rewrite) error {
 		key := conversation.PointerKey(salt, name)
 		pointers[key] = append(pointers[key], conversation.Pointer{Name: name, Box: c.box})
 	}
-	for line, err := range w.Entries(conversation.PointerPrefix) {
-		if err != nil {
-			return err
-		}
-		if _, kept := pointers[line.Key]; !kept {
-			pointers[line.Key] = nil // so that it is removed
-		}
+	for line := range w.Entries(conversation.PointerPrefix) {
+		w.PutEntry(line, nil)
 	}
-	for _, key := range slices.Sorted(maps.Keys(pointers)) {
-		if err := w.PutEntry(key, conversation.EncodePointers(pointers[key])); err != nil {
-			return err
-		}
+	for key, bucket := range pointers {
+		w.PutEntry(key, conversation.EncodePointers(bucket))
 	}
 	return nil
 }

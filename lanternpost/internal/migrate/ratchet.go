@@ -13,35 +13,24 @@ import (
 	"example.org/wick/lanternpost/internal/format"
 )
 
-func entry(w *rewrite.Rewrite, key string) ([]byte, error) {
-	for e, err := range w.Entries(key) {
-		return e.Value, err
-	}
-	return nil, nil
-}
-
 func writeRatchet(w *rewrite.Rewrite) error {
-	salt, err := entry(w, conversation.SaltKey)
-	if err != nil {
-		return err
-	}
+	salt := w.Entry(conversation.SaltKey)
 	ratchets := conversation.RatchetsFrom(salt)
 	if salt == nil { // as at level 1
 		ratchets = conversation.NewRatchets(conversation.PeriodOf(w.Now) - 1)
 	}
 	value, _ := json.Marshal(ratchets) // it always encodes
-	return w.PutEntry(conversation.RatchetsKey, value)
+	w.PutEntry(conversation.RatchetsKey, value)
+	return nil
 }
 
-// replaceSalt gives the same salt each time that its step is begun.
+// replaceSalt gives the cell the salt that follows from its ratchet.
 func replaceSalt(w *rewrite.Rewrite) ([]byte, error) {
 	var ratchets conversation.Ratchets
-	value, err := entry(w, conversation.RatchetsKey)
-	if err == nil {
-		err = json.Unmarshal(value, &ratchets)
-	}
+	err := json.Unmarshal(w.Entry(conversation.RatchetsKey), &ratchets)
 	for _, only := range ratchets {
-		return only.Salt(), w.PutEntry(conversation.SaltKey, only.Salt())
+		w.PutEntry(conversation.SaltKey, only.Salt())
+		return only.Salt(), nil
 	}
 	return nil, errors.Join(errors.New("the cell's ratchet cannot be read"), err)
 }

@@ -15,12 +15,11 @@ func TestAnEarlierBackupOpensALaterDecisionAndTheSpoolSoonDoesNot(t *testing.T) 
 	t.Parallel()
 	atEachLevel(t, func(t *testing.T, level int, w *fixture.World) {
 		converted := func(days int) (rs conversation.Ratchets, salt []byte) {
-			m := spoolOf(level, backedUp(t, w, 0))
-			cell := cellOn(m)
-			cell.Now = now.AddDate(0, 0, days)
-			must.Succeed(t, convert(cell))
-			must.Succeed(t, json.Unmarshal(m.Get("e/"+conversation.RatchetsKey).Value, &rs))
-			return rs, m.Get("e/" + conversation.SaltKey).Value
+			m := cellOf(level, backedUp(t, w, 0))
+			m.Now = now.AddDate(0, 0, days)
+			must.Succeed(t, convert(m))
+			must.Succeed(t, json.Unmarshal(m.Entry(conversation.RatchetsKey), &rs))
+			return rs, m.Entry(conversation.SaltKey)
 		}
 		live, salt := converted(0)
 		d := conversation.Decision{Option: format.Void, Time: now.AddDate(0, 0, 1)}
@@ -42,8 +41,8 @@ func TestAWithheldHistoryLeavesADecision(t *testing.T) {
 	w := fixture.Open(t, fixture.Level4)
 	var decided []string
 	for cell := range fixture.Cells {
-		m := spoolOf(4, backedUp(t, w, cell))
-		must.Succeed(t, convert(cellOn(m)))
+		m := cellOf(4, backedUp(t, w, cell))
+		must.Succeed(t, convert(m))
 		for _, b := range boxesIn(t, m) {
 			earlier := b.Head
 			earlier.NoHistory = false

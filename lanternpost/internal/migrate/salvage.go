@@ -16,11 +16,11 @@ import (
 const noteCopy = "The newsroom's disk was damaged, and has brought back this earlier copy of another conversation. That one has its documents and its older entries. Nothing written here can reach its source."
 
 // wasSalvaged reports that a salvage has lost something, and that no newsroom has looked into it since.
-func wasSalvaged(w *rewrite.Rewrite) (bool, error) {
-	for _, err := range w.Entries("wick-salvaged/") {
-		return true, err
+func wasSalvaged(w *rewrite.Rewrite) bool {
+	for range w.Entries("wick-salvaged/") {
+		return true
 	}
-	return false, nil
+	return false
 }
 
 // keepToSalvaged hides a conversation whose restriction is in doubt.
@@ -32,9 +32,8 @@ func (s *session) keepToSalvaged() {
 
 // divideParts leaves each name in the archive to one box: the one with the best claim among those that have it.
 func divideParts(w *rewrite.Rewrite) error {
-	salvaged, err := wasSalvaged(w)
-	if !salvaged || err != nil {
-		return err
+	if !wasSalvaged(w) {
+		return nil
 	}
 	claims := map[wick.SessionID]claim{}
 	users := map[string][]wick.SessionID{}

@@ -27,9 +27,18 @@ type session struct {
 	now         time.Time
 	revocations int
 	hasArchive  bool
+	era         uint32 // as heads have it; zero in a backup
 
 	head head
 	open *conversation.Page // once an entry has been added
+}
+
+func newSession(w *rewrite.Rewrite, stored *rewrite.Stored, hasArchive bool) *session {
+	s := &session{Stored: stored, level: w.From, now: w.Now, revocations: w.Revocations, hasArchive: hasArchive}
+	if w.Era != 0 {
+		s.era = uint32(w.Era) | 1
+	}
+	return s
 }
 
 func (s *session) convert() (err error) {
@@ -76,6 +85,7 @@ func (s *session) current(old head) conversation.Head {
 	h := old.Head
 	h.Stage = conversation.Live
 	h.Over = true
+	h.Era = cmp.Or(h.Era, s.era)                 // levels 1 and 2 had none, and would pass for restored
 	h.Mark = cmp.Or(h.Mark, h.Opened.UnixNano()) // which was its version already
 	h.Out = ledger.Outbox{Saved: h.Out.Saved}
 	h.Attachment = conversation.Attachment{Session: s.ID}

@@ -5,15 +5,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/fstest"
 
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
@@ -45,8 +44,8 @@ func hello(proof format.Proof, returns byte) []byte {
 func cellWith(t testing.TB, last string) ([]store.Entry, rewrite.ID) {
 	w := fixture.Open(t, fixture.Level4)
 	for cell := range fixture.Cells {
-		m := spoolOf(4, backedUp(t, w, cell))
-		must.Succeed(t, convert(cellOn(m)))
+		m := cellOf(4, backedUp(t, w, cell))
+		must.Succeed(t, convert(m))
 		if id, b := withText(boxesIn(t, m), last); b != nil {
 			return backedUp(t, w, cell), id
 		}
@@ -58,22 +57,18 @@ func cellWith(t testing.TB, last string) ([]store.Entry, rewrite.ID) {
 // convertWith converts a cell of level 4 as if one session's streams were otherwise. It makes the session if need be.
 func convertWith(t testing.TB, entries []store.Entry, id rewrite.ID, alter func(*rewrite.Stored)) map[rewrite.ID]*box {
 	t.Helper()
-	m := spoolOf(4, entries)
-	m.Put(store.Entry{Key: fmt.Sprintf("s/%02d/%x/k", store.ShardOf(id[:]), id), Value: []byte{}})
-	rewriteSessions := func(w *rewrite.Rewrite) error {
-		return w.EachSession(func(stored *rewrite.Stored) error {
+	m := cellOf(4, entries)
+	m.Spool.Put(store.Entry{Key: fmt.Sprintf("s/%02d/%x/k", store.ShardOf(id[:]), id)})
+	steps := Steps(context.Background(), nil)
+	steps[slices.IndexFunc(steps, func(s rewrite.Step) bool { return s.Name == "rewrite sessions" })].Do = func(w *rewrite.Rewrite) error {
+		return w.EndEachSession(func(stored *rewrite.Stored) error {
 			if stored.ID == id {
 				alter(stored)
 			}
-			return (&session{Stored: stored, level: 4, now: now, hasArchive: true}).convert()
+			return newSession(w, stored, true).convert()
 		})
 	}
-	run := func(w *rewrite.Rewrite) error {
-		must.Succeed(t, w.Step("drop copies", func() error { return dropCopies(w) }))
-		must.Succeed(t, w.Step("rewrite sessions", func() error { return rewriteSessions(w) }))
-		return Conversion(context.Background(), nil).Run(w) // which passes over those two
-	}
-	must.Succeed(t, rewrite.Conversion{Level: Level, Run: run}.Convert(cellOn(m)))
+	must.Succeed(t, m.Convert(steps...))
 	boxes := boxesIn(t, m)
 	for id, b := range boxes {
 		b.checkSound(t, id)
@@ -187,8 +182,8 @@ func TestACopyThatASalvageHasBroughtBackOwnsNothing(t *testing.T) {
 	entries = append(entries, store.Entry{Key: "e/wick-salvaged/a", Value: []byte("2027-01-09")})
 	copied := rewrite.ID{}
 	for _, tables := range [][]string{{"head", "log", "document"}, {"log", "document"}} {
-		m := spoolOf(4, slices.Concat(entries, copyOf(entries, original, copied, tables...)))
-		must.Succeed(t, convert(cellOn(m)))
+		m := cellOf(4, slices.Concat(entries, copyOf(entries, original, copied, tables...)))
+		must.Succeed(t, convert(m))
 		boxes := boxesIn(t, m)
 		kept := boxes[original]
 		kept.checkSound(t, original)
@@ -203,57 +198,38 @@ func TestACopyThatASalvageHasBroughtBackOwnsNothing(t *testing.T) {
 	}
 }
 
-// A folder of level 1 was laid out as its bucket was.
-func TestAFolderOfLevelOneIsRewritten(t *testing.T) {
-	t.Parallel()
-	w := fixture.Open(t, fixture.Level1)
-	parts := must.Get(filepath.Glob(w.Path("tips", "*", "*")))(t)
-	moved := t.TempDir()
-	archive := &Archive{Folder: w.Path("tips"), Put: func(_ context.Context, name string, n int, part []byte) error {
-		if was := must.Get(os.ReadFile(w.Path("tips", name, fmt.Sprint(n))))(t); !bytes.Equal(part, was) {
-			t.Errorf("a part of %s has changed", name)
-		}
-		return os.WriteFile(filepath.Join(moved, fmt.Sprint(name, n)), part, 0o600)
-	}}
-	for cell := range fixture.Cells {
-		must.Succeed(t, Conversion(t.Context(), archive).Convert(cellOn(spoolOf(1, backedUp(t, w, cell)))))
-	}
-	put := must.Get(os.ReadDir(moved))(t)
-	left := must.Get(os.ReadDir(archive.Folder))(t)
-	if len(put) != len(parts) || len(parts) < 5 || len(left) > 0 {
-		t.Errorf("of %d parts, %d were put and %d are left", len(parts), len(put), len(left))
-	}
-}
-
-func TestALevelOneConversionWaitsForAFolderThatIsNotMounted(t *testing.T) {
+func TestAnArchiveOfLevelOneIsCopiedOrWhatItLacksIsNamed(t *testing.T) {
 	t.Parallel()
 	w := fixture.Open(t, fixture.Level1)
 	var put atomic.Int64
-	in := func(folder string) rewrite.Conversion {
-		return Conversion(t.Context(), &Archive{
-			Folder: folder,
-			Get:    func(context.Context, string, int) ([]byte, error) { return nil, fs.ErrNotExist },
-			Put: func(context.Context, string, int, []byte) error {
-				put.Add(1)
-				return nil
-			},
-		})
+	copyFrom := func(folder string, acceptLoss bool) (findings string, err error) {
+		archive := &Archive{AcceptLoss: acceptLoss}
+		archive.Old = func(_ context.Context, name string, n int) ([]byte, error) {
+			return os.ReadFile(filepath.Join(folder, name, fmt.Sprint(n)))
+		}
+		archive.Put = func(_ context.Context, name string, n int, part []byte) error {
+			put.Add(1)
+			if was, _ := os.ReadFile(w.Path("tips", name, fmt.Sprint(n))); !bytes.Equal(part, was) {
+				t.Errorf("a part of %s has changed", name)
+			}
+			return nil
+		}
+		for cell := range fixture.Cells {
+			m := cellOf(1, backedUp(t, w, cell))
+			err = errors.Join(err, m.Convert(Steps(t.Context(), archive)...))
+			findings += strings.Join(m.Findings, "\n")
+		}
+		return findings, err
+	}
+	if _, err := copyFrom(t.TempDir(), false); err == nil || !strings.Contains(err.Error(), "is mounted") {
+		t.Errorf("of an empty folder, the operator is told: %v", err)
+	}
+	if findings := must.Get(copyFrom(t.TempDir(), true))(t); !strings.Contains(findings, w.Sources["long"].ID+": the old archive lacks") {
+		t.Errorf("a lost document is not named in %q", findings)
 	}
 	parts := must.Get(filepath.Glob(w.Path("tips", "*", "*")))(t)
-	waived := t.TempDir()
-	must.Succeed(t, os.CopyFS(waived, fstest.MapFS{"accept-loss/0": {}}))
-	for cell := range fixture.Cells {
-		must.Succeed(t, in(waived).Convert(cellOn(spoolOf(1, backedUp(t, w, cell)))))
-		m := spoolOf(1, backedUp(t, w, cell))
-		if err := in(t.TempDir()).Convert(cellOn(m)); err != nil {
-			if !strings.Contains(err.Error(), "is mounted") {
-				t.Errorf("the operator is told: %v", err)
-			}
-			must.Succeed(t, in(w.Path("tips")).Convert(cellOn(m)))
-		}
-	}
-	if int(put.Load()) != len(parts) {
-		t.Errorf("%d of %d parts were rewritten", put.Load(), len(parts))
+	if findings := must.Get(copyFrom(w.Path("tips"), false))(t); int(put.Load()) != len(parts) || len(parts) < 5 || strings.Contains(findings, "archive") {
+		t.Errorf("%d of %d parts were copied: %s", put.Load(), len(parts), findings)
 	}
 }
 

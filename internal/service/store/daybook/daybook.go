@@ -28,9 +28,6 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
-// Level is the first of the spool that has a daybook.
-const Level = 5
-
 // A note sets a key for now. With a nil value it takes the key's earlier notes back, and the key itself counts again.
 type note struct {
 	shard int

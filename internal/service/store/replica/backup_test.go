@@ -50,23 +50,6 @@ func TestABackupOfADiskThatWasPutBackContinuesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestABackupAfterAnUpgradeIsFinishedContinuesNoneFromBefore(t *testing.T) {
-	t.Parallel()
-	cfg := lone(t)
-	cfg.StartLow = true
-	n := start(t, cfg)[0]
-	monday := lineageOf(t, n)
-	tuesday := lineageOf(t, n)
-	must.Succeed(t, n.ReachLevel(patient(t), SpoolFormat.Newest))
-	wednesday := lineageOf(t, n)
-	if wednesday.Continues(tuesday) {
-		t.Error("it may replace the last backup that the earlier release can restore")
-	}
-	if !tuesday.Continues(monday) || !lineageOf(t, n).Continues(wednesday) {
-		t.Error("backups of one level pile up")
-	}
-}
-
 func TestOnlyTheLatestBackupsStayOnRecord(t *testing.T) {
 	t.Parallel()
 	n := start(t, lone(t))[0]

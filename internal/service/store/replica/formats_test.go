@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"example.org/wick/internal/rigs/golden"
@@ -25,13 +26,11 @@ func TestGoldenBackup(t *testing.T) {
 		return backup.Bytes()
 	}) {
 		cfg := Config{Dir: t.TempDir(), Key: testKey}
-		must.Succeed(t, Restore(patient(t), cfg, bytes.NewReader(sample)))
-		n := start(t, cfg)[0]
-		expectTip(t, n)
-		if level := must.Get(backupFormat.CheckLine(sample))(t); level < SpoolFormat.Oldest {
-			expectToConvert(t, n, SpoolFormat.Newest, level)
-		} else {
-			expectToConvert(t, n, level, 0)
-		}
+		var entries []Entry
+		im := must.Get(ReadBackupImage(cfg, bytes.NewReader(sample), func(e Entry) { entries = append(entries, e) }))(t)
+		var converted bytes.Buffer
+		must.Succeed(t, im.WriteBackup(&converted, slices.Values(entries)))
+		must.Succeed(t, Restore(patient(t), cfg, &converted))
+		expectTip(t, start(t, cfg)...)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,9 +65,7 @@ func (h *history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 		h.Ancestors[cluster] = true
 	}
 	if string(kv.Key) == levelKey {
-		var l levels
-		err = json.Unmarshal(value, &l)
-		h.level = l.Level
+		h.level, err = parseLevel(value)
 	}
 	return err
 }

@@ -41,8 +41,6 @@ const (
 	releaseMethod   peer.Method[peer.None, peer.None]   = "wick.release/1"
 	testimonyMethod peer.Method[peer.None, testimony]   = "wick.testimony/1"
 	leavingMethod   peer.Method[peer.None, peer.None]   = "wick.leaving/1"
-	// oneRoundMethod is what an earlier release has in place of the first two.
-	oneRoundMethod peer.Method[pledgeRequest, peer.None] = "wick.pledge/1"
 
 	// pledgePatience covers a change of leader and a write.
 	pledgePatience = 3 * time.Second
@@ -58,7 +56,7 @@ var (
 
 type pledgeRequest struct {
 	Witness        string
-	Voters, Absent []member // an earlier release names no voters
+	Voters, Absent []member
 }
 
 // A receipt names one pledge.
@@ -70,7 +68,7 @@ type testimony struct {
 	Complete       bool // every other voter has pledged
 }
 
-// A pledge is replaced whenever its witness asks again, so that an earlier release cannot end it.
+// A pledge is replaced whenever its witness asks again, so that a release which was meant for the one before cannot end it.
 type pledge struct {
 	serial  string
 	witness uint64   // its ID, or zero if that is not known
@@ -191,13 +189,6 @@ func (p *pledges) end(witness string, told *pledge) {
 func (s *Replica) servePledges(mux *peer.Mux) {
 	pledgeMethod.Serve(mux, whenRunning(s, s.pledge))
 	upholdMethod.Serve(mux, whenRunning(s, s.uphold))
-	oneRoundMethod.Serve(mux, whenRunning(s, func(ctx context.Context, r pledgeRequest) (peer.None, error) {
-		given, err := s.pledge(ctx, r)
-		if err != nil {
-			return peer.None{}, err
-		}
-		return s.uphold(ctx, given)
-	}))
 	leavingMethod.Serve(mux, whenRunning(s, func(ctx context.Context, _ peer.None) (peer.None, error) {
 		s.awaitRoll()
 		return peer.None{}, s.gatherPledges(ctx)
@@ -244,14 +235,11 @@ func (s *Replica) gatherPledges(ctx context.Context) error {
 func (s *Replica) askForPledges(ctx context.Context, givers []member, r pledgeRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, pledgePatience)
 	defer cancel()
-	receipts := make([]receipt, len(givers)) // those of an earlier release stay blank, and it pledges in each round
+	receipts := make([]receipt, len(givers))
 	var first, second errgroup.Group
 	for i, m := range givers {
 		first.Go(func() (err error) {
 			receipts[i], err = pledgeMethod.Ask(ctx, s.peers.Apart(m.Address), r)
-			if errors.Is(err, &peer.Error{Code: peer.NoMethod}) {
-				_, err = oneRoundMethod.Ask(ctx, s.peers.Apart(m.Address), r)
-			}
 			return err
 		})
 	}
@@ -260,14 +248,8 @@ func (s *Replica) askForPledges(ctx context.Context, givers []member, r pledgeRe
 	}
 	for i, m := range givers {
 		second.Go(func() error {
-			if receipts[i] != (receipt{}) {
-				_, err := upholdMethod.Ask(ctx, s.peers.Apart(m.Address), receipts[i])
-				return err
-			}
-			if _, err := oneRoundMethod.Ask(ctx, s.peers.Apart(m.Address), r); err != nil {
-				return err
-			}
-			return s.testWrite(ctx, pledgePatience) // it has not compared the voters, so this node must learn of any change
+			_, err := upholdMethod.Ask(ctx, s.peers.Apart(m.Address), receipts[i])
+			return err
 		})
 	}
 	return second.Wait()
@@ -307,9 +289,9 @@ func (s *Replica) uphold(ctx context.Context, r receipt) (peer.None, error) {
 	return peer.None{}, nil
 }
 
-// votersDifferFrom takes the voters that a witness has named, if it has.
+// votersDifferFrom takes the voters that a witness has named.
 func (s *Replica) votersDifferFrom(named []member) bool {
-	return named != nil && !slices.Equal(named, votersOf(s.members()))
+	return !slices.Equal(named, votersOf(s.members()))
 }
 
 // testify returns what this node relies on. With other voters, a write might have been committed without it.
@@ -457,7 +439,7 @@ func (s *Replica) addTestimonies(ctx context.Context, reports map[string]report,
 		var err error
 		r.testimony, err = testimonyMethod.Ask(ctx, s.peers.Apart(address), peer.None{})
 		reports[address] = r
-		if err != nil && !errors.Is(err, &peer.Error{Code: peer.NoMethod}) { // an earlier release is no witness
+		if err != nil {
 			delete(reports, address)
 		}
 	}

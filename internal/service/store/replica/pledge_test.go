@@ -11,7 +11,6 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
-	"example.org/wick/internal/service/peer"
 )
 
 func awaitMissed(t *testing.T, by []*testNode, count int) {
@@ -246,33 +245,5 @@ func testNoPledgeIsUpheldOnceTheVotersHaveChanged(t *testing.T) {
 			}
 			return errors.Is(err, errPledgeVoid)
 		})
-	}
-}
-
-func TestPledgesPassBothWaysWithAnEarlierRelease(t *testing.T) {
-	virtual.Test(t, testPledgesPassBothWaysWithAnEarlierRelease)
-}
-
-func testPledgesPassBothWaysWithAnEarlierRelease(t *testing.T) {
-	nodes := start(t, create(t, 3)...)
-	later := nodes[0]
-	earlier := nodes[1]
-	pledgeMethod.Serve(earlier.cfg.Methods, func(context.Context, pledgeRequest) (receipt, error) {
-		return receipt{}, &peer.Error{Code: peer.NoMethod}
-	})
-	absent, _ := later.memberAt(nodes[2].cfg.Address)
-	nodes[2].halt()
-	awaitWitness(t, later)
-	if !hasID(earlier.pledges.shunned(), absent.ID) {
-		t.Error("the earlier release was not asked")
-	}
-
-	request := pledgeRequest{Witness: "one that names no voters", Absent: []member{absent}}
-	eventually(t, "a pledge in one round", func() bool {
-		return errorOf(oneRoundMethod.Ask(patient(t), earlier.peers.Apart(later.cfg.Address), request)) == nil
-	})
-	later.endPledgesToTheRemoved()
-	if later.pledges.all()[request.Witness] == nil {
-		t.Error("a pledge to an earlier release was not kept")
 	}
 }

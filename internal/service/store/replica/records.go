@@ -202,11 +202,10 @@ func checksumOf(record element) uint32 {
 	return crc32.Update(crc32.Checksum(record.key, castagnoli), castagnoli, record.value)
 }
 
-// A tally is the digest of a copy that was found sound, with its latest compaction and revision, and its level.
+// A tally is the digest of a copy that was found sound, with its latest compaction and revision.
 type tally struct {
 	digest
 	compaction, revision int64
-	level                int
 	present              ownSum
 }
 
@@ -291,7 +290,6 @@ func (x *examination) run(ctx context.Context, db database) error {
 	x.tally.present = x.present
 	x.tally.compaction = db.compacting
 	x.tally.revision = x.history.Revision
-	x.tally.level = x.history.level
 	return nil
 }
 

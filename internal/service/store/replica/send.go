@@ -52,7 +52,7 @@ func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
 // no use, and keeps the database from using its pages again.
 func (s *Replica) untilOvertaken(ctx context.Context) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
-	next := s.etcd.AppliedIndex() + 1
+	next := s.voter.Status().Applied + 1 // etcd's own count is zero until it has applied something since it started
 	go func() {
 		defer cancel()
 		for s.sleep(ctx, time.Second) == nil {

@@ -3,15 +3,12 @@ package replica
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"example.org/wick/internal/service/peer"
 )
 
 const (
@@ -136,18 +133,16 @@ func (g *signs) patience() time.Duration {
 }
 
 // serveSigns sends a sign in some form at each tick, for as long as the other node listens.
-func (s *Replica) serveSigns(form func(sign) any) func(context.Context, io.Writer) error {
-	return func(ctx context.Context, w io.Writer) error {
-		for {
-			next, ticked := s.ownSign()
-			if err := json.NewEncoder(w).Encode(form(next)); err != nil {
-				return err
-			}
-			select {
-			case <-ticked:
-			case <-ctx.Done():
-				return nil
-			}
+func (s *Replica) serveSigns(ctx context.Context, w io.Writer) error {
+	for {
+		next, ticked := s.ownSign()
+		if err := json.NewEncoder(w).Encode(next); err != nil {
+			return err
+		}
+		select {
+		case <-ticked:
+		case <-ctx.Done():
+			return nil
 		}
 	}
 }
@@ -226,10 +221,6 @@ func (s *Replica) keepListening(ctx context.Context, address string) {
 // listenTo takes one node's signs until the connection fails.
 func (s *Replica) listenTo(ctx context.Context, address string) {
 	body, err := s.peers.Follow(ctx, address, signsStream)
-	earlierRelease := errors.Is(err, &peer.Error{Code: peer.NoMethod})
-	if earlierRelease {
-		body, err = s.peers.Follow(ctx, address, missesStream)
-	}
 	s.noteDialled(address, err)
 	if err != nil {
 		return
@@ -238,11 +229,7 @@ func (s *Replica) listenTo(ctx context.Context, address string) {
 	decoder := json.NewDecoder(body)
 	for take := (*rollCall).greet; ; take = (*rollCall).hear {
 		var next sign
-		var form any = &next
-		if earlierRelease {
-			form = &next.Misses
-		}
-		if decoder.Decode(form) != nil {
+		if decoder.Decode(&next) != nil {
 			return
 		}
 		s.updateRoll(func(roll *rollCall) {

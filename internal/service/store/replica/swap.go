@@ -34,31 +34,18 @@ type swap struct {
 //
 // It is made at most once. If Swap gives up, this node's later reads wait until the outcome is certain.
 func (s *Replica) Swap(ctx context.Context, c Change, revision int64, instead ...Entry) error {
-	return s.swap(ctx, []Change{c}, revision, instead)
-}
-
-// SwapAll is Swap of the first change, and makes the others in the same write. Nothing else may be changing their keys.
-func (s *Replica) SwapAll(ctx context.Context, changes []Change, revision int64) error {
-	return s.swap(ctx, changes, revision, nil)
-}
-
-func (s *Replica) swap(ctx context.Context, changes []Change, revision int64, instead []Entry) error {
-	if err := s.Room(changes); err != nil {
+	if err := s.Room([]Change{c}); err != nil {
 		return err
 	}
-	c := changes[0]
 	key := []byte(dataSpace + c.Key)
 	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: []*pb.RequestOp{s.encode(c)}, Failure: []*pb.RequestOp{getOp(key)}}
-	for _, other := range changes[1:] {
-		txn.Success = append(txn.Success, s.encode(other))
-	}
 	keys := []string{c.Key}
 	for _, e := range instead {
 		keys = append(keys, e.Key)
 		txn.Compare = append(txn.Compare, unchanged([]byte(dataSpace+e.Key), e.Revision)...)
 		txn.Success = append(txn.Success, s.encode(Change{Key: e.Key, Delete: true}))
 	}
-	w := &swap{ctx, keys, Size(changes), txn, make(chan error, 1), make(chan struct{})}
+	w := &swap{ctx, keys, Size([]Change{c}), txn, make(chan error, 1), make(chan struct{})}
 	if c.Prefix {
 		w.size = MaxGroup // it may touch any key, so it goes alone
 	}

@@ -1,0 +1,224 @@
+package convert
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.org/wick"
+	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/rewrite"
+	"example.org/wick/internal/service/store/replica"
+)
+
+// partialSuffix names the copy until it is whole.
+const partialSuffix = ".being-converted"
+
+// These are in the folder that `lanternpost-desk backup` writes.
+const (
+	spoolBackup   = "spool.backup"
+	archiveBackup = "archive"
+	deletedList   = "deleted"
+)
+
+type backupCmd struct {
+	nodeArgs
+	Backup string `arg:"" help:"A file from wick cluster backup or salvage, or a folder from lanternpost-desk backup."`
+	Copy   string `arg:"" help:"A new name, for the converted backup."`
+}
+
+func (c *backupCmd) Run(ctx context.Context) error {
+	n, err := c.load()
+	if err != nil {
+		return err
+	}
+	original, err := os.Stat(c.Backup)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(c.Copy); err == nil {
+		return fmt.Errorf("%s exists: choose another name. If this command made it, it is whole", c.Copy)
+	}
+	partial := filepath.Clean(c.Copy) + partialSuffix
+	if err := durable.RemoveAll(partial); err != nil {
+		return err
+	}
+	defer durable.RemoveAll(partial)
+	convert := n.convertFile
+	if original.IsDir() {
+		convert = n.convertFolder
+	}
+	if err := convert(ctx, c.Backup, partial); err != nil {
+		return fmt.Errorf("%s: %w", c.Backup, err)
+	}
+	if err := durable.Rename(partial, filepath.Clean(c.Copy)); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s, which this release can restore. %s is as it was.\n", c.Copy, c.Backup)
+	return nil
+}
+
+// convertFile takes the backup of one cell, or the zip file of several.
+func (n *node) convertFile(ctx context.Context, from, to string) error {
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	return create(to, func(out io.Writer) error {
+		several, err := zip.OpenReader(from)
+		if err != nil {
+			return n.convertCell(ctx, n.intake.Cell, in, out)
+		}
+		defer several.Close()
+		return n.convertCells(ctx, &several.Reader, zip.NewWriter(out))
+	})
+}
+
+func create(path string, write func(io.Writer) error) error {
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(out), out.Sync(), out.Close())
+}
+
+func (n *node) convertCell(ctx context.Context, cell wick.Cell, in io.Reader, out io.Writer) error {
+	cfg, err := n.spoolOf(cell)
+	if err != nil {
+		return err
+	}
+	spool := rewrite.NewMemory()
+	image, err := replica.ReadBackupImage(cfg, in, spool.Put)
+	if err != nil {
+		return err
+	}
+	if err := n.convert(ctx, image, spool); err != nil {
+		return err
+	}
+	return image.WriteBackup(out, spool.All())
+}
+
+func (n *node) convertCells(ctx context.Context, in *zip.Reader, out *zip.Writer) error {
+	list, err := cells.ListIn(in)
+	if err != nil {
+		return fmt.Errorf("its list of cells is damaged: %w", err)
+	}
+	for _, cell := range list {
+		if err := n.convertPart(ctx, cell.Number, in, out); err != nil {
+			return fmt.Errorf("cell %d: %w", cell.Number, err)
+		}
+	}
+	for _, file := range in.File {
+		if file.Name == cells.ListName {
+			err = out.Copy(file)
+		}
+	}
+	return errors.Join(err, out.Close())
+}
+
+func (n *node) convertPart(ctx context.Context, cell uint8, in *zip.Reader, out *zip.Writer) error {
+	name := fmt.Sprintf(cells.BackupName, cell)
+	part, err := in.Open(name)
+	if err != nil {
+		return err
+	}
+	defer part.Close()
+	converted, err := out.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // it is encrypted, and would not shrink
+	if err != nil {
+		return err
+	}
+	return n.convertCell(ctx, wick.Cell(cell), part, converted)
+}
+
+// convertFolder takes a newsroom's backup.
+func (n *node) convertFolder(ctx context.Context, from, to string) error {
+	files, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	if err := durable.Mkdir(to, 0o700); err != nil {
+		return err
+	}
+	if err := n.convertFile(ctx, filepath.Join(from, spoolBackup), filepath.Join(to, spoolBackup)); err != nil {
+		return err
+	}
+	for _, file := range files {
+		switch name := file.Name(); name {
+		case spoolBackup, "lost+found":
+		case archiveBackup:
+			err = copyTree(ctx, filepath.Join(from, name), filepath.Join(to, name))
+		case deletedList:
+			err = copyDeletedList(from, to)
+		default:
+			fmt.Printf("%s is left out. If it is another backup of the spool, and is wanted, convert it by itself.\n", filepath.Join(from, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(to)
+}
+
+// copyDeletedList has the list name the converted spool wherever it named the original, which it does by its hash.
+func copyDeletedList(from, to string) error {
+	list, err := os.ReadFile(filepath.Join(from, deletedList))
+	if err != nil {
+		return err
+	}
+	was, errWas := hashOf(filepath.Join(from, spoolBackup))
+	is, errIs := hashOf(filepath.Join(to, spoolBackup))
+	if err := errors.Join(errWas, errIs); err != nil {
+		return err
+	}
+	return durable.Create(filepath.Join(to, deletedList), bytes.ReplaceAll(list, was, is), 0o600)
+}
+
+func hashOf(path string) (digits []byte, err error) {
+	sum := sha256.New()
+	err = copyFrom(path)(sum)
+	return fmt.Appendf(nil, "%x", sum.Sum(nil)), err
+}
+
+func copyFrom(path string) func(io.Writer) error {
+	return func(out io.Writer) error {
+		in, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		_, err = io.Copy(out, in)
+		return err
+	}
+}
+
+// copyTree copies an archive, whose parts need no change. No part is ever changed in place, so on one disk the two share them.
+func copyTree(ctx context.Context, from, to string) error {
+	var folders []string
+	err := fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		original := filepath.Join(from, name)
+		copied := filepath.Join(to, name)
+		switch {
+		case err != nil || ctx.Err() != nil:
+			return errors.Join(err, ctx.Err())
+		case entry.IsDir():
+			folders = append(folders, copied)
+			return durable.Mkdir(copied, 0o700)
+		case os.Link(original, copied) == nil:
+			return nil
+		}
+		return create(copied, copyFrom(original))
+	})
+	for _, folder := range folders {
+		err = errors.Join(err, durable.SyncDir(folder))
+	}
+	return err
+}
