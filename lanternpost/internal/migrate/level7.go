@@ -6,4 +6,8 @@ import "example.org/wick/internal/service/rewrite"
 //
 // A cell from before level 5 has been through the other steps, which write heads, pages and documents with package
 // conversation as it is today. So a step must leave alone a record that already has the present layout.
-var stepsTo7 = []rewrite.Step{}
+var stepsTo7 = []rewrite.Step{
+	{Level: 7, Name: "repair conversations", Do: repairConversations},
+	{Level: 7, Name: "name shared accounts", Do: nameSharedAccounts},
+	{Level: 7, Name: "warn of an old backup", Do: warnOfBackup},
+}

@@ -7,7 +7,7 @@
 // It promises that whatever a source was told is saved, or an editor could see, is there afterwards, at the same
 // position. What it cannot put right, it reports.
 //
-//	level7.go   the steps to level 7. The other files lead to level 5, which level 6 could read
+//	level7.go   the steps to level 7, of which repair.go mends what earlier bugs stored. The rest lead to level 5, which level 6 could read
 //	heads.go    the earlier heads
 //	level1.go   the log of level 1, which had no pages
 //	copies.go   first step: drop the copies that returns have left
