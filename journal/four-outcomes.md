@@ -16,13 +16,18 @@ Saving more cannot help: a TCP server cannot resume, a private window has no dis
 - `serve` releases a byte only when the server's machine has acknowledged it. That removed the special case for a stream's last bytes. Its writes now wait for each other, so `WriteTo` grows its buffer to 256 KiB.
 - `serve` *owes* a stream's end as if it were one more unread byte. The session's flags *unread* and *cut* then do the rest, so nothing on the wire changed.
 - `wick-connect` resets a client whose bytes were dropped.
+- The page opens its session as one with no disk, and leaves a reply's bytes on the stream until it has drawn that in a tab that is in sight. So the newsroom's receipt is still the stream's own acknowledgement, and the tip line has no new frame. The cost is that the newsroom learns of the browser, and of when the source looks.
+- A conversation keeps one range of the replies that went to a page. A list would be exact, but has no bound. A saved reply inside the range is only understated.
 
 **Tests.** `TestAKillAtAnyStepIsNeverCalledSuccess` stops either program before and after each thing that it passes on, and kills it. `TestWhatIsSaidOfADeliveryIsTrue` holds a writer's answers against its reader's state, under closes, resets, restarts and loss.
+`TestAReplyIsKeptUntilAPageHasShownIt` clears and reloads a page whose history is withheld. Each has failed with planted bugs: an end that is not owed, a final count that is too low, a page that does not say what it is, and a reply or a welcome that is released at once.
 
 **Wrong guesses.**
 
 - The first of those tests passed on the old code. It stopped `serve` just before `CloseWrite`, but after `SO_LINGER` had been set, and from there a kill gives a clean end. The step begins one call earlier.
 - A client was to be reset as soon as any byte of its own was dropped. By reading, that would cut the answer of a client that talks as it reads, as with HTTP/2 and SSH: the last of it is still in its socket. So one that was being ignored before its answer ended keeps its 10 s.
+- The newsroom was to send its notices while a page had yet to acknowledge the welcome. No test needed that: only a voiding waits for one, and a voiding releases everything.
+- A source with no disk had never been restarted, so it did not save how many bytes a close had dropped. A page does restart, and those bytes then counted as read.
 
 | not taken, and not built | why |
 | --- | --- |

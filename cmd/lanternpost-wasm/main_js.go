@@ -78,6 +78,7 @@ func start(host js.Value) (*screens.Screens, error) {
 	}
 	client := source.New(folder, network)
 	client.NeedsLink = true
+	client.Volatile = true
 	client.SetLanguage(words.Match(languages...))
 	return screens.New(client, screens.Host{Link: host.Get("link").String(), ServedBy: host.Get("servedBy").String(), Keeps: keeps}), nil
 }
@@ -103,9 +104,12 @@ func (p *page) turn() { p.showing, p.leave = context.WithCancel(context.Backgrou
 
 // receive is called by JavaScript, and so must not block.
 func (p *page) receive(request js.Value) {
-	if request.Get("call").String() == "page" {
+	switch request.Get("call").String() { // these take effect in order
+	case "page":
 		p.leave()
 		p.turn()
+	case "sight":
+		p.screens.Hidden.Store(request.Get("argument").String() == "hidden")
 	}
 	showing := p.showing
 	go func() { post(map[string]any{"id": request.Get("id"), "answer": p.answer(showing, request)}) }()

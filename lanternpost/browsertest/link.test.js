@@ -75,7 +75,7 @@ async function withChromium(stage) {
   const { browser, tab, codename, id, said } = await toReceipt(stage, site, "chromium", "relay-1-0");
 
   // The phone sleeps, and wakes on another network, with the tab out of sight.
-  await tab.page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+  await tab.page.evaluate(() => Object.defineProperty(document, "hidden", { value: true, configurable: true }));
   browser.signal("SIGSTOP");
   wire.changeNetwork();
   said.push("This was written while you slept.");
@@ -85,8 +85,16 @@ async function withChromium(stage) {
   await tab.see(said.at(-1));
   assert.equal(await tab.page.title(), "● Lanternpost");
 
-  // What has been acknowledged is never sent again, so it must outlive the browser.
-  await until("the acknowledgement", async () => (await stage.editor.entries(id)).at(-1).delivery === "saved");
+  // A browser may lose what it stores, so the newsroom keeps the reply until it has been in sight. A later message acknowledges all else.
+  const lastReply = async () => (await stage.editor.entries(id)).findLast((entry) => entry.kind === "editor");
+  await tab.write("I have yet to look.");
+  said.push("I have yet to look.");
+  await until("the later message", async () => (await stage.editor.entries(id)).at(-1).kind !== "editor");
+  assert.equal((await lastReply()).delivery, "sent");
+  await tab.page.evaluate(() => delete document.hidden && document.dispatchEvent(new Event("visibilitychange")));
+  await until("the acknowledgement", async () => (await lastReply()).delivery === "handed");
+
+  // What has been acknowledged is not sent again in this session, so it must outlive the browser.
   await browser.close();
   const again = await (await Browser.launch(stage, "chromium")).open(site.link);
   await again.unlock(codename);

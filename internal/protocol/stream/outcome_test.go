@@ -56,7 +56,7 @@ func TestWhatIsSaidOfADeliveryIsTrue(t *testing.T) {
 				p.must(p.take(packets[max(len(packets)-1-random.IntN(4), 0)], false, false))
 			case act == 11 && p == writer && len(written) < 6:
 				written[p.open(false, nil).id] = 0
-			case act == 12 && (p == writer || !diskless):
+			case act == 12:
 				p.save()
 				p.must(p.restart())
 				start()

@@ -64,6 +64,9 @@ func (m *Mux) flushUnread(changes []Change) []Change {
 	var value []byte
 	for _, s := range slices.Concat(m.streams, slices.Concat(m.cuts[:]...)) {
 		dropped := min(s.in.dropped, s.unread())
+		if m.diskless && m.side == Source { // its folder may be volatile, and yet outlast a restart
+			dropped = s.in.skipped
+		}
 		if s.out.unread > 0 || dropped > 0 {
 			value = wire.AppendUints(value, uint64(s.id), s.out.unread, dropped)
 		}
@@ -90,6 +93,9 @@ func (m *Mux) restoreUnread(entries []Change) bool {
 		if s != nil {
 			s.out.unread = min(unread, s.out.acked)
 			s.in.dropped = min(dropped, s.in.log.start)
+			if m.side == Source {
+				s.in.skipped = s.in.dropped
+			}
 		}
 	}
 	return r.Err() == nil

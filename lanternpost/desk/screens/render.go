@@ -159,6 +159,10 @@ func delivery(d wick.Delivery) state {
 		return state{"sent", "Sent", "wait"}
 	case wick.DeliverySaved:
 		return state{"saved", "Saved by the source", "ok"}
+	case wick.DeliveryHandedOver:
+		return state{"handed", "Delivered; the source may keep no copy", "ok"}
+	case wick.DeliveryUnknown:
+		return state{"unknown", "Not confirmed; it goes again if the source returns, unless a later note says not", "wait"}
 	case wick.DeliveryAway:
 		return state{"away", "Source away; it will wait", "wait"}
 	}

@@ -227,7 +227,11 @@ func (h *Head) fields(c *codec) {
 		c.array(s.Key[:])
 	})
 	optional(c, &h.Unseen, func(u *Unseen) { numbers(c, &u.Position, &u.Seq) })
-	c.flags(&h.Spoken, &h.Converted)
+	handed := h.Handed != Handed{}
+	c.flags(&h.Spoken, &h.Converted, &handed)
+	if handed {
+		numbers(c, &h.Handed.From, &h.Handed.To)
+	}
 	numbers(c, &h.AudienceEnd, &h.PlainEnd, &h.Masks.Unsaved.Seq)
 	c.array(h.Masks.History[:])
 	c.array(h.Masks.Unsaved.Key[:])

@@ -36,6 +36,7 @@ func TestGoldenHead(t *testing.T) {
 			h.FiledMessage = false
 			h.FiledDocument = false
 			h.Poll = nil
+			h.Handed = Handed{}
 		}
 		if got := must.Get(DecodeHead(sample))(t); !reflect.DeepEqual(got, h) {
 			t.Errorf("the head is %+v", got)

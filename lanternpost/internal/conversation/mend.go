@@ -44,7 +44,7 @@ const (
 func (h *Head) Spare() []byte {
 	spare := Head{
 		Summary: h.Summary, Stage: h.Stage, Lookup: h.Lookup, Weight: h.Weight, Blurred: h.Entries,
-		Key: h.Key, Seals: h.Seals, Segments: h.Segments, Sent: h.Sent, SentMoved: h.SentMoved, Unseen: h.Unseen,
+		Key: h.Key, Seals: h.Seals, Segments: h.Segments, Sent: h.Sent, SentMoved: h.SentMoved, Unseen: h.Unseen, Handed: h.Handed,
 		Spoken: h.Spoken, AudienceEnd: h.AudienceEnd, PlainEnd: h.PlainEnd, Converted: h.Converted, Masks: h.Masks,
 		Attachment: Attachment{Session: h.Session, Chat: h.Chat, Bearing: h.Bearing},
 	}

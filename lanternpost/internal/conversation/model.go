@@ -120,6 +120,8 @@ type Head struct {
 	Recent []byte `json:",omitempty"`
 	// Out tracks the replies. Only its count of those that are saved outlasts a session.
 	Out ledger.Outbox
+	// Handed takes in every reply that went to a device with no lasting disk, and any between them.
+	Handed Handed `json:",omitzero"`
 	// Unseen is set by a voiding.
 	Unseen *Unseen `json:",omitempty"`
 	// Unmarked has the Changed of each editor's last "Mark unread", in nanoseconds.
@@ -193,6 +195,9 @@ type Bearing struct {
 	// Answered counts the bulk streams that were done with by then.
 	Answered int
 }
+
+// Handed are the replies whose numbers are at least From, and below To.
+type Handed struct{ From, To int }
 
 // Unseen are the replies that a source was not shown before it voided its codename: those that have at
 // least this position and this number.

@@ -125,6 +125,7 @@ func (s *Step) land() {
 		s.dirty = true
 	}
 	s.SavedTo = s.Out.Saved
+	s.noteHanded(s.SavedFrom)
 }
 
 // welcome ends the history, if it has yet to and there is room.

@@ -241,18 +241,3 @@ func (s *Step) Resumed() (history []lanternpost.Entry) {
 	}
 	return history
 }
-
-// NoteDelivery sets how far an entry has got.
-func (h *Head) NoteDelivery(e *lanternpost.Entry, status wick.Status) {
-	e.Delivery = wick.DeliverySaved
-	if e.Kind != lanternpost.FromEditor {
-		return
-	}
-	e.Delivery = h.Out.Delivery(status, h.Chat, e.Seq)
-	e.Unseen = h.Unseen != nil && e.Position >= h.Unseen.Position && e.Seq >= h.Unseen.Seq
-	if e.Unseen {
-		e.Delivery = wick.DeliveryFailed
-	} else if h.Unseen != nil && e.Delivery == wick.DeliveryFailed {
-		e.Delivery = wick.DeliverySent // it may have been shown, and no receipt can come now
-	}
-}

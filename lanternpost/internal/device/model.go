@@ -90,12 +90,13 @@ type Head struct {
 	// Absent has the entries that the newsroom lacks, and Unconfirmed those of the source's on which it could not be asked.
 	Absent, Unconfirmed Set `json:",omitempty"`
 
-	Chat    uint32 // the present session's stream
-	Outbox  Outbox
-	Uploads []Upload                `json:",omitempty"` // on their way, oldest first
-	Kept    []Upload                `json:",omitempty"` // copies of the documents on which the person is to decide
-	Cancels []Cancel                `json:",omitempty"`
-	Choices [format.Void + 1]Choice `json:",omitzero"` // by option
+	Chat       uint32 // the present session's stream
+	Unreleased int    `json:",omitempty"` // bytes of it that are filed, and not released until the person has been shown them
+	Outbox     Outbox
+	Uploads    []Upload                `json:",omitempty"` // on their way, oldest first
+	Kept       []Upload                `json:",omitempty"` // copies of the documents on which the person is to decide
+	Cancels    []Cancel                `json:",omitempty"`
+	Choices    [format.Void + 1]Choice `json:",omitzero"` // by option
 	// VoidingStopped says that a voiding was given up, since it would have erased a message that awaits the choice of team.
 	// It lasts until that choice, or the next voiding.
 	VoidingStopped bool `json:",omitempty"`

@@ -30,6 +30,8 @@ type Route struct {
 	Network *wick.Network
 	Proxy   string
 	Web     bool
+	// Volatile is for the page in a browser.
+	Volatile bool
 
 	draw   uint64
 	links  wick.Links
@@ -88,7 +90,7 @@ func (r *Route) Open(ctx context.Context, t Terms, v Visit) (*lanternpost.Conver
 	}
 	cfg := wick.Config{
 		Network: r.Network, Proxy: r.Proxy, Web: r.Web, GatewayDraw: r.draw, Links: &r.links, SlowLink: r.slowLink(),
-		Dir: v.Dir, Cell: v.Cell, OnTrouble: v.OnTrouble,
+		Dir: v.Dir, Volatile: r.Volatile, Cell: v.Cell, OnTrouble: v.OnTrouble,
 	}
 	r.padded.Store(t.Constant)
 	if t.Constant {
