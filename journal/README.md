@@ -206,6 +206,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [taken-away](taken-away.md): one record of what a restore must not undo.
 - [gaps](gaps.md): how a list, a search or an export says what it lacks.
 - [what-a-finished-stream-delivered](what-a-finished-stream-delivered.md): why an outcome no longer changes.
+- [four-outcomes](four-outcomes.md): saved, handed over, failed or unknown; receipts in a tunnel; a page acknowledges only what it has shown.
 - [a-last-reply](a-last-reply.md): how a source that was away learns of a good end.
 - [cell-waits](cell-waits.md): a model of the waits that stop a cell, and the rules that end them.
 - [level-six](level-six.md): a level that converts nothing, and keeps earlier desks out.

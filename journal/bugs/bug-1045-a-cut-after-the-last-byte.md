@@ -19,4 +19,4 @@ The test then still failed once in three under the race detector. By reading, `C
 That wait now follows the count, and the end joins it last. `TestAWholeExchangeIsNotCalledCutWhileTheServiceIsSilent` shows it.
 Moving it brought another, which a second reader found: it then waited for streams that `splice` had reset itself. `splice` now says which it has left to finish. `TestAClientThatIdlesAfterItsWholeAnswerIsNotCalledCut` shows that.
 
-**What is still open** is shown by `TestAnEndFailsIfARestartCutAnEndThatWasSaved`, marked.
+**What was left** ended with [four outcomes](../four-outcomes.md).

@@ -15,4 +15,4 @@ The reports' `received` still stops repeats. To hold that back instead would hav
 
 **Found by** the outside review of 2100203, where it looked at the protocol.
 
-**What is still open** is shown by `TestAByteThatIsOnNoDiskIsNotCalledSaved`, marked.
+**What was left** ended with [four outcomes](../four-outcomes.md).

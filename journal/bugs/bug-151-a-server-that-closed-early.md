@@ -33,4 +33,4 @@ The first write after such a close even succeeds.
 
 **Test.** `TestTheFirstByteForAServerThatHasClosedIsNotCalledSaved`.
 
-**What is still open.** While more bytes wait behind them, those in the queue of the socket count as read. `End` fails if the server never takes them.
+**What was left** ended with [four outcomes](../four-outcomes.md).

@@ -28,4 +28,4 @@
 
 **Cost.** See that entry.
 
-**What is still open** is shown by `TestAWholeStreamIsSparedHoweverManyAreCutAroundIt`, marked.
+**What was left** ended with [four outcomes](../four-outcomes.md).
