@@ -43,8 +43,7 @@ const earlierSource = `
 
 func followUpgrade(t *testing.T, checkout string) {
 	earlier := checkout + "/earlier"
-	blocks := readCommands(t, "../../../docs/upgrades.md").blocks
-	steps := blocks["To a new level"]
+	steps := readCommands(t, "../../../docs/upgrades.md").blocks["To a new level"]
 	makeInternet(t)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -62,7 +61,7 @@ func followUpgrade(t *testing.T, checkout string) {
 
 	wantSaid(do(t, "! "+checkout+"/dist/linux-amd64/wick network init"), "wick key cells")
 	shell(t, checkout, steps[0])
-	do(t, blocks["From level 4 or earlier"][0])
+	do(t, steps[2])                                                                               // which is for level 4
 	wantSaid(do(t, "wick network init; ! sh install.sh desk1.example.org"), "wick-convert spool") // which has stopped nothing
 	t.Log(do(t, "set -x\n"+steps[1]))
 	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 1)
