@@ -6,8 +6,7 @@ import (
 	"example.org/wick/internal/protocol/session"
 )
 
-// An earlier release sees a loss only in a cause worse than a close, or in a tomb of two bytes.
-func TestATombTellsEveryReleaseOfALoss(t *testing.T) {
+func TestATombIsReadBack(t *testing.T) {
 	const cuts = " 0 0\n 4 0\n"
 	for _, want := range []tomb{
 		{cause: session.Closed},
@@ -20,10 +19,6 @@ func TestATombTellsEveryReleaseOfALoss(t *testing.T) {
 		saved := want.marshal()
 		if got := parseTomb(session.ID{}, saved); got != want {
 			t.Errorf("%+v is read back as %+v", want, got)
-		}
-		seen := session.Cause(saved[0]) > session.Closed || len(saved) == 2
-		if lost := want.unsaid || want.cause > session.Closed; seen != lost {
-			t.Errorf("whether an earlier release sees a loss in %+v is %v", want, seen)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
@@ -237,23 +236,6 @@ func testAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
 	bo.want(204, "PATCH", api, map[string]any{"spam": true})
 	bo.await("/?view=spam", s.ID.String(), true)
 	ada.want(200, "POST", "/api/purge", purge, `"conversations":1`)
-}
-
-func TestNoCellIsAskedToPurgeByAnEarlierReleasesRule(t *testing.T) {
-	virtual.Test(t, testNoCellIsAskedToPurgeByAnEarlierReleasesRule)
-}
-
-func testNoCellIsAskedToPurgeByAnEarlierReleasesRule(t *testing.T) {
-	c := openCellsOn(t, 2, 1, nil)
-	intake.Method[purgeOrder, Purged]("desk.purge").Serve(c.all[1].node, func(context.Context, purgeOrder) (Purged, error) {
-		t.Error("the cell is asked by the name under which an earlier release deletes a team's tips")
-		return Purged{}, nil
-	})
-	order := purgeOrder{Purge: Purge{Window: Window{Since: c.now().Add(-time.Minute), Until: c.now()}, Unread: true}}
-	testnet.Eventually(t, "the other cell to purge", func() bool {
-		_, err := purgeMethod.Ask(t.Context(), c.all[0].node, 1, order)
-		return err == nil
-	})
 }
 
 func TestAPurgeKeepsWhatWasSentAfterItsWindow(t *testing.T) {

@@ -30,20 +30,10 @@ type act[What any] struct {
 	Seen Seen `json:",omitzero"`
 }
 
-// While nodes are upgraded, an owner may not know of Seen, and passes over it in callChange. That can only leave too much
-// unread. What must be held to Seen, or leave a memo, has these names, which such an owner does not serve.
-const (
-	callChangeSeen order[act[Change]]                = "newsroom.change-seen/1"
-	callDeleteSeen order[act[conversation.Deletion]] = "newsroom.delete-seen/1"
-)
-
-// callEarlierShred is what a desk asks that awaits its upgrade.
-const callEarlierShred order[act[int]] = "newsroom.shred/2"
+const callDeleteSeen order[act[conversation.Deletion]] = "newsroom.delete-seen/1"
 
 func (n *Newsroom) serveActs() {
-	shred := func(s *step, a act[int]) error { return s.DeleteDocumentSeen(a.Asker, a.What, a.Seen) }
-	callShred.serve(n, shred)
-	callEarlierShred.serve(n, shred)
+	callShred.serve(n, func(s *step, a act[int]) error { return s.DeleteDocumentSeen(a.Asker, a.What, a.Seen) })
 	change := func(s *step, a act[Change]) error {
 		if a.What.Signed != nil {
 			return s.ChangeSigned(a.Asker, a.What, a.Seen)
@@ -52,7 +42,6 @@ func (n *Newsroom) serveActs() {
 	}
 	restrictMethod.Serve(n.node, n.takeSubmission)
 	callChange.serve(n, change)
-	callChangeSeen.serve(n, change)
 	callDeleteSeen.serve(n, func(s *step, a act[conversation.Deletion]) error { return s.DeleteSeen(a.Asker, a.What, a.Seen) })
 }
 
@@ -65,12 +54,7 @@ func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) 
 		}
 		c.Signed = &messages
 	}
-	seen := seenIn(ctx)
-	method := callChange
-	if c.Editors != nil || c.NeedsAllSeen(nil) && !seen.IsZero() {
-		method = callChangeSeen
-	}
-	box, err := n.reach(ctx, id, method.to(ctx, n, act[Change]{about(ctx, n, id, c), seen}))
+	box, err := n.reach(ctx, id, callChange.to(ctx, n, act[Change]{about(ctx, n, id, c), seenIn(ctx)}))
 	if err == nil && c.Editors != nil {
 		n.awaitMemo(ctx, box)
 	}

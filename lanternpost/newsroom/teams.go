@@ -23,18 +23,7 @@ func (n *Newsroom) closedTo(ctx context.Context) conversation.Closed {
 		return nil
 	}
 	members, _ := n.Members(ctx) // a node that cannot read its cell closes every team
-	return conversation.AllBut(members[editor], n.lastTeam(members))
-}
-
-// lastTeam returns the highest number that a team is known to have had. The members may be of a later list than the cell's.
-func (n *Newsroom) lastTeam(members map[string][]uint16) uint16 {
-	last := n.keys.Teams().Last
-	for _, teams := range members {
-		for _, team := range teams {
-			last = max(last, team)
-		}
-	}
-	return last
+	return conversation.AllBut(members[editor])
 }
 
 // HandOver restricts a conversation that nobody can read to an heir, even one outside its team. It gives no keys.

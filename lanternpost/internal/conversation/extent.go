@@ -4,6 +4,7 @@ package conversation
 // holds more than that stays.
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"time"
@@ -147,8 +148,8 @@ func (s *Step) ShredAgain(sh Shredding) error {
 // keepDespite tells editors of a deletion that is not made again, once for each restore. If nobody knows what it took,
 // only [Salvaged] is let in.
 func (s *Step) keepDespite(ds Deletions) {
-	era := marshalPadded(s.Era)
-	if slices.Equal(s.tx.Get(sparedKey), era) {
+	era := marshal(s.Era)
+	if bytes.Equal(bytes.TrimSpace(s.tx.Get(sparedKey)), era) { // level 6 padded it
 		return
 	}
 	s.tx.Put(sparedKey, era)

@@ -106,7 +106,7 @@ func (s *Step) RecordRestriction(was Restriction) {
 	}
 	r := s.Restriction()
 	r.Time = slices.MaxFunc([]time.Time{s.world.Now(), s.lastRestriction().Time.Add(time.Nanosecond)}, time.Time.Compare)
-	s.tx.Put(RestrictionKey, marshalPadded(r))
+	s.tx.Put(RestrictionKey, marshal(r))
 	s.leaveMemo(ActRestrict, chorePart, marshal(r))
 }
 
@@ -149,7 +149,7 @@ func (s *Step) RestrictAgain(r Restriction) {
 	case s.Stage != Live || inDoubt(s.Editors):
 		return
 	case r.Time.After(s.lastRestriction().Time):
-		s.tx.Put(RestrictionKey, marshalPadded(r))
+		s.tx.Put(RestrictionKey, marshal(r))
 		if len(r.Teams) > 0 {
 			s.Teams = r.Teams
 		}

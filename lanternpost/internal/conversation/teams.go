@@ -14,9 +14,9 @@ type Closed []uint16
 
 const andAllAbove = math.MaxUint16
 
-// AllBut closes every team but some, and that of all editors. It names each one up to last, the highest that is known,
-// since an owner of an earlier release closes only those that are named.
-func AllBut(teams []uint16, last uint16) (closed Closed) {
+// AllBut closes every team but some, and that of all editors.
+func AllBut(teams []uint16) (closed Closed) {
+	var last uint16
 	for _, team := range teams {
 		last = max(last, team)
 	}

@@ -9,24 +9,12 @@ import (
 )
 
 func TestATeamOfWhichANodeHasNotHeardIsClosed(t *testing.T) {
-	for _, own := range [][]uint16{nil, {0}, {0, 1}, {0, 2, 5}} {
+	for _, own := range [][]uint16{nil, {0}, {0, 1}, {0, 2, 5}, {0, 6}} {
 		for team := range uint16(9) {
 			h := Head{Summary: Summary{Teams: []uint16{team}}, Stage: Live}
-			err := h.Check(Asker{Editor: "ana", Closed: AllBut(own, 0)})
+			err := h.Check(Asker{Editor: "ana", Closed: AllBut(own)})
 			if (err == nil) != (team == 0 || slices.Contains(own, team)) {
 				t.Errorf("a member of %v gets %v for a conversation of team %d", own, err, team)
-			}
-		}
-	}
-}
-
-func TestEachKnownTeamIsClosedByItsNumber(t *testing.T) {
-	for _, own := range [][]uint16{nil, {0}, {0, 1}, {0, 2, 5}, {0, 6}} {
-		closed := AllBut(own, 6)
-		for team := uint16(1); team < 10; team++ {
-			member := slices.Contains(own, team)
-			if open := len(closed.Leaves([]uint16{team})) > 0; open != member || team <= 6 && slices.Contains(closed, team) == member {
-				t.Errorf("a member of %v sends %v, which is wrong for team %d", own, closed, team)
 			}
 		}
 	}

@@ -47,7 +47,7 @@ func (s *Step) Withholdings() (ws Withholdings) {
 // noteBeginning saves what [Step.beganAfter] will need.
 func (s *Step) noteBeginning() {
 	if restored := s.world.Restored; s.Opened.After(restored) && !DayOf(s.Opened).After(restored) {
-		s.tx.Put(begunAfterKey, marshalPadded(restored))
+		s.tx.Put(begunAfterKey, marshal(restored))
 	}
 }
 
@@ -101,7 +101,7 @@ func (s *Step) passOverReplies(end int, onDevice map[int]bool) {
 	s.Out.Saved = end
 	s.Fresh = end
 	if failed > 0 {
-		s.tx.Put(withheldKey, marshalPadded(ws))
+		s.tx.Put(withheldKey, marshal(ws))
 		s.note(fmt.Sprintf(NoteWithheld, failed))
 	}
 }
