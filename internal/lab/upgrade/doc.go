@@ -7,6 +7,7 @@
 //	visitor_test.go  a source who uses the real program
 //	upgrade_test.go  an upgrade node by node, and one to the next level
 //	convert_test.go  runs the converter, and kills it
+//	pause_test.go    how long that takes, on a large spool
 //	stored_test.go   spools and backups that earlier commits wrote; sources_test.go has their sources and editors go on
 //	formats_test.go  every format is in the document's table, and has golden samples
 package upgrade
