@@ -10,7 +10,8 @@ import (
 )
 
 // wholeRestarts has the whole cell restart, so that it keeps its blocks. Then every disk is put back by hand, to a
-// moment ago. That keeps the era and the shelves, and only the first relays can show it. No block may be spent twice.
+// moment ago. That keeps the era and the shelves, and only the first relays can show it. While one remembers, the cell must
+// refuse to serve. Once all have forgotten it cannot tell, and still no block may be spent twice.
 var wholeRestarts = trial{name: "whole restarts, and disks put back", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	o := newOperator(w, dice)
 	nodes := w.find("intake")
@@ -39,12 +40,18 @@ var wholeRestarts = trial{name: "whole restarts, and disks put back", keyLifetim
 	killAll(nodes)
 	w.write(line{Kind: wentBack})
 	w.expect(failed)
-	for _, m := range nodes {
-		o.putBack(m, diskCopy{path: m.disk + ".copy"})
+	putBack := func() {
+		for _, m := range nodes {
+			o.putBack(m, diskCopy{path: m.disk + ".copy"})
+		}
 	}
+	putBack()
 	if dice.IntN(2) == 0 { // one witness forgets
 		w.strike(ctx, blow{faultKind: faultKind{name: "kill", do: kill}, targets: []*machine{draw(dice, w.find("relay1"))}})
 	}
+	w.wantRefusal(ctx, nodes)
+	putBack()
+	w.strike(ctx, blow{faultKind: faultKind{name: "kill", do: kill}, targets: w.find("relay1")})
 	startAll(nodes)
 	if err := w.mark.await(ctx); err != nil {
 		return err
@@ -52,3 +59,24 @@ var wholeRestarts = trial{name: "whole restarts, and disks put back", keyLifetim
 	w.watch(ctx, everything, 30*time.Second)
 	return nil
 }}
+
+// wantRefusal starts nodes whose disks have gone back, and stops them once each has said so.
+func (w *world) wantRefusal(ctx context.Context, nodes []*machine) {
+	served := func() (times int) {
+		for _, m := range nodes {
+			times += len(m.logged(`"msg":"serving"`))
+		}
+		return times
+	}
+	before := served()
+	for _, m := range nodes {
+		m.start()
+		m.ail()
+	}
+	silent := func(m *machine) bool { return len(m.logged("has gone back in time")) == 0 }
+	refused := await(ctx, recovery, func() bool { return !slices.ContainsFunc(nodes, silent) })
+	killAll(nodes)
+	if !refused || served() > before {
+		w.write(line{Kind: stuck, Text: "disks that were put back have not all been refused"})
+	}
+}

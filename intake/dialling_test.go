@@ -11,16 +11,21 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // The node is cut off while the roster changes, and by the time that it is back the authority has gone.
 func TestAReplacedNodeLearnsOfItWithNoAuthorityAndDialsNoGateway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReplacedNodeLearnsOfItWithNoAuthorityAndDialsNoGateway)
+}
+
+func testAReplacedNodeLearnsOfItWithNoAuthorityAndDialsNoGateway(t *testing.T) {
 	s := testservice.New(t, testnet.Options{Authorities: 1, Intakes: 3}, intake.Config{})
 	for i := range s.Configs { // each is a cluster of its own, which the others cannot call
 		s.Configs[i].Dir = filepath.Join(t.TempDir(), "spool")
@@ -62,7 +67,7 @@ type uplink struct {
 }
 
 func (u *uplink) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := netio.Dial(ctx, network, address)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.dialled = append(u.dialled, address)

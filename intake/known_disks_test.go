@@ -30,6 +30,7 @@ func testACellWhoseDisksWereAllPutBackBeginsANewEra(t *testing.T) {
 	era := c.Nodes[0].Era()
 	c.stopAll()
 	putBack()
+	restartFirstLayer(t, c.Service)
 	c.Start()
 	entry := must.Get(c.Nodes[0].Get(testservice.Context(t), "order"))(t)
 	if string(entry.Value) != "paid" && c.Nodes[0].Era() == era {

@@ -11,7 +11,7 @@ import (
 	"example.org/wick/internal/rigs/virtual"
 )
 
-// The echo shows the relays and the source a later commit than the copy has.
+// The echo shows the relays and the source a later commit than the copy has, but the relays forget it.
 func TestALoneNodeWhoseDiskWasPutBackBeginsANewEra(t *testing.T) {
 	virtual.Test(t, testALoneNodeWhoseDiskWasPutBackBeginsANewEra)
 }
@@ -29,6 +29,7 @@ func testALoneNodeWhoseDiskWasPutBackBeginsANewEra(t *testing.T) {
 	era := c.Nodes[0].Era()
 	c.stopAll()
 	putBack()
+	restartFirstLayer(t, c.Service)
 	c.Start()
 	entry := must.Get(c.Nodes[0].Get(testservice.Context(t), "order"))(t)
 	if string(entry.Value) != "paid" && c.Nodes[0].Era() == era {

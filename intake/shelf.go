@@ -1,17 +1,14 @@
 package intake
 
 // A cell that has restarted as a whole keeps its reply blocks only if no disk has been put back meanwhile (promise 2).
-// The relays of the first layer can tell: see package watermark.
+// The relays of the first layer can tell: see watermarks.go.
 
 import (
-	"context"
-	"errors"
 	"iter"
 	"path/filepath"
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/hop/watermark"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/service/store"
@@ -19,7 +16,7 @@ import (
 )
 
 const (
-	// witnessTimeout is the longest that a starting node waits for the relays and the spool, however starved it is.
+	// witnessTimeout is the longest that a starting node waits for the relays, however starved it is.
 	witnessTimeout = 15 * time.Second
 	// unlistedFor is the longest that a starting node keeps out of the view, so that sources hear of it and of its shelf together.
 	unlistedFor = witnessTimeout + 3*time.Second
@@ -27,17 +24,16 @@ const (
 	viewlessFor = 6 * time.Second
 )
 
-var (
-	errNoWatermark = errors.New("no relay remembers a reply of this cell's")
-	errWentBack    = errors.New("a relay has seen a reply that the spool knows nothing of, as after a restore or disks that were put back")
-)
-
-// openShelf opens the place where the sessions' reply blocks are kept. It needs a view.
-func (n *Node) openShelf() (err error) {
+// openShelf opens the place where the sessions' reply blocks are kept, unless the spool has gone back. It needs a view.
+func (n *Node) openShelf() error {
+	doubt, err := n.askRelays()
+	if err != nil {
+		return err
+	}
 	n.protocol.Era = n.store.Era()
 	n.shelf, err = shelf.Open(shelf.Config{
 		Dir: filepath.Join(n.cfg.Dir, "shelf"), Places: supply.Places(n.protocol.Capacity), Size: session.ShelvedSize,
-		Keep: n.port.BlockLifetime(), Now: n.Now, Others: n.store.Others, Witness: n.askRelays, Methods: &n.methods, Log: n.log,
+		Keep: n.port.BlockLifetime(), Now: n.Now, Others: n.store.Others, Witness: func() error { return doubt }, Methods: &n.methods, Log: n.log,
 		Serves: n.serves, Freight: n.store.Freight,
 	})
 	if err != nil {
@@ -77,38 +73,4 @@ func (n *Node) opensShelf() func() bool {
 		}
 		return n.shelfName.Load() == nil && time.Since(since) < limit
 	}
-}
-
-// watermark names the commits that this node's replies rest on.
-func (n *Node) watermark() (mark watermark.Mark, ok bool) {
-	progress, ok := n.store.Progress()
-	if !ok {
-		return mark, false
-	}
-	return n.watermarkKey.Seal(progress.Tenure, progress.Commits), true
-}
-
-// askRelays fails unless the spool has every commit that a relay has seen a reply of.
-func (n *Node) askRelays() error {
-	ctx, cancel := context.WithTimeout(n.ctx, witnessTimeout)
-	defer cancel()
-	marks, err := n.port.AwaitWatermarks(ctx)
-	if err != nil {
-		return err
-	}
-	// No block would be spent twice. But the sources would not knock, and so not learn of sessions that old disks lack.
-	if len(marks) == 0 {
-		return errNoWatermark
-	}
-	counts, err := n.store.Counts(ctx) // only now, since other nodes may be serving already
-	if err != nil {
-		return err
-	}
-	for _, mark := range marks {
-		tenure, commits, ok := n.watermarkKey.Open(mark)
-		if !ok || counts[tenure] < commits {
-			return errWentBack
-		}
-	}
-	return nil
 }

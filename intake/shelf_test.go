@@ -133,11 +133,14 @@ func testDisksThatGoBackByOneReplyKeepNoBlock(t *testing.T) {
 	for range 2 {
 		c.stopAll()
 		putBack()
-		if c.restart() {
-			t.Fatal("the shelf was kept")
-		}
-		testnet.Eventually(t, "the quiet source to be told", func() bool { return c.session.Status().State == wick.Failed })
+		wantRefusal(t, c.Service)
 	}
+	putBack()
+	restartFirstLayer(t, c.Service)
+	if c.restart() {
+		t.Fatal("the shelf was kept")
+	}
+	testnet.Eventually(t, "the quiet source to be told", func() bool { return c.session.Status().State == wick.Failed })
 }
 
 // The later copy has more commits than the relays have seen, but those are of another history.
@@ -158,9 +161,7 @@ func testALaterCopyOfAnotherHistoryKeepsNoBlock(t *testing.T) {
 	dialAll(t, c.Service, c.Source())
 	c.stopAll()
 	putBackLater()
-	if c.restart() {
-		t.Error("a shelf was kept")
-	}
+	wantRefusal(t, c.Service)
 }
 
 func TestRelaysThatHaveAllRestartedVouchForNothing(t *testing.T) {
@@ -170,10 +171,7 @@ func TestRelaysThatHaveAllRestartedVouchForNothing(t *testing.T) {
 func testRelaysThatHaveAllRestartedVouchForNothing(t *testing.T) {
 	c := newStockedCell(t, testnet.Options{Intakes: 1})
 	c.stopAll()
-	for _, relay := range c.Net.Tiers[0] {
-		must.Succeed(t, relay.Stop())
-		relay.Start()
-	}
+	restartFirstLayer(t, c.Service)
 	if c.restart() {
 		t.Error("the shelf was kept")
 	}

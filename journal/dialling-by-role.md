@@ -31,3 +31,5 @@ A source's endpoint has no rule: it is given only gateways from the network file
 | scenario | before | after |
 | --- | --- | --- |
 | `no-quorum`, scale 0.15 | promise 6 broken; p99 26.5 s | every promise held; p99 25.6 s, of which the layer's outage is 20 |
+| `wipe-and-crash` | promise 6 broken; p99 21.8 s | every promise held; p99 19.5 s |
+| `flapping-site` | promise 6 broken; p99 8.4 s, slowest 28 | every promise held; p99 8.0 s and slowest 33, which still miss its limits of 6 and 20 |

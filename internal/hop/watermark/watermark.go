@@ -4,7 +4,7 @@
 // since. But a block's first relay can. An intake node sends a watermark, which names its latest commit, ahead of its
 // packets on each link. The relay remembers the last of each tenure, and hands them back when a node of that cell dials.
 // If the spool has all those commits, it knows of every block that has reached the relay. A relay forgets only
-// by restarting, which kills the blocks that begin there.
+// by restarting, which kills the blocks that begin there. If the spool lacks one, it has lost confirmed writes, and must not serve.
 //
 // It promises that a [Record] is complete, or says that it is not. A relay can read nothing of a watermark but its tenure's name.
 package watermark
@@ -32,13 +32,22 @@ const (
 	// TenureSize is the length of a tenure's name.
 	TenureSize = 13
 	// Size is the length of a Mark.
-	Size = TenureSize + chacha20poly1305.NonceSizeX + 8 + chacha20poly1305.Overhead
+	Size = clearSize + 16 + chacha20poly1305.Overhead
+	// clearSize is that of the name, and of the random part of the nonce. The era is the rest.
+	clearSize = TenureSize + 16
 )
 
-// A Mark is a tenure's name, and the sealed count of its commits.
+// A Mark is a sealed [Progress]. Its tenure's name comes first, in the clear.
 type Mark [Size]byte
 
-// A Key seals one cell's marks.
+// A Progress names a commit, and so all that came before it.
+type Progress struct {
+	Tenure  string // the word of its name
+	Commits uint64
+	Since   int64 // a revision of the spool from before the tenure began
+}
+
+// A Key seals one cell's marks. Each is bound to an era, since a restore rightly lacks the commits of the last.
 type Key struct{ aead cipher.AEAD }
 
 // NewKey returns the key for a secret that all the cell's nodes have.
@@ -47,23 +56,27 @@ func NewKey(secret [32]byte) Key {
 	return Key{aead}
 }
 
-// Seal returns the mark of a tenure that has made so many commits. No two are alike, so a relay cannot tell whether the count has moved.
-func (k Key) Seal(tenure string, commits uint64) (m Mark) {
-	copy(m[:TenureSize], tenure)
-	nonce := m[TenureSize:][:k.aead.NonceSize()]
-	rand.Read(nonce)
-	copy(m[TenureSize+len(nonce):], k.aead.Seal(nil, nonce, binary.BigEndian.AppendUint64(nil, commits), m[:TenureSize]))
+// Seal returns a mark. No two are alike, so a relay cannot tell whether the count has moved.
+func (k Key) Seal(era uint64, p Progress) (m Mark) {
+	copy(m[:TenureSize], p.Tenure)
+	rand.Read(m[TenureSize:clearSize])
+	plain := binary.BigEndian.AppendUint64(nil, p.Commits)
+	plain = binary.BigEndian.AppendUint64(plain, uint64(p.Since))
+	copy(m[clearSize:], k.aead.Seal(nil, m.nonce(era), plain, m[:TenureSize]))
 	return m
 }
 
-// Open returns what Seal was given. It fails for a mark that is forged, or under another key.
-func (k Key) Open(m Mark) (tenure string, commits uint64, ok bool) {
-	nonce := m[TenureSize:][:k.aead.NonceSize()]
-	count, err := k.aead.Open(nil, nonce, m[TenureSize+len(nonce):], m[:TenureSize])
+// Open returns what Seal was given. It fails for a mark that is forged, under another key, or of another era.
+func (k Key) Open(era uint64, m Mark) (p Progress, ok bool) {
+	plain, err := k.aead.Open(nil, m.nonce(era), m[clearSize:], m[:TenureSize])
 	if err != nil {
-		return "", 0, false
+		return p, false
 	}
-	return string(m[:TenureSize]), binary.BigEndian.Uint64(count), true
+	return Progress{string(m[:TenureSize]), binary.BigEndian.Uint64(plain), int64(binary.BigEndian.Uint64(plain[8:]))}, true
+}
+
+func (m Mark) nonce(era uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clone(m[TenureSize:clearSize]), era)
 }
 
 // A Record is what one relay remembers of one cell.

@@ -17,21 +17,28 @@ var (
 
 func tenure(i int) string { return fmt.Sprintf("%0*d", TenureSize, i) }
 
+const era = 3
+
+func seal(i int, commits uint64) Mark { return key.Seal(era, Progress{tenure(i), commits, 5}) }
+
 func TestAMarkOpensOnlyUnchangedAndUnderItsKey(t *testing.T) {
-	mark := key.Seal(tenure(1), 7)
-	if name, commits, ok := key.Open(mark); !ok || name != tenure(1) || commits != 7 {
-		t.Errorf("it opens as %q, %d, %v", name, commits, ok)
+	mark := seal(1, 7)
+	if p, ok := key.Open(era, mark); !ok || p != (Progress{tenure(1), 7, 5}) {
+		t.Errorf("it opens as %v, %v", p, ok)
 	}
-	if mark == key.Seal(tenure(1), 7) {
+	if mark == seal(1, 7) {
 		t.Error("a relay can tell that the count has not moved")
 	}
-	if _, _, ok := NewKey([32]byte{2}).Open(mark); ok {
+	if _, ok := key.Open(era+1, mark); ok {
+		t.Error("it opens in another era")
+	}
+	if _, ok := NewKey([32]byte{2}).Open(era, mark); ok {
 		t.Error("it opens under another key")
 	}
 	for i := range mark {
 		changed := mark
 		changed[i]++
-		if _, _, ok := key.Open(changed); ok {
+		if _, ok := key.Open(era, changed); ok {
 			t.Errorf("it opens with byte %d changed", i)
 		}
 	}
@@ -39,9 +46,9 @@ func TestAMarkOpensOnlyUnchangedAndUnderItsKey(t *testing.T) {
 
 func TestAMemoryKeepsTheLastMarkOfEveryTenureWhileItsBlocksWork(t *testing.T) {
 	var m Memory
-	last := key.Seal(tenure(1), 2)
-	other := key.Seal(tenure(2), 1)
-	m.Note(key.Seal(tenure(1), 1), start.Add(time.Hour))
+	last := seal(1, 2)
+	other := seal(2, 1)
+	m.Note(seal(1, 1), start.Add(time.Hour))
 	m.Note(last, start.Add(time.Hour))
 	m.Note(other, start.Add(2*time.Hour))
 	for after, want := range map[time.Duration][]Mark{0: {last, other}, time.Hour: {other}, 2 * time.Hour: nil} {
@@ -59,7 +66,7 @@ func TestAMemoryThatLacksAMarkSaysSoWhileItsBlocksWork(t *testing.T) {
 		if !crowded.Record(start).Complete {
 			t.Fatalf("%d tenures are too many", i)
 		}
-		crowded.Note(key.Seal(tenure(i), 1), start.Add(time.Hour+time.Duration(i)))
+		crowded.Note(seal(i, 1), start.Add(time.Hour+time.Duration(i)))
 	}
 	for _, m := range []Memory{missed, crowded} {
 		if m.Record(start).Complete || !m.Record(start.Add(time.Hour)).Complete {
@@ -74,7 +81,7 @@ func TestAMemoryThatLacksAMarkSaysSoWhileItsBlocksWork(t *testing.T) {
 func FuzzParseRecord(f *testing.F) {
 	f.Add([]byte{})
 	f.Add([]byte{2})
-	f.Add(Record{true, []Mark{key.Seal(tenure(1), 1)}}.Bytes())
+	f.Add(Record{true, []Mark{seal(1, 1)}}.Bytes())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r, ok := ParseRecord(body)
 		if ok && !bytes.Equal(r.Bytes(), body) {

@@ -35,31 +35,39 @@ func (s *Server) Recorded(relay sphinx.NodeID, r watermark.Record) {
 	s.records.byRelay[relay] = r
 }
 
-// AwaitWatermarks returns all that the first layer remembers of this node's cell, as of some time since the Server began to run.
+// Watermarks returns all that any relay has handed back so far. It never waits.
+func (s *Server) Watermarks() (marks []watermark.Mark) {
+	s.records.mu.Lock()
+	defer s.records.mu.Unlock()
+	for _, r := range s.records.byRelay {
+		marks = append(marks, r.Marks...)
+	}
+	return marks
+}
+
+// AwaitWatermarks waits until [Server.Watermarks] has all that the first layer remembers of this node's cell, as of some time since the Server began to run.
 // It needs a view. It fails if a relay's record is incomplete, or if one that the view lists is silent for silenceLimit, or until ctx ends.
-func (s *Server) AwaitWatermarks(ctx context.Context) ([]watermark.Mark, error) {
+func (s *Server) AwaitWatermarks(ctx context.Context) error {
 	return s.records.await(ctx, func() []sphinx.Ref { return s.View().Nodes(0) })
 }
 
-func (r *records) await(ctx context.Context, relays func() []sphinx.Ref) (marks []watermark.Mark, err error) {
+// await goes on after an incomplete record, or one relay could keep the others from being heard.
+func (r *records) await(ctx context.Context, relays func() []sphinx.Ref) error {
 	answered := 0
 	for silence := time.Duration(0); ; silence += lookEvery {
 		all, silent := r.of(relays())
-		if slices.ContainsFunc(all, func(r watermark.Record) bool { return !r.Complete }) {
-			return nil, errIncomplete
+		if len(silent) == 0 && slices.ContainsFunc(all, func(r watermark.Record) bool { return !r.Complete }) {
+			return errIncomplete
 		}
 		if len(silent) == 0 {
-			for _, r := range all {
-				marks = append(marks, r.Marks...)
-			}
-			return marks, nil
+			return nil
 		}
 		if len(all) > answered {
 			answered = len(all)
 			silence = 0
 		}
 		if ctx.Err() != nil || silence >= silenceLimit {
-			return nil, fmt.Errorf("the relays %v of the first layer have not answered", silent)
+			return fmt.Errorf("the relays %v of the first layer have not answered", silent)
 		}
 		when.Sleep(ctx, lookEvery)
 	}

@@ -24,7 +24,7 @@ func TestOnlyARelaysOwnSilenceEndsTheWaitForWatermarks(t *testing.T) {
 			for relay, after := range c.answerAfter {
 				defer time.AfterFunc(after, func() { s.Recorded(sphinx.NodeID(relay), watermark.Record{Complete: true}) }).Stop()
 			}
-			_, err := s.records.await(t.Context(), func() []sphinx.Ref {
+			err := s.records.await(t.Context(), func() []sphinx.Ref {
 				time.Sleep(c.heldUp)
 				return []sphinx.Ref{{Node: 0}, {Node: 1}}
 			})
@@ -33,4 +33,15 @@ func TestOnlyARelaysOwnSilenceEndsTheWaitForWatermarks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnIncompleteRecordHidesNoOtherRelaysMarks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{records: records{byRelay: map[sphinx.NodeID]watermark.Record{0: {}}}}
+		time.AfterFunc(time.Second, func() { s.Recorded(1, watermark.Record{Complete: true, Marks: make([]watermark.Mark, 1)}) })
+		err := s.records.await(t.Context(), func() []sphinx.Ref { return []sphinx.Ref{{Node: 0}, {Node: 1}} })
+		if err != errIncomplete || len(s.Watermarks()) != 1 {
+			t.Errorf("the wait gives %v, and %d marks", err, len(s.Watermarks()))
+		}
+	})
 }

@@ -32,6 +32,7 @@ type tenure struct {
 	store   *Store
 	name    string       // the node's address, a slash, and a random word
 	version int64        // of the fence, once every group that has been formed is saved
+	since   int64        // a revision from before it began
 	saved   atomic.Int64 // counts groups
 	took    atomic.Int64 // the time that the latest needed
 	wake    chan struct{}
@@ -61,7 +62,9 @@ func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
 	return t, s.replica.Persist(ctx, func(ctx context.Context) error {
 		// A new name for each try, or a late copy could raise a fence that had fallen.
 		t.name = s.cfg.Address + "/" + rand.Text()[:watermark.TenureSize]
-		return s.replica.Write(ctx, append(s.forgetOldCounts(), putOp(t.fence(), s.condition(false)))...)
+		ops, revision := s.forgetOldCounts()
+		t.since = revision
+		return s.replica.Write(ctx, append(ops, putOp(t.fence(), s.condition(false)))...)
 	})
 }
 
@@ -201,7 +204,7 @@ func (t *tenure) nextGroup() *group {
 	g.ops = append(g.ops, t.store.seal(g.notes.Pages(t.word(), g.version))...)
 	g.progress = t.next(g.commits)
 	if g.progress != nil {
-		g.ops = append(g.ops, g.progress.op())
+		g.ops = append(g.ops, countOp(g.progress))
 	}
 	t.version++
 	return g
