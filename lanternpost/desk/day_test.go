@@ -10,17 +10,12 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/rigs/yesterday"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 // TestSketchADay gives each node the sketches that it would have made in the course of the day.
 func TestSketchADay(t *testing.T) {
-	virtual.Test(t, testSketchADay)
-}
-
-func testSketchADay(t *testing.T) {
 	job := yesterday.Given(t)
 	files := make([]sketches, len(job.Files))
 	for i, path := range job.Files {

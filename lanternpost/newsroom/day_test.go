@@ -32,10 +32,6 @@ import (
 // TestLoadADay fills a cell's spools with conversations that are over, folded and packed. It then stands in for
 // their part of the bucket, and makes each segment up again when it is asked for.
 func TestLoadADay(t *testing.T) {
-	virtual.Test(t, testLoadADay)
-}
-
-func testLoadADay(t *testing.T) {
 	job := yesterday.Given(t)
 	spools := make([]*replica.Replica, len(job.Files))
 	var all sync.WaitGroup

@@ -19,16 +19,6 @@ func (m *Mutex) token() chan struct{} {
 // Lock is [sync.Mutex.Lock].
 func (m *Mutex) Lock() { m.token() <- struct{}{} }
 
-// TryLock is [sync.Mutex.TryLock].
-func (m *Mutex) TryLock() bool {
-	select {
-	case m.token() <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
 // Unlock is [sync.Mutex.Unlock].
 func (m *Mutex) Unlock() {
 	select {

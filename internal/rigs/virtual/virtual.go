@@ -66,10 +66,17 @@ func bubble(t *testing.T, f func(*testing.T)) {
 	poller.NewLoop = memnet.NewLoop
 	http.DefaultTransport.(*http.Transport).DialContext = netio.Dial
 	go watchForFreezing()
+	skipped := false
+	defer func() {
+		if skipped { // synctest would call that a pass
+			t.SkipNow()
+		}
+	}()
 	defer forgiveLeftovers()
 	today := time.Now().Round(0)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today)) // a bubble begins in the year 2000, and files have today's date
+		t.Cleanup(func() { skipped = t.Skipped() })
 		f(t)
 	})
 }

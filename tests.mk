@@ -1,0 +1,103 @@
+# What `make test` runs, and where. It has four lanes, each of which is a target too.
+#
+#   test-virtual  the tests in virtual time, the simulations and the linters: a busy machine only slows these
+#   test-real     the tests that need real sockets, disks, programs or browsers
+#   test-attacks  the attacks, which must reach their full rate
+#   test-lab      the lab's own runs, whose sources yield to every other process
+#
+# In real time a starved node counts as dead. So a large machine gives each lane cores of its own, and a small one takes them in turn.
+
+.PHONY: test test-compile test-virtual test-real test-attacks test-lab test-cells test-pure test-pure-race test-programs test-others test-browser test-attacks-alone
+
+CPUS  := $(shell taskset -cp $$$$ 2>/dev/null | sed 's/.*: //' | tr , '\n' | while IFS=- read -r a b; do seq $$a $${b:-$$a}; done)
+CORES := $(words $(CPUS))
+
+ifneq ($(word 16,$(CPUS)),)
+LANES := 4
+# $(call on,FROM,TO) runs a command on those sixteenths of the cores.
+on = taskset -c $(shell echo $(wordlist $(shell echo $$(($(CORES) * $(1) / 16 + 1))),$(shell echo $$(($(CORES) * $(2) / 16))),$(CPUS)) | tr ' ' ,)
+# How many of a lane's parts run at once.
+PARTS := 3
+else
+LANES := 1
+PARTS := 1
+endif
+
+# Watching these packages for races is dear, and shows nothing more: whatever they read of their
+# caller's, watched code reads too. That is not so of ML-KEM, which alone reads a hello's ciphertext.
+# SHA-256 reads all but the last few bytes in assembly, which is never watched.
+ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/field crypto/internal/fips140/sha256
+RACEFLAGS  := -race $(foreach p,$(ARITHMETIC),-gcflags='$(p)=-dwarf=false -race=false')
+
+# lint runs all of vet, once. Go's own limit of ten minutes is too short for two cores.
+GOTEST := $(GO) test -count 1 -vet=off -timeout 3h
+RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
+
+# Every test runs under the race detector but these. Simulations share nothing between goroutines, and are many times slower there.
+PURE         := ./internal/protocol/session ./lanternpost/internal/device ./model
+PURE_ATTACKS := outage|hoard|watcher|layers
+# These build the programs and run them, so the detector would watch only the test itself.
+PROGRAMS := TestATheft|TestALeak|TestASealedNewsroom|TestTheGuide|TestTheGuideFromThePackage|TestUpgrade.*|TestWhatEarlierCommitsStoredOpens|TestARetiredSourceIsToldPlainly|TestAnotherModuleFollowsTheReadme
+
+# A test is in virtual time if its own body says so. The packages with the most of those come first.
+TEST_FILES       = grep -rlE --include='*_test.go' 'virtual\.(Test|Run)\(' .
+VIRTUAL          = ^($$($(TEST_FILES) | xargs awk '/^func /{ split($$2, name, "(") } /virtual\.(Test|Run)\(/ && name[1] ~ /^Test/ { print name[1] }' | sort -u | paste -sd '|'))$$
+VIRTUAL_PACKAGES = $(shell $(TEST_FILES) | xargs dirname | sort | uniq -c | sort -rn | awk '{ print $$2 }')
+OTHER_PACKAGES   = $(filter-out $(PURE) ./internal/lab ./internal/lab/attack,$(patsubst example.org/wick%,.%,$(shell $(GO) list ./...)))
+
+# No test needs a debugger's tables, which take an eighth of the compiler's time.
+test: GOFLAGS += -gcflags=all=-dwarf=false
+test: tools
+	@echo "Go fetches the modules in go.mod, and $(STATICCHECK), into its own cache."
+	@[ "$$(id -u)" = 0 ] || echo "SKIPPED for want of root: the check, the guide, and the tests of full and bad disks."
+	@git cat-file -e 34c37f7a 2>/dev/null || echo "SKIPPED for want of git's history: the tests that build earlier releases."
+	$(MAKE) -j$(PARTS) build test-compile $(BROWSERTEST)/node_modules
+	$(MAKE) -k -j$(LANES) test-virtual test-real test-attacks test-lab BUILD=
+
+# What every lane needs is compiled once, on all the cores.
+test-compile:
+	CGO_ENABLED=1 $(GO) build $(RACEFLAGS) ./...
+
+# $(call lane,FROM,TO,COMMAND) says how long it took. Its own make has its own count of jobs.
+lane = @began=$$(date +%s); $(call on,$(1),$(2)) $(3); status=$$?; echo "$@ took $$(($$(date +%s) - began)) s"; exit $$status
+parts = env MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(PARTS) BUILD=$(BUILD)
+
+test-virtual:
+	$(call lane,0,8,$(parts) test-cells test-pure-race test-pure lint same-wasm)
+
+test-real:
+	$(call lane,8,12,$(parts) test-browser test-programs test-others)
+
+test-attacks:
+	$(call lane,12,14,$(parts) test-attacks-alone)
+
+test-lab:
+	$(call lane,14,16,env $(RACE) ./internal/lab)
+
+test-cells:
+	$(RACE) -p $(PARTS) -run "$(VIRTUAL)" $(VIRTUAL_PACKAGES)
+
+test-pure:
+	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
+	$(GOTEST) -tags purego ./sphinx ./internal/base/x25519
+	$(GOTEST) $(PURE)
+	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(PURE_ATTACKS))'
+
+test-pure-race:
+	$(RACE) ./internal/protocol/session -seeds 16
+
+test-browser: $(BUILD) $(BROWSERTEST)/node_modules
+	GOOS=js GOARCH=wasm $(GO) test -exec "env -i 'PATH=$$PATH' $$($(GO) env GOROOT)/lib/wasm/go_js_wasm_exec" ./lanternpost/internal/argon2
+	cd $(BROWSERTEST) && node --test
+
+test-programs:
+	$(GOTEST) -p $(PARTS) -run '^($(PROGRAMS))$$' $$(grep -rlE --include='*_test.go' '^func ($(PROGRAMS))\(' . | xargs dirname | sort -u)
+
+test-others: FEW = -p $(PARTS) -parallel $$((1 + $(PARTS)))
+test-others:
+	$(RACE) $(FEW) -skip "^($(PROGRAMS))$$|$(VIRTUAL)" $(filter $(VIRTUAL_PACKAGES),$(OTHER_PACKAGES))
+	$(RACE) $(FEW) -skip '^($(PROGRAMS))$$' $(filter-out $(VIRTUAL_PACKAGES),$(OTHER_PACKAGES))
+
+test-attacks-alone:
+	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/alone'
+	$(RACE) ./internal/lab/attack -skip "TestShortForms/(alone|$(PURE_ATTACKS))"
