@@ -1,0 +1,62 @@
+# Tests in virtual time
+
+**The problem.** The suite took 33 minutes and failed now and then. Over a thousand tests started a cell in real time, where a starved node counts as dead.
+So few could run at once, and fifteen packages had lost the race detector, which starved them further ([steady-tests](steady-tests.md)).
+
+**What was built.** `virtual.Test` runs a test in a bubble of `testing/synctest`, on a network in memory (`memnet`). etcd, TLS, Sphinx and the disk stay real.
+The programs open sockets through `netio`, and a station gets its loop from `poller.NewLoop`. Those are the two things that a test swaps. No assertion changed.
+
+| 32 threads, shared with other work | tests | wall | CPU |
+| --- | --- | --- | --- |
+| without the race detector | 1,007 | 114 s | 1,765 s |
+| with it, at the lowest priority, under a load of 60 to 105 | 1,002, all passed | 329 s | 5,882 s |
+
+## A process for each test
+
+A channel or timer that is made in one bubble may not be used in another, and etcd and `net/http` keep some in globals. So `virtual.Test` runs the test again in a process
+of its own, as `known.Bug` already did. That also lets the network be one global, and lets a frozen test die alone, with its stacks. We did not try bubbles that share a process.
+
+Each process has one thread. The race detector goes by what orders two accesses, so it loses nothing. **A fault that needs two goroutines to interleave within a few instructions is less likely to show,**
+and is left to the tests on real programs, `check` and `record`.
+
+Memory's network takes 50 µs each way. With none, a cause and its effect would have one time, and a loop that tries again at once would never let the clock move.
+
+## Locks that are held across a wait
+
+A goroutine that waits for a `sync.Mutex` holds the clock still. If the lock's holder is asleep, the test is frozen. The first run froze 105 of 1,028 tests, 68 of them on `Newsroom.watching`.
+
+Mending only those would have left the suite unsteady, since a lock freezes a test only when somebody asks for it at the wrong moment. So for one run, `go test -overlay` gave `sync.Mutex` and `sync.RWMutex` a field
+for the virtual time of their locking, and had them print each caller that unlocked at a later one. That named every lock that is held across a wait, contended or not, and about half had frozen nothing yet.
+They became `when.Mutex` and `when.RWMutex`, but for one on each packet's path, which now is released before its wait. Do the same again if tests begin to freeze now and then.
+
+| option | why not |
+| --- | --- |
+| Keep an overlay that has the runtime count a wait for a mutex as durable. One line, and it unfroze every test that waited for a mutex | a plain `go test` would not have it, and it patches the runtime's internals |
+| A limit of real time, to find a frozen test | a slow machine would set it off. The watchdog reads the goroutines' states instead |
+
+The same run showed locks of `crypto/tls`, `net/http` and etcd that are held across waits. They are contended only if two goroutines read one connection, or if a test stalls etcd's disk. The five tests that do that stay in real time.
+
+## What stays in real time
+
+Tests of the kernel's own behaviour (the poller, backlogs, resets, terminals, files' dates), of other programs, and of `wicktest`, which users run in real time. So do the attacks and the lab.
+
+## What the programs pay
+
+`wick-lab bench`, on a quiet machine of 32 threads, 5bf3af76 and 2a002502 in turn. Microseconds to relay a packet:
+
+| | before | after |
+| --- | --- | --- |
+| single runs | 56, 48, 43, 60, 47 | 67, 57, 45, 60, 60 |
+| medians of five, on four cores | 56, 56, 56, 51, 54, 58 | 55, 53, 41, 46, 51, 57 |
+
+The first row looked like a cost, so it was measured again with 30 runs a side. The difference then had the other sign. Both are noise.
+
+## Wrong guesses
+
+- **That an interface costs nothing.** The first `netio` held one value with `Dial` and `Listen` (4baeed5e). The linker then kept every method of `net.Dialer`, and the listener, in the browser's program: 31 KB more to download, which broke its limit. Two function variables cost nothing.
+- **That a skip is a skip.** `synctest.Test` reports a test that skipped as passed. The rig's own test of verdicts found that.
+- **That everything that starts a cell is a test.** Two "tests" are the loaders of `wick-lab run --day`, and must have real sockets.
+- **That the relays' ticks would dominate.** Idle relays were to sleep. In the profiles it is the relays' own probes, Argon2 and TLS handshakes, so nothing was built.
+
+`TestALoneDiskThatGoesBad` failed once under load: a flipped bit in etcd's version was "harmless". By reading, etcd can miss the signal to store its version, and then does so four seconds later, and the test flipped a bit at offset 15 of a file that lacked the text.
+It now waits for the version, and fails if it cannot find what it means to spoil. The failure was not reproduced.
