@@ -15,3 +15,6 @@ A sibling: the desk dropped a carriage return that ended a line alone, in its pa
 **Attacked** by reading, and the first case was run again on the real programs.
 
 **Found by** a tester of clients and connectors, on the real programs.
+
+**Then, where pastes are not marked.** Input that comes with no pause of 20 ms is a paste if it has a colour sequence, or an editing key among more than eight characters. All the rest of it is text, the ends of its lines too, so it goes only at the person's own Enter.
+Eight characters or fewer still count as typed: a slow link brings keys together, and nothing tells the two apart. Asking a question after each such line was the other way, but the paste's next line would answer it. The test's cases *with no marks* fail without this. Tests that edit a long line now pause before their keys.

@@ -76,6 +76,9 @@ type legible struct {
 	keys *bufio.Reader
 	read bytes.Buffer
 	held string // the start of what may be an escape sequence
+
+	marks bool // the terminal has marked a paste, and so marks them all
+	burst burst
 }
 
 func (l *legible) Read(p []byte) (int, error) {
@@ -85,6 +88,7 @@ func (l *legible) Read(p []byte) (int, error) {
 		if l.closed.Load() {
 			return 0, io.EOF
 		}
+		l.await()
 		key, size, err := l.keys.ReadRune()
 		if err != nil {
 			return 0, err
@@ -103,6 +107,18 @@ func (l *legible) Read(p []byte) (int, error) {
 		more = l.read.Len() == 0 || !endsLine(key) && utf8.FullRune(l.waiting())
 	}
 	return l.read.Read(p)
+}
+
+// await reads more, unless a whole key is waiting.
+func (l *legible) await() {
+	if utf8.FullRune(l.waiting()) {
+		return
+	}
+	l.keys.Peek(l.keys.Buffered() + 1) // the next read meets any error again
+	input := append([]byte(l.held), l.waiting()...)
+	l.marks = l.marks || bytes.Contains(input, []byte(pasteStart))
+	l.burst.add(time.Now(), input)
+	l.burst.literal = l.burst.literal && !l.marks
 }
 
 func endsLine(key rune) bool { return key == '\r' || key == '\n' }
@@ -135,7 +151,7 @@ func (l *legible) takeSequence(sequence string) {
 	switch {
 	case sequence == pasteEnd:
 		l.pasting.Store(false)
-	case l.pasting.Load():
+	case l.pasting.Load() || l.burst.literal:
 		l.takeText(sequence)
 	case sequence == pasteStart:
 		l.pasting.Store(true)
@@ -147,7 +163,9 @@ func (l *legible) takeSequence(sequence string) {
 func (l *legible) takeText(text string) {
 	for _, key := range text {
 		switch {
-		case endsLine(key), !l.pasting.Load() && strings.ContainsRune(editingKeys, key):
+		case l.burst.literal && endsLine(key):
+			key = firstStandIn + '\n'
+		case endsLine(key), !l.burst.literal && !l.pasting.Load() && strings.ContainsRune(editingKeys, key):
 		case key < ' ', key == rubOut:
 			key += firstStandIn
 		case key == unicode.ReplacementChar:

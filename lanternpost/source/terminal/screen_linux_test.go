@@ -60,8 +60,11 @@ func TestALineThatWasCutIsNotSentWhereverTheOutputGoes(t *testing.T) {
 func pasteAndRubOut(t *testing.T, n int) {
 	const size = 5400
 	s, keys := teed(t)
-	must.Get(keys.WriteString(strings.Repeat("x", size) + strings.Repeat("\x7f", n) + "\n"))(t)
-	if got := <-s.next(); !got.cut && len(got.text) != size-n {
+	typed := s.next()
+	must.Get(keys.WriteString(strings.Repeat("x", size)))(t)
+	time.Sleep(time.Second) // or the keys would be part of the paste
+	must.Get(keys.WriteString(strings.Repeat("\x7f", n) + "\n"))(t)
+	if got := <-typed; !got.cut && len(got.text) != size-n {
 		t.Errorf("of %d bytes, %d would be sent", size-n, len(got.text))
 	}
 }

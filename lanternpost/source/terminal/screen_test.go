@@ -4,6 +4,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/words"
@@ -14,37 +16,54 @@ func TestWhatIsPastedIsReadWholeOrCalledCut(t *testing.T) {
 		backspace = "\x7f"
 		eraseLine = "\x15"
 		up        = "\x1b[A"
+		pause     = "⏸"
 	)
 	long := strings.Repeat("é", fullLine+10)
 	for name, c := range map[string]struct {
 		keys string
 		want []string
 	}{
-		"tabs":                   {"invoice\t1200\t35\r\nnext\r", []string{"invoice\t1200\t35", "next"}},
-		"breaks":                 {"paid 10\v500\faccount 1\x1e2\r", []string{"paid 10\v500\faccount 1\x1e2"}},
-		"stray escapes":          {"1\x1b 2\x1b\r3\x1b[4\r5 and\r", []string{"1\x1b 2\x1b", "3\x1b[4", "5 and"}},
-		"arrows":                 {"ac\x1b[Db\x1b[1;5C\r", []string{"abc"}},
-		"keys in a paste":        {"\x1b[200~\x04a\b\x15\x17\x03\x7fb\r\nc\x1b[201~d" + backspace + "\r", []string{"\x04a\b\x15\x17\x03\x7fb", "c"}},
-		"colours in a paste":     {"\x1b[200~\x1b[31mred\x1b[D\x1b[2\x1b[201~\r" + up + "\r", []string{"\x1b[31mred\x1b[D\x1b[2", "\x1b[31mred\x1b[D\x1b[2"}},
-		"signs":                  {"a␉b␋c␡\r", []string{"a␉b␋c␡"}},
-		"no characters":          {"a\xffb\uFFFDc\r", []string{"a␦b\uFFFDc"}},
-		"nearly too long":        {long[:2*fullLine-2] + "\r", []string{long[:2*fullLine-2]}},
-		"too long":               {long + "\r" + up + "\rshort\r", []string{"cut", "cut", "short"}},
-		"too long, and edited":   {long + backspace + "\r", []string{"cut"}},
-		"too long, and given up": {long + eraseLine + "short\r", []string{"short"}},
+		"tabs":                       {"invoice\t1200\t35\r\nnext\r", []string{"invoice\t1200\t35", "next"}},
+		"breaks":                     {"paid 10\v500\faccount 1\x1e2\r", []string{"paid 10\v500\faccount 1\x1e2"}},
+		"stray escapes":              {"1\x1b 2\x1b\r3\x1b[4\r5 and\r", []string{"1\x1b 2\x1b", "3\x1b[4", "5 and"}},
+		"arrows":                     {"ac\x1b[Db\x1b[1;5C\r", []string{"abc"}},
+		"keys in a paste":            {"\x1b[200~\x04a\b\x15\x17\x03\x7fb\r\nc\x1b[201~d" + backspace + "\r", []string{"\x04a\b\x15\x17\x03\x7fb", "c"}},
+		"colours in a paste":         {"\x1b[200~\x1b[31mred\x1b[D\x1b[2\x1b[201~\r" + up + "\r", []string{"\x1b[31mred\x1b[D\x1b[2", "\x1b[31mred\x1b[D\x1b[2"}},
+		"keys, with no marks":        {"paid 100\b\b to\x15 Ada\r\nand Bo\x04\r" + pause + "\r", []string{"paid 100\b\b to\x15 Ada\nand Bo\x04"}},
+		"colours, with no marks":     {"\x1b[1mno\x1b[m\r" + pause + "!\r", []string{"\x1b[1mno\x1b[m\n!"}},
+		"a paste, then a correction": {"paid 1000 to Adam" + pause + backspace + "\r", []string{"paid 1000 to Ada"}},
+		"signs":                      {"a␉b␋c␡\r", []string{"a␉b␋c␡"}},
+		"no characters":              {"a\xffb\uFFFDc\r", []string{"a␦b\uFFFDc"}},
+		"nearly too long":            {long[:2*fullLine-2] + "\r", []string{long[:2*fullLine-2]}},
+		"too long":                   {long + "\r" + pause + up + "\rshort\r", []string{"cut", "cut", "short"}},
+		"too long, and edited":       {long + pause + backspace + "\r", []string{"cut"}},
+		"too long, and given up":     {long + pause + eraseLine + "short\r", []string{"short"}},
 	} {
-		s := newConsole(strings.NewReader(c.keys), io.Discard)
-		for _, want := range c.want {
-			got := <-s.next()
-			s.taken()
-			if got.cut {
-				got.text = "cut"
+		synctest.Test(t, func(t *testing.T) {
+			var keys []io.Reader
+			for together := range strings.SplitSeq(c.keys, pause) {
+				keys = append(keys, strings.NewReader(together), hesitation{})
 			}
-			if got.text != want || got.err != nil {
-				t.Errorf("%s: got %.40q, %v; want %.40q", name, got.text, got.err, want)
+			s := newConsole(io.MultiReader(keys...), io.Discard)
+			for _, want := range c.want {
+				got := <-s.next()
+				s.taken()
+				if got.cut {
+					got.text = "cut"
+				}
+				if got.text != want || got.err != nil {
+					t.Errorf("%s: got %.40q, %v; want %.40q", name, got.text, got.err, want)
+				}
 			}
-		}
+		})
 	}
+}
+
+type hesitation struct{}
+
+func (hesitation) Read([]byte) (int, error) {
+	time.Sleep(time.Second / 10)
+	return 0, io.EOF
 }
 
 // A wide character takes two columns. A line that the terminal had to break would go on at the edge, like the program's own words.
