@@ -14,5 +14,5 @@ and programs that follow it rely on that. So whatever is built must leave a newc
 | Search at every beginning | A call to each cell for each newcomer, where nearly all have just drawn their codename. |
 | Search unless the program says `Fresh`, and pass over a cell that is silent for 2 s | Built. It is one value of the hello's second byte, and one flag in the head. With one cell it costs nothing. |
 
-**What is left cannot be mended.** While a cell is silent, the others cannot tell a fresh secret from one of that cell's. They must either keep both waiting or begin both.
-Only the program knows which it has, and `Return` is how it says so. Two beginnings under one secret, in two cells at one moment, can also each miss the other.
+**Then it was changed.** While a cell is silent, the others cannot tell a fresh secret from one of that cell's. They must either keep both waiting or begin both. Beginning both was the default, and gave a wrong answer (bug 220).
+So a search now waits for every cell, as a return does, and a program says `Fresh` to be spared that. Two beginnings under one secret, in two cells at one moment, can still each miss the other. They come to different cells only if their program names one, or the secret's first is closed or full for one of them.

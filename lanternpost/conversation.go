@@ -25,12 +25,11 @@ type Config struct {
 	Wick   wick.Config
 	Secret Secret
 	// Return asks for the conversation that the newsroom already has under the secret, and ends its old session.
-	// It matters only if Dir is empty. Without it a conversation begins, unless a cell that answers has the secret's.
-	// So set it for any secret that a person has typed: only a return waits for a cell that is down.
+	// It matters only if Dir is empty. Without it a conversation begins, unless the secret has one.
 	Return bool
-	// Fresh says that the secret has just been drawn, so a beginning need ask no other cell.
+	// Fresh says that the secret has just been drawn, so a beginning need ask no other cell. Set it for every such secret.
 	//
-	// It saves the newsroom a call to each, and the source up to 2 s when one has just gone down. Off because a used secret
+	// Without it a beginning waits until every cell has answered, for as long as one is down. Off because a used secret
 	// could then get a second conversation. See journal/used-secrets.md.
 	Fresh  bool
 	Events Events

@@ -46,7 +46,7 @@ func testAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
 	for node := range r.Rooms {
 		r.Restart(node) // which closes its links
 	}
-	s := r.Open(lanternpost.Config{Wick: wick.Config{Cell: new(wick.Cell(0))}})
+	s := r.Open(lanternpost.Config{Wick: wick.Config{Cell: new(wick.Cell(0))}, Fresh: true})
 	s.Say("tip")
 	must.Succeed(t, s.WaitSent(ctx))
 

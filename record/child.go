@@ -96,7 +96,7 @@ func (c *child) obey(o order) (string, error) {
 		return string(c.drawn.Codename), nil
 	case "join": // a light source's beginning
 		secret := lightSecret(o.Tok)
-		conversation, err := lanternpost.Open(ctx, c.address, lanternpost.Config{Secret: secret, Wick: wick.Config{Network: c.network, Dir: c.dir}})
+		conversation, err := lanternpost.Open(ctx, c.address, lanternpost.Config{Secret: secret, Fresh: true, Wick: wick.Config{Network: c.network, Dir: c.dir}})
 		if err == nil {
 			err = errors.Join(conversation.Reconnect(ctx), conversation.WaitReady(ctx)) // it may be taking up its folder
 			c.light.Store(conversation)

@@ -35,4 +35,4 @@ Each way to keep more changes a format: A takes a field in a conversation's head
 
 **Mended** with [permanent names](../permanent-names.md). Only a codename that has just been drawn may choose a cell, and one that begins again waits for its old one. `TestASourceWhoseCellIsLostBeginsInNoOther`. A program on package `lanternpost` alone must keep that rule itself.
 
-**What is still open** is shown by `TestAUsedSecretBeginsNothingWhileItsCellIsDown`, marked.
+**Ended.** A beginning that is not `Fresh` now waits for every cell: `TestAUsedSecretBeginsNothingWhileItsCellIsDown`.

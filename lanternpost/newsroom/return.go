@@ -98,27 +98,17 @@ func (n *Newsroom) takeOver(ctx context.Context, session, box wick.SessionID, y 
 // turnAway answers a return for which this cell has no conversation. It names the cell that has, and says that there is
 // none only once every cell has.
 func (n *Newsroom) turnAway(ctx context.Context, session wick.SessionID, v *conversation.Visit) error {
-	list := n.node.CellList()
-	var others []wick.Cell
-	for _, info := range list.Cells {
-		if info.Cell != n.node.Cell() {
-			others = append(others, info.Cell)
-		}
+	found, serial, err := n.findElsewhere(ctx, v.Lookup)
+	if err != nil {
+		return err
 	}
-	found, silent := n.askCells(ctx, others, search{Name: v.Lookup, ByCodename: true})
-	switch {
-	case found.exists():
+	if found.exists() {
 		return callTurnAway.tell(ctx, n, session, format.Encode(conversation.Elsewhere(found.Box)))
-	case len(silent) > 0:
-		return silent
-	case !list.Complete:
-		return errUnsure
 	}
-	unknown := format.Unknown{Serial: list.Serial}
+	unknown := format.Unknown{Serial: serial}
 	if restored := latest(found.Restored, n.restored); !restored.IsZero() {
 		unknown.Restored = DayOf(restored)
 	}
-	var err error
 	unknown.Voided, err = n.isVoidForGood(ctx, v.Known)
 	if err == nil && !unknown.Voided {
 		unknown.Voided, err = n.voidIfAsked(ctx, session, v.Lookup)

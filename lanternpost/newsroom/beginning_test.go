@@ -1,9 +1,10 @@
 package newsroom_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
@@ -16,9 +17,6 @@ func TestAUsedSecretBeginsNothingWhileItsCellIsDown(t *testing.T) {
 }
 
 func testAUsedSecretBeginsNothingWhileItsCellIsDown(t *testing.T) {
-	if known.Bug(t, "220", "the secret has a second conversation") {
-		return
-	}
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	first := r.BeginIn(1)
 	first.Say("tip")
@@ -26,7 +24,15 @@ func testAUsedSecretBeginsNothingWhileItsCellIsDown(t *testing.T) {
 	first.Close()
 	r.Stop(1)
 	second := openIn(r, 0, first.Config.Secret, false)
-	if second.WaitReady(testservice.Context(t)) == nil && second.ID != first.ID {
+	briefly, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if second.WaitReady(briefly) == nil {
+		t.Fatal("the secret has a second conversation")
+	}
+	r.BeginIn(0) // a fresh secret is not held up
+	r.Restart(1)
+	must.Succeed(t, second.WaitReady(testservice.Context(t)))
+	if second.ID != first.ID {
 		t.Error("the secret has a second conversation")
 	}
 }
