@@ -1,7 +1,9 @@
 package conversation
 
 // This file takes what a source writes on the chat. An entry that is filed already is dropped, so the spool
-// remembers every ID. A device counts its IDs up, and so they take a span for each session, and not a key each.
+// remembers the IDs. A device counts its IDs up, and so they take a span for each run of its program, and not a key each.
+// Beyond [format.MaxSpans] the oldest are forgotten. No device sends one of those again by itself: it has been told that
+// they are filed, or else that another device has written since.
 
 import (
 	"bytes"
@@ -72,7 +74,7 @@ func (s *Step) takeMessage(e format.Entry, run *Run) error {
 		return format.ErrMalformed
 	case s.hasSent(e.ID):
 		return nil
-	case !s.roomToNote(e.ID) || s.Weight[lanternpost.FromSource]+format.Weight(e.Body) > format.MaxChat:
+	case s.Weight[lanternpost.FromSource]+format.Weight(e.Body) > format.MaxChat:
 		return format.ErrMalformed
 	}
 	s.Weight[lanternpost.FromSource] += format.Weight(e.Body)
@@ -121,10 +123,6 @@ func (s *Step) extended(id format.EntryID) *format.Span {
 	return nil
 }
 
-func (s *Step) roomToNote(id format.EntryID) bool {
-	return s.SentMoved+len(s.Sent) < format.MaxSpans || s.extended(id) != nil
-}
-
 func (s *Step) noteSent(id format.EntryID) {
 	if span := s.extended(id); span != nil {
 		span.Count++
@@ -132,6 +130,7 @@ func (s *Step) noteSent(id format.EntryID) {
 	}
 	if len(s.Sent) == maxSent {
 		s.moved = append(s.movedSpans(), s.Sent...)
+		s.moved = s.moved[max(len(s.moved)-format.MaxSpans, 0):]
 		s.SentMoved = len(s.moved)
 		s.Sent = nil
 		s.movedMore = true

@@ -43,3 +43,21 @@ func TestMessagesWithScatteredIDsFitOneStep(t *testing.T) {
 		t.Errorf("it puts %d bytes", tx.put)
 	}
 }
+
+func TestAnyNumberOfRunsCanEachSendAMessage(t *testing.T) {
+	tx := &countingTx{records: map[string][]byte{}}
+	head := Head{Stage: Live}
+	const runs = format.MaxSpans + 64
+	for i := range format.EntryID(runs) {
+		message := format.Encode(format.Entry{ID: 1<<60 + 2*i, Kind: format.Message, Body: []byte("x")})
+		tx.chat = append(message, tx.chat[:min(len(tx.chat), len(message))]...) // and the one before it again
+		s := Step{Head: head, tx: tx, world: World{Now: time.Now}}
+		if err := s.receive(); err != nil {
+			t.Fatalf("run %d: %v", i, err)
+		}
+		head = s.Head
+	}
+	if head.Entries != runs || head.SentMoved != format.MaxSpans {
+		t.Errorf("it has filed %d, and keeps %d spans", head.Entries, head.SentMoved)
+	}
+}

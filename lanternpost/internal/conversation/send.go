@@ -134,6 +134,9 @@ func (s *Step) welcome() {
 		return
 	}
 	frames := slices.Clone(s.tx.Get(activityKey))
+	if s.SentMoved == format.MaxSpans {
+		frames = format.Append(frames, format.Trimmed{})
+	}
 	if !s.Restored.IsZero() {
 		frames = format.Append(frames, s.restoredFrame())
 	}

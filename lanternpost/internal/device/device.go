@@ -149,12 +149,6 @@ func (d *Device) append(e *Entry, body []byte) {
 	e.Position = d.Entries
 	d.Entries++
 	d.Count[slot(e.Kind)] = max(d.Count[slot(e.Kind)], e.Number+1)
-	if e.Kind == format.Message && !e.ID.Legacy() {
-		if e.ID != d.LastID+1 {
-			d.Spans++
-		}
-		d.LastID = e.ID
-	}
 	d.put(*e)
 	d.index(idKey(e.ID), e.Position)
 	if e.Label != "" {

@@ -80,10 +80,8 @@ type Head struct {
 	Early bool `json:",omitempty"`
 
 	Entries int
-	Count   [kinds]int     // by kind: the next Number
-	Weight  [kinds]int64   // by kind: what the newsroom counts against format.MaxChat, as far as this session has shown
-	LastID  format.EntryID `json:",omitempty"` // of the source's latest message
-	Spans   int            `json:",omitempty"` // that the messages' IDs make, of which the newsroom takes format.MaxSpans
+	Count   [kinds]int   // by kind: the next Number
+	Weight  [kinds]int64 // by kind: what the newsroom counts against format.MaxChat, as far as this session has shown
 
 	// Entries before the position Held never go by themselves.
 	Held int `json:",omitempty"`
@@ -307,6 +305,8 @@ type Census struct {
 	Spanned int `json:",omitempty"`
 	// Restored says that it has told of a restore which is new to this device.
 	Restored bool `json:",omitempty"`
+	// Trimmed says that it has had a [format.Trimmed].
+	Trimmed bool `json:",omitempty"`
 	// Gap is what it has left out so far.
 	Gap *format.Gap `json:",omitempty"`
 	// Order has the Listed entries, as they came.

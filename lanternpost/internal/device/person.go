@@ -68,7 +68,7 @@ func (d *Device) queue(m Moment, e Entry, text []byte, replaced *Entry) (Entry, 
 	if text == nil {
 		return e, ErrNoCopy
 	}
-	if d.Weight[format.Message]+d.ownWeight(text) > format.MaxChat || d.Spans >= format.MaxSpans {
+	if d.Weight[format.Message]+d.ownWeight(text) > format.MaxChat {
 		return e, ErrFull
 	}
 	e.Kind = format.Message
@@ -281,8 +281,6 @@ func (d *Device) BeginAgain() error {
 	d.Conversation = ConversationID{}
 	d.Count = [kinds]int{}
 	d.Weight = [kinds]int64{}
-	d.Spans = 0
-	d.LastID = 0
 	d.Sealing.forgetReaders()
 	d.applyNextTeam()
 	d.retrace()

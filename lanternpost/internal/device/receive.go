@@ -55,6 +55,11 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 			d.Census.Activity = f
 			return nil
 		}
+	case format.Trimmed:
+		if returning {
+			d.Census.Trimmed = true
+			return nil
+		}
 	case format.Teams:
 		if returning {
 			d.Teams = f

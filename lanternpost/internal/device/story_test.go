@@ -4,7 +4,6 @@ package device
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -273,15 +272,11 @@ func TestALaterMessageEndsACoveringOnesWait(t *testing.T) {
 	}
 }
 
-// The newsroom would fail the session, again and again.
-func TestAConversationIsFullBeforeItsIDsAreTooScattered(t *testing.T) {
+func TestADeviceAsksAboutItsNewestEntriesIfTheyAreTooScattered(t *testing.T) {
 	k := begin(t)
-	for range format.MaxSpans {
+	for range format.MaxSpans + 1 {
 		k.ids++
 		k.say("from another run")
-	}
-	if _, err := k.Say(k.moment(), Entry{}, []byte("one more")); !errors.Is(err, ErrFull) {
-		t.Errorf("it gives %v", err)
 	}
 	k.ids++
 	k.upload(Document{Name: "a"})
@@ -289,6 +284,17 @@ func TestAConversationIsFullBeforeItsIDsAreTooScattered(t *testing.T) {
 	if ask := k.Greet(format.Hello{}, Place{})[1].(format.Ask); len(ask) > format.MaxSpans || !ask[len(ask)-1].Has(k.ids) {
 		t.Errorf("it asks about %d spans", len(ask))
 	}
+}
+
+func TestAMessageWhoseIDIsForgottenIsNotCalledLost(t *testing.T) {
+	k := begin(t)
+	k.say("long ago")
+	k.hear()
+	k.saved = 1
+	k.hear()
+	k.say("never sent")
+	k.comeBack(format.Trimmed{}, format.Welcome{Conversation: welcome.Conversation, Withheld: true})
+	k.want("long ago unconfirmed, never sent waiting")
 }
 
 func TestAConvertedFolderIsJudgedByTheHistoryAndSendsNothingByItself(t *testing.T) {

@@ -82,7 +82,7 @@ func (d *Device) judge(withheld, changed bool) {
 			continue
 		}
 		e := d.Entry(position)
-		asked := e.Own() && !e.ID.Legacy() && position >= d.Census.Asked
+		asked := e.Own() && !e.ID.Legacy() && position >= d.Census.Asked && !(d.Census.Trimmed && e.Kind == format.Message)
 		stated := d.Census.Stated.Has(position)
 		if doc := e.Document; doc != nil && doc.Fate.Offset > 0 && !stated { // a restore has lost its beginning
 			doc.Fate.Offset = 0

@@ -126,6 +126,8 @@ func (r *reader) frame(kind byte) Frame {
 		return Poll{r.uint32()}
 	case kindActivity:
 		return Activity{r.uint64(), r.uint64(), r.uint64()}
+	case kindTrimmed:
+		return Trimmed{}
 	case kindProbe:
 		return Probe{}
 	case kindRestored:

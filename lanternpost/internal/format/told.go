@@ -25,10 +25,16 @@ func SessionTag(session [16]byte, kind Kind) uint64 {
 	return order.Uint64(sum[:])
 }
 
+// Trimmed comes before a return's [Welcome], if the newsroom no longer has the IDs of the source's oldest messages at hand.
+// A message that has had no [State] may then be filed all the same.
+type Trimmed struct{}
+
+func (Trimmed) FrameKind() byte  { return kindTrimmed }
 func (Poll) FrameKind() byte     { return kindPoll }
 func (Activity) FrameKind() byte { return kindActivity }
 
-func (p Poll) appendBody(b []byte) []byte { return order.AppendUint32(b, p.Number) }
+func (Trimmed) appendBody(b []byte) []byte { return b }
+func (p Poll) appendBody(b []byte) []byte  { return order.AppendUint32(b, p.Number) }
 
 func (a Activity) appendBody(b []byte) []byte {
 	for _, tag := range a {
