@@ -37,8 +37,8 @@ type Status struct {
 	// RestoredAt is how many entries this device had when it was told.
 	Restored   time.Time
 	RestoredAt int
-	// Withheld says that the newsroom has saved the choice of no history.
-	Withheld bool
+	// Withholding says that this device has chosen no history, or heard of that, and Withheld that the newsroom has saved the choice.
+	Withholding, Withheld bool
 	// Unshown counts the returns which have found that another device has sent or fetched something, which that choice keeps from this one.
 	// UnshownAt is how many entries this device had at the last.
 	Unshown, UnshownAt int
@@ -91,6 +91,7 @@ func statusOf(d *device.Device) Status {
 		status.Unknown = unknownError(d.Denial)
 	}
 	status.CaughtUp = d.CaughtUp()
+	status.Withholding = d.Choices[format.NoHistory].Wanted
 	if d.Unshown != nil {
 		status.Unshown = d.Unshown.Returns
 		status.UnshownAt = d.Unshown.Position

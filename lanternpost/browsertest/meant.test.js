@@ -249,6 +249,78 @@ async function devicesAgreeOnDocuments(stage) {
   await see(first, "Choose it again");
 }
 
+async function aDeviceIsToldWhatOthersDid(stage) {
+  const first = await stage.page();
+  await stage.source("told-first", first, stage.address);
+  const codename = await begin(first);
+  await write(first, "Two devices follow.");
+  const id = await stage.editor.find("Two devices follow.");
+  const send = async (page, content) => {
+    await page.locator("#file").setInputFiles(file("notes.bin", content));
+    await press(page, "Send");
+    await press(page, "Send it as it is");
+  };
+  await send(first, "x".repeat(2e7));
+  const { position } = await until("the document to begin", async () => (await stage.editor.entries(id)).find((entry) => entry.kind === "document"));
+  await stage.editor.request(`conversations/${id}/documents/${position}`, undefined, "DELETE");
+  await see(first, "Not taken");
+
+  const second = await stage.page();
+  await stage.source("told-second", second, "--proxy=none", stage.address);
+  await comeBack(second, codename);
+  await send(second, "something else");
+  await see(second, "Received in full");
+  assert(await second.getByText("Not everything has arrived").isVisible(), "an unrelated document passes for the one that was deleted");
+  await press(second, "Cancel A document");
+  await second.locator("#connection.ok").waitFor();
+
+  await press(second, "Bring back no history…");
+  await press(second, "Bring back no history");
+  await see(second, "Your codename brings back no history");
+  await stage.editor.reply(id, "For the second alone.");
+  await until("the reply to be saved", async () => (await stage.editor.entries(id)).at(-1).delivery === "saved");
+  await press(first, "Reconnect");
+  await see(first, "Your codename has been used on another device");
+  await first.locator("#connection.ok").waitFor();
+  assert.equal(await first.getByText("For the second alone.").count(), 0);
+}
+
+async function discardedWordsAreCalledSo(stage) {
+  const context = await stage.browser.newContext();
+  context.setDefaultTimeout(patience);
+  const page = await context.newPage();
+  await page.goto((await stage.publish("reloaded")).link);
+  const codename = await noteCodename(page);
+  await page.reload();
+  await comeBack(page, codename);
+  await see(page, "Connect through this browser?");
+  await press(page, "Continue");
+  await see(page, "they were discarded");
+}
+
+// It pauses the desk, so it runs alone.
+async function aChoiceThatIsGivenUpIsShownAsPending(stage) {
+  const page = await stage.page();
+  await stage.source("pending", page, stage.address);
+  await begin(page);
+  const desk = stage.children.find((child) => child.spawnfile.endsWith("lanternpost-desk"));
+  desk.kill("SIGSTOP");
+  try {
+    await press(page, "Bring back no history…");
+    await press(page, "Bring back no history");
+    await press(page, "Stop trying");
+    await page.locator("#connection").waitFor();
+    assert(await page.getByText("It may still take effect").isVisible(), "nothing says that the choice is unconfirmed");
+    await page.reload();
+    await see(page, "Your codename still brings back the history");
+  } finally {
+    desk.kill("SIGCONT");
+  }
+  await page.locator("#connection.ok").waitFor();
+  await page.reload();
+  await see(page, "Your codename brings back no history");
+}
+
 test("what a source means", { timeout: 480_000, concurrency: 2 }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
@@ -260,6 +332,9 @@ test("what a source means", { timeout: 480_000, concurrency: 2 }, async (t) => {
     t.test("one press approves one thing, in one conversation", () => onePressApprovesOneThing(stage)),
     t.test("a choice of safety survives every screen and language", () => choicesSurvive(stage, true)),
     t.test("it does with no JavaScript too", () => choicesSurvive(stage, false)),
+    t.test("a device is told what the others did", () => aDeviceIsToldWhatOthersDid(stage)),
+    t.test("words that a reload discarded are called so", () => discardedWordsAreCalledSo(stage)),
   ]);
+  await t.test("a choice that is given up is shown as pending", () => aChoiceThatIsGivenUpIsShownAsPending(stage));
   assert.deepEqual(stage.complaints, []);
 });

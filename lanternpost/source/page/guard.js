@@ -68,5 +68,6 @@ document.addEventListener("DOMContentLoaded", async () => {
   const waiting = document.querySelector("[data-wait]");
   if (!waiting) return;
   const news = await fetchOurs("wait?script&shown=" + encodeURIComponent(waiting.dataset.wait));
-  if (news !== null) location.replace("./");
+  // A form that is on its way brings the next screen itself. To ask for that too would use up its notice.
+  if (news !== null && (!lastSubmit || lastSubmit.defaultPrevented)) location.replace("./"); // lastSubmit is in live.js
 });
