@@ -98,6 +98,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [listed-cells](listed-cells.md): the root signs the list of cells, since no cluster could infer it after a restore; keys with no list give no "unknown".
 - [decisions](decisions.md): a voiding is sealed under a ratchet, so that an earlier backup can find it by its codename, and a seized server cannot.
 - [permanent-names](permanent-names.md): a conversation has a random ID and one box of records, so no return copies and no salvage guesses.
+- [told](told.md): the newsroom tells a device that it has caught up, what others did, where an upload stopped, and the order.
 - [device](device.md): a source keeps one folder and asks by ID what the newsroom has; what a shard tells; the simulation of both ends.
 - [one-newsroom](one-newsroom.md): over many cells there is no directory, twins are parted afterwards, and accounts merge; a page of a million takes 14 ms.
 - [editors](editors.md): an editor is a permanent ID, and a removal rewrites no conversation.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** The deleted one. The person chose the file on both devices, and neither sending knew of the other. To match them the newsroom would have to keep a hash of what was deleted, which deleting promises not to. Asking the person whenever another device's document has been deleted was not tried.
+
+**Ended** by version 5 of the tip line: see [told](../told.md).

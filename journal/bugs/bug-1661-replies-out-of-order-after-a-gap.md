@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** A folder that has the wrong order keeps it. A document that was sent during the outage can stand before the earlier history.
+
+**Ended** by version 5 of the tip line: see [told](../told.md).

@@ -9,3 +9,5 @@
 **Not mended.** The screen should say that it is fetching until it has caught up.
 
 **The test.** That seed, by timing.
+
+**Ended** by version 5 of the tip line: see [told](../told.md).

@@ -9,3 +9,5 @@
 **Test.** `TestADocumentWhoseSessionEndsIsNotSavedTwice`.
 
 **Cost.** None. The document still starts again from nothing: going on across sessions was not tried.
+
+**Ended** by version 5 of the tip line: see [told](../told.md).

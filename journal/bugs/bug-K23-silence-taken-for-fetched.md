@@ -13,3 +13,5 @@
 **Cost.** A few bytes in a report, and at times a round of questions after a start. An earlier service says only what its data frames show. A reply that the newsroom has not yet written to the stream, as while it waits for the archive, still has only the two quiet round trips.
 
 **Not taken.** A flag in the reply, at which an earlier source would drop the packet.
+
+**Ended** by version 5 of the tip line: see [told](../told.md).
