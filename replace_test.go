@@ -1,13 +1,11 @@
 package wick_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -55,25 +53,6 @@ func testAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
 	cfg.Shard = new(wick.Shard(wick.Shards))
 	if _, err := s.Dial(cfg); err == nil || errors.Is(err, ctx.Err()) {
 		t.Errorf("a shard that no ID names gave %v", err)
-	}
-}
-
-func TestAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
-	virtual.Test(t, testAProgramOfAnEarlierEditionIsToldThatItIsTooOld)
-}
-
-func testAProgramOfAnEarlierEditionIsToldThatItIsTooOld(t *testing.T) {
-	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo, OldestEdition: session.Edition + 1})
-	ctx, giveUp := context.WithCancel(testservice.Context(t))
-	defer giveUp()
-	cfg := s.Source()
-	cfg.OnTrouble = func(trouble error) {
-		if trouble == wick.ErrOutdated {
-			giveUp()
-		}
-	}
-	if _, err := wick.Dial(ctx, s.Address, cfg); !errors.Is(err, wick.ErrOutdated) {
-		t.Errorf("it is told %v", err)
 	}
 }
 

@@ -42,7 +42,7 @@ func (l *LastReply) Answer(h *Hello) []Reply {
 	if h.check != l.check || h.life < l.life {
 		return nil
 	}
-	return h.verdictOf(protocolFormat, Unknown, Puzzle{}, l.sealed...)
+	return h.verdict(Unknown, Puzzle{}, l.sealed...)
 }
 
 // takeLastReply takes the end of the verdict [Unknown], and reports whether that has told how the session ended.
