@@ -98,7 +98,9 @@ func (s *Step) passOverReplies(end int, onDevice map[int]bool) {
 			ws = append(ws, Withholding{seq, seq + 1})
 		}
 	}
+	from := s.Out.Saved
 	s.Out.Saved = end
+	s.noteHanded(from)
 	s.Fresh = end
 	if failed > 0 {
 		s.tx.Put(withheldKey, marshal(ws))
