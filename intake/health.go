@@ -45,6 +45,8 @@ type progress struct {
 	unreached atomic.Int64
 	// And for how long none of its probes has come back.
 	unlooped atomic.Int64
+	// unheard is the same, but also counts the time in which it could send none.
+	unheard atomic.Int64
 
 	// As of the last survey, to which they belong.
 	lastPulse time.Time
@@ -85,10 +87,18 @@ func (n *Node) survey() {
 // probeLayers sends a packet through the layers and back, if the last came back long enough ago.
 func (n *Node) probeLayers() {
 	due := time.Duration(n.health.unlooped.Load()) >= probeAfter
+	lengthen(&n.health.unheard, true)
 	lengthen(&n.health.unlooped, !due || n.port.Probe())
 }
 
-func (n *Node) probeBack() { n.health.unlooped.Store(0) }
+func (n *Node) probeBack() {
+	n.health.unlooped.Store(0)
+	n.health.unheard.Store(0)
+}
+
+// Silence returns how long the node has served since one of its own packets last came back through the mix network. It sends one
+// every few seconds. Silence cannot be told from delay without waiting, so [Node.Troubles] has it only after some 30 s.
+func (n *Node) Silence() time.Duration { return time.Duration(n.health.unheard.Load()) }
 
 func (n *Node) unlooped() bool {
 	return time.Duration(n.health.unlooped.Load()) >= n.stretch(unloopedAfter)

@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
 )
 
 var (
@@ -61,6 +62,7 @@ func (n *Node) serveCells() {
 	rangeMethod.Serve(&n.methods, n.readPage)
 	cells.MethodAdmit.Serve(&n.methods, n.changeAdmission)
 	cells.MethodState.Serve(&n.methods, n.cellState)
+	replica.SilenceMethod.Serve(&n.methods, func(context.Context, peer.None) (time.Duration, error) { return n.Silence(), nil })
 	cells.MethodEra.Serve(&n.methods, func(context.Context, peer.None) (uint64, error) { return n.store.Era(), nil })
 }
 

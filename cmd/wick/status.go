@@ -189,12 +189,26 @@ func printNodes(w io.Writer, nodes []replica.NodeStatus) (well bool) {
 		}
 	}
 	table.Flush()
+	printSilences(w, nodes)
 	for _, n := range nodes {
 		if n.SetAside > 0 {
 			fmt.Fprintf(w, "The node at %s keeps earlier data in %d set-aside folders. They keep what has been deleted since. Once you know that nothing is missing, add .erase to their names, and the node overwrites them.\n", n.Address, n.SetAside)
 		}
 	}
 	return well
+}
+
+// printSilences says how fresh the table's word on the mix network is, since a cut is a trouble only once it has lasted.
+func printSilences(w io.Writer, nodes []replica.NodeStatus) {
+	var heard []string
+	for _, n := range nodes {
+		if n.Silence != nil {
+			heard = append(heard, fmt.Sprintf("%.0f s ago by %s", n.Silence.Seconds(), n.Address))
+		}
+	}
+	if len(heard) > 0 {
+		fmt.Fprintf(w, "The mix network was last heard %s.\n", strings.Join(heard, ", "))
+	}
 }
 
 func printNode(table io.Writer, n replica.NodeStatus) (well bool) {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -102,6 +103,33 @@ func testStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
 	testnet.Eventually(t, "the trouble to end", func() bool {
 		return troubles() == "" && (&clusterStatus{file}).print(t.Context(), io.Discard) == nil
 	})
+}
+
+func TestStatusSaysHowLongACutHasLastedBeforeItFails(t *testing.T) {
+	virtual.Test(t, testStatusSaysHowLongACutHasLastedBeforeItFails)
+}
+
+func testStatusSaysHowLongACutHasLastedBeforeItFails(t *testing.T) {
+	const cut = 15 * time.Second
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	status := &clusterStatus{fileOf(t, s.Configs[0])}
+	lastHeard := func() time.Duration {
+		var table strings.Builder
+		must.Succeed(t, status.print(t.Context(), &table))
+		_, said, _ := strings.Cut(table.String(), "last heard ")
+		var seconds time.Duration
+		must.Get(fmt.Sscanf(said, "%d s ago", &seconds))(t)
+		return seconds * time.Second
+	}
+	time.Sleep(2 * cut)
+	if silence := lastHeard(); silence >= cut {
+		t.Errorf("an idle node last heard the network %v ago", silence)
+	}
+	s.Net.SetLoss(1)
+	time.Sleep(cut)
+	if silence := lastHeard(); silence < cut-time.Second {
+		t.Errorf("%v after a cut, it last heard the network %v ago", cut, silence)
+	}
 }
 
 func TestStatusFailsWhileNoNodeCanReachTheMixNetwork(t *testing.T) {

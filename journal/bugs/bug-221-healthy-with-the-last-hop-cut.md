@@ -26,3 +26,8 @@ in `/healthz`, its log and `wick cluster status`. It keeps its shards, since the
 **Cost.** A probe every 4 s on each such link that is idle.
 
 **Left.** The checks stay green for 20 to 30 s. That is the time that relays are given to dial a node, so that a restart raises no alarm.
+
+## Saying how old the green is
+
+No wait is short enough, since silence cannot be told from delay. So `/healthz` and `wick cluster status` now say how long ago a node's own probe last came back through the layers. The probes were there already, so this sends nothing more.
+`TestStatusSaysHowLongACutHasLastedBeforeItFails` reads that 15 s into a cut, while the status still succeeds. `wick network status` goes by the authorities' view, and does not have the figure.

@@ -21,3 +21,13 @@ The lab would count that for a block whose path the source had forgotten, as it 
 | 6,000 sessions, under `scenarios/starve` | 21,871 were undelivered. But the load never fell: the four processors were full from the warm-up on, with 2,000 sources still opening. The desks were taking 380 replies a second by the end, and rising. |
 
 **Open.** No state that keeps itself going was found, and so none is mended. A reply that the network itself holds for over 95 s can still find its key gone.
+
+## Keeping a key until its path expires
+
+This was worked out, and not built. A credential would last until the mixing keys of its path expire, and the source would issue nothing while its span is full.
+
+- Mixing keys last an hour, so a block expires up to two hours after it is made. The span is 32,768 blocks, and a download may take 24 a second. It would fill the span in about 17 minutes, and then no reply could come for up to 100 more. A larger span takes 22 KiB, where the promise is 16, and over twenty times that with keys of a day.
+- The secret is hashed forward only past blocks that are done with, and a lost reply's block never is. So a busy source's memory would give the keys and paths of two hours of replies, where it now gives those of a few minutes.
+- A gateway can hold a reply past any bound, so the case would be rarer, and not gone.
+
+A reply whose key has gone is sent again, like any that is lost.

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -19,6 +20,9 @@ func (d *Desk) probe(check func(context.Context) error) http.HandlerFunc {
 			return
 		}
 		w.Write([]byte("ok\n"))
+		if r.URL.Path == "/healthz" { // a cut is a trouble only once it has lasted
+			fmt.Fprintf(w, "The mix network was last heard %.0f s ago.\n", d.node.Silence().Seconds())
+		}
 	}
 }
 

@@ -32,6 +32,7 @@ func testHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 		status, _ := c.do("GET", "/healthz", nil)
 		return status == 200
 	})
+	c.want(200, "GET", "/healthz", nil, "last heard")
 	for i := range 48 {
 		must.Succeed(t, d.node.Swap(t.Context(), intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
 	}
