@@ -46,7 +46,7 @@ func testNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 		t.Error("a new device assumes a team")
 	}
 	for _, other := range []string{"0", "6"} {
-		v.want(v.press("send", "team", other, "text", "for others"), "already has its readers", "for others</textarea>")
+		v.want(v.press("send", "team", other, "text", "for others"), "Choose the same readers as before", "for others</textarea>")
 	}
 	v.press("send", "team", "5", "text", "for cy again")
 	testnet.Eventually(t, "it is sent", sent)
