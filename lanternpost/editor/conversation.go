@@ -75,6 +75,7 @@ func (c *conversation) touch(position int) {
 // takeLog brings the conversation up to a log that was asked for from a position.
 func (c *conversation) takeLog(k *keyring, from int, log filing.Log) outcome {
 	was := c.row.Summary
+	had := len(c.items)
 	restored := !log.Summary.Restored.Equal(was.Restored) || log.Summary.RestoredAt != was.RestoredAt
 	if c.listed && (restored || log.Summary.Entries < min(from+1, was.Entries)) {
 		c.startAgain()
@@ -84,7 +85,6 @@ func (c *conversation) takeLog(k *keyring, from int, log filing.Log) outcome {
 	c.row.Summary = log.Summary
 	c.row.Stamp = log.Stamp
 	c.rejudge(k)
-	had := len(c.items)
 	fits := c.mergeDocuments(log.Documents) && c.merge(k, log.Entries)
 	if from+len(log.Entries) < len(c.items) && log.Shredded > c.row.Shredded { // the answer was full, and may lack the document
 		c.row.Stamp = 0
@@ -273,10 +273,11 @@ func (c *conversation) rejudge(k *keyring) {
 	c.adoptTeam()
 	for again := c.row.Judged != k.stamp; again; {
 		shares := len(c.thread.Shares)
+		seen := c.thread.Seen
 		c.reopen(k)
 		c.introduce(k)
 		c.row.Judged = k.stamp
-		again = len(c.thread.Shares) > shares
+		again = len(c.thread.Shares) > shares || c.thread.Seen > seen && c.thread.AudienceMissing()
 	}
 }
 

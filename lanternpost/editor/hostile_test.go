@@ -268,7 +268,7 @@ func testARestrictedConversationUnderANewIDIsNoCopy(t *testing.T) {
 	s := w.tip(0, "for all")
 	mara.restrict(s, "mara")
 	history := w.history(s)
-	renamed := w.tip(0, "stands in", "for those two")
+	renamed := w.tip(0, "stands in", "for those", "three")
 	mara.stop()
 	must.Succeed(t, os.Remove(filepath.Join(mara.dir, "index")))
 	mara.desks.lie(func(l *filing.Log) { l.Gone = l.Summary.ID == renamed.ID })

@@ -171,13 +171,17 @@ func (s *saga) refuses(l *laptop, method, route string, body object) {
 	}
 }
 
-// writes tries until the program has what it needs. That takes no further act of anyone's.
+// writes tries until the program has what it needs. Only after a restore may that take an act of the editor's.
 func (s *saga) writes(l *laptop, text string, note bool) {
 	message := object{"id": rand.Text(), "text": text, "note": note}
 	s.until("200", func() string {
 		status, answer, _ := l.try("POST", path(s.source)+"/messages", message)
 		if status == 200 {
 			return "200"
+		}
+		if s.restored && strings.Contains(string(answer), "is missing: set who may read it again") {
+			s.t.Log(l.editor, "is told to set the readers again")
+			s.setReaders(l, slices.DeleteFunc(s.readers(), func(string) bool { return s.named == nil }))
 		}
 		return l.editor + " cannot write: " + string(answer)
 	})
@@ -456,6 +460,7 @@ func (s *saga) shown(l *laptop) (texts []string) {
 
 // rest holds the newsroom to the invariant. A reader asks the safe, without --hand-over, only for what no reader can open.
 func (s *saga) rest() {
+	defer s.describeFailure()
 	var written []string
 	s.until("0 entries are closed to the safe", func() string {
 		var closed int
@@ -471,7 +476,7 @@ func (s *saga) rest() {
 		asker := s.pick(s.readers())
 		s.t.Log(asker, "asks the safe for", lacking)
 		s.laptops[asker].sees(s.source)
-		s.laptops[asker].recover(false)
+		s.t.Logf("the safe reports %+v", s.laptops[asker].recover(false))
 		for _, account := range modelStaff {
 			s.shares(asker, account)
 		}
@@ -492,6 +497,25 @@ func (s *saga) rest() {
 	})
 	if !slices.Equal(atDesk, s.readers()) {
 		s.t.Fatalf("the desk gives it to %v, but its readers are %v", atDesk, s.readers())
+	}
+}
+
+// describeFailure logs what each reader's program has made of the history.
+func (s *saga) describeFailure() {
+	if !s.t.Failed() {
+		return
+	}
+	s.t.Log("the desk has", s.filing())
+	for _, e := range s.history(s.source) {
+		s.t.Log("desk", e.Position, e.Kind, e.Author)
+	}
+	for _, account := range s.readers() {
+		s.laptops[account].program.with(s.source.ID, func(c *conversation) error {
+			for i, it := range c.items {
+				s.t.Log(account, i, it.Kind, it.Verdict, "serial", it.Serial, "recipients", len(it.Recipients))
+			}
+			return nil
+		})
 	}
 }
 
@@ -525,6 +549,7 @@ func (s *saga) hearsAfterRestore(source *rig.Source, text string) {
 
 // converse has the source write once it has heard a reader. Then just the readers' keys must open that.
 func (s *saga) converse() {
+	defer s.describeFailure()
 	reader, _ := s.draw()
 	reply := s.text("reply")
 	s.writes(reader, reply, false)

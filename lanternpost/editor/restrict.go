@@ -94,7 +94,7 @@ func (p *Program) checkReaders(k *keyring, c *conversation) error {
 		return unknown
 	case disputed:
 		return errCopy
-	case c.thread.AudienceMissing():
+	case c.thread.AudienceMissing(), c.audienceLost():
 		return worded(http.StatusConflict, sealing.ErrAudienceMissing)
 	}
 	return nil
@@ -227,6 +227,15 @@ func (c *conversation) lacking() []copied {
 	return slices.DeleteFunc(slices.Clone(c.Copies), func(kept copied) bool {
 		return slices.ContainsFunc(c.items, func(it item) bool { return it.ID == kept.ID })
 	})
+}
+
+// audienceLost reports that a restore has taken the standing audience entry, and that this program has no copy to put back.
+// It drops those whenever the desks deny the conversation, as they may until they have the key list again.
+func (c *conversation) audienceLost() bool {
+	standing := func(kept copied) bool {
+		return kept.Kind == lanternpost.Audience && kept.Serial == c.thread.Audience.Serial
+	}
+	return c.thread.Audience.Serial > 0 && !c.row.Restored.IsZero() && c.outcome() == whole && !slices.ContainsFunc(c.Copies, standing)
 }
 
 // lostInRestore returns those to put back. The audience entry that stands may narrow the desk's restriction. It never

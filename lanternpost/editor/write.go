@@ -126,17 +126,29 @@ func (p *Program) prepare(ctx context.Context, t screens.Target, trusted bool, d
 		}
 		return b.seal(&k.Trust, p.me, c.thread)
 	}
-	if trusted {
-		err = p.with(t.ID, seal)
-	}
-	if trusted && err == nil {
+	if trusted && !p.owesRestore(t.ID) && p.with(t.ID, seal) == nil {
 		return b, nil
 	}
-	err = p.catchUp(ctx, t.ID)
-	if err == nil {
-		err = p.with(t.ID, seal)
+	for range 3 { // each fetch puts back some of what a restore has lost, and the source must have its audience before a reply
+		err = p.catchUp(ctx, t.ID)
+		if err != nil {
+			return b, err
+		}
+		if !p.owesRestore(t.ID) {
+			break
+		}
 	}
+	err = p.with(t.ID, seal)
 	return b, err
+}
+
+// owesRestore reports that the program has audience entries or shares to put back, or has yet to fetch enough to tell.
+func (p *Program) owesRestore(id lanternpost.ID) (owes bool) {
+	p.with(id, func(c *conversation) error { // a failure meets the next read too
+		owes = len(c.lacking()) > 0 || c.outcome() == partial
+		return nil
+	})
+	return owes
 }
 
 // seal puts a sealed body in the place of each message's text.

@@ -19,6 +19,7 @@ type Message struct {
 	// Editors is as in a [Change], and is applied in the same step. Only an Audience may have it.
 	Editors *[]string `json:",omitempty"`
 	// Known, if set, is how many entries its writer had. If an Audience has come since, it is sealed to the wrong editors, and gives [ErrChanged].
+	// So it does if a restore has left fewer.
 	Known *int `json:",omitempty"`
 }
 

@@ -27,7 +27,7 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	switch {
 	case r.Format == format.Plain && !s.takesPlain(m):
 		return 0, filing.ErrSealed
-	case m.Editors != nil && s.hasOutgrown(s.asker.Shown), m.Known != nil && *m.Known < s.AudienceEnd:
+	case m.Editors != nil && s.hasOutgrown(s.asker.Shown), m.Known != nil && (*m.Known < s.AudienceEnd || *m.Known > s.Entries):
 		return 0, filing.ErrChanged
 	case r.Format == format.Sealed && r.Kind != lanternpost.FromEditor && s.AwaitsFirstEntry():
 		return 0, filing.ErrTooSoon
