@@ -140,6 +140,8 @@ type Entry struct {
 	Order sealing.Flaw `json:"-"`
 	// Wider says, in the editors' program, that its writer had not learnt of the conversation's restriction.
 	Wider bool `json:"-"`
+	// Hidden says, in the editors' program, that the source may not be shown this reply, since its writer's key has left the team.
+	Hidden bool `json:"-"`
 }
 
 // An EntryID names an entry of one conversation for good. Zero names none.

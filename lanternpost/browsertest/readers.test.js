@@ -147,3 +147,41 @@ test("only sending chooses who reads", { timeout: 480_000 }, async (t) => {
   assert.doesNotMatch(JSON.stringify(await robin("conversations")), new RegExp(id));
   assert.deepEqual(stage.complaints, []);
 });
+
+test("a source with no history is asked for the same readers as before", { timeout: 480_000 }, async (t) => {
+  const stage = new WebStage();
+  t.after(() => stage.close());
+  const { ines } = await openSealed(stage);
+  const site = await stage.publish("site");
+  const tick = (visitor, label) => visitor.page.$eval(label, (found) => found.click());
+
+  const phone = await (await Browser.launch(stage, "chromium")).open(site.link);
+  const codename = await phone.begin(() => {});
+  await phone.see("Who is to read this?");
+  await tick(phone, ".teams label:last-of-type");
+  await phone.write("The first message.");
+  await phone.see("Saved by the newsroom");
+  await phone.page.$$eval("details", (all) => all.forEach((one) => (one.open = true)));
+  await phone.press("Bring back no history…");
+  await phone.see("Your codename can be made");
+  await phone.press("Bring back no history");
+  await phone.see("Your codename brings back no history");
+
+  const laptop = await (await Browser.launch(stage, "firefox")).open(site.link);
+  await laptop.press("I already have a codename");
+  await laptop.fill("#codename", codename);
+  await laptop.press("Bring it back");
+  await laptop.see("Connect through this browser?");
+  await laptop.press("Continue");
+  await laptop.see("cannot tell whom you wrote to before");
+  await tick(laptop, ".teams label");
+  await laptop.fill("#text", "The second message.");
+  await laptop.press("Send");
+  await laptop.see("Choose the same readers as before.");
+  assert.doesNotMatch(await laptop.text(), /new codename/);
+  await tick(laptop, ".teams label:last-of-type");
+  await laptop.press("Send");
+  const [{ id }] = (await ines("conversations")).conversations;
+  await until("both messages", async () => /first message[^]*second message/.test(JSON.stringify((await ines(`conversations/${id}`)).entries)));
+  assert.deepEqual(stage.complaints, []);
+});

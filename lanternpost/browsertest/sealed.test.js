@@ -109,15 +109,20 @@ async function play(t, kind) {
   await hears("Who signed it?");
 
   // She keeps it to herself, and loses her laptop. Only the safe has what followed.
+  await ines.page.select("#assignee", "robin");
+  await ines.submit("Assign", "Who signed it?");
   await ines.unfold();
   await ines.submit("Restrict", "Sealed to the source and to ines");
+  await ines.tab.see("it is now assigned to nobody");
   await ines.write("#note", "Add note", "Ask the harbour master.");
   await ines.page.close();
   await stop(ines.program, "SIGKILL");
   rmSync(stage.file("laptop"), { recursive: true });
   ines = await hire("ines", "new-laptop");
   await enrol(ines);
+  await ines.go("", "Sealed to a key that you do not have");
   await ines.go(conversation, "a key that you do not have");
+  await ines.tab.see("Perhaps hidden from the source, since its writer's key has gone: send it again");
   await ines.tab.audit("sealed-verdicts");
   const code = await ines.code();
   writeFileSync(stage.file("request.json"), await ines.page.$eval("#request", async (link) => (await fetch(link.href)).text()));
@@ -126,10 +131,15 @@ async function play(t, kind) {
   await ines.submit("Take the answer", "That is done");
   await ines.go(conversation, "Sealed to the source and to ines");
   assert(!(await ines.tab.text()).includes("harbour master"), "what the lost key signed is shown unasked");
-  await ines.unfold();
-  await ines.write("#text", "Send", "I am back.");
+  await Promise.all([ines.page.waitForNavigation(), ines.page.$eval("#doubted a", (link) => link.click())]);
   await ines.tab.see("Ask the harbour master.");
+  await ines.tab.see("Who signed it?");
+  await ines.write("#text", "Send", "I am back.");
   await hears("I am back.");
+  await robin.go("audit", "took the safe's answer");
+  assert.equal((await robin.tab.all("tbody tr")).filter((row) => /\bines\b.*\brestricted\b/s.test(row) && !row.includes("safe")).length, 1);
+  await ines.go(conversation, "I am back.");
+  await ines.unfold();
   await ines.submit("Open to all", "source and to all editors");
   await ines.write("#text", "Send", "My colleagues will read this too.");
   await hears("My colleagues");

@@ -101,3 +101,8 @@ func portable(name string) string {
 	}
 	return name
 }
+
+// OpenedName is that of the file, or for a bundle the folder, that a document of an export becomes.
+func OpenedName(name string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(name, ".age"), Suffix)
+}

@@ -61,7 +61,7 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 	rows, err := l.page(q, req.Limit, &page)
 	noteUnsearched(&page.Gaps, append(unsearched, l.unsearched(q)...), rows)
 	for _, row := range rows {
-		page.Rows = append(page.Rows, screens.Row{Summary: l.roster.Summary(row.Summary), Fingerprint: row.Anchor, Team: k.teamName(row.Team), TeamNumber: row.Team})
+		page.Rows = append(page.Rows, screens.Row{Summary: l.roster.Summary(row.Summary), Fingerprint: row.Anchor, Team: k.teamName(row.Team), TeamNumber: row.Team, Closed: row.Closed})
 	}
 	if req.Counted {
 		page.Counts = said.Counts

@@ -120,12 +120,14 @@ func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversatio
 	shown.Team = k.teamName(shown.TeamNumber)
 	shown.Reading = screens.Reading{Audience: c.audience(k), Plain: c.plain(k), Warnings: p.warnings(k, c)}
 	a := c.arrange(k)
+	hidden := c.hiddenReplies(k)
 	moved := false
 	for i, e := range shown.Items {
 		if standsIn(e.Kind) && (i == 0 || shown.Items[i-1].Kind != e.Kind) {
 			e.Seq = 0 // a page tells of a gap only at its start
 		}
 		e.Order = a.flaws[e.Position]
+		e.Hidden = hidden[e.Position]
 		moved = moved || e.Order == sealing.Moved
 		shown.Items[i] = c.entry(k, e, &c.items[e.Position])
 	}
@@ -168,6 +170,30 @@ func (c *conversation) entry(k *keyring, e lanternpost.Entry, it *item) lanternp
 		e.Text = nil
 	}
 	return e
+}
+
+// hiddenReplies returns the positions of those that a source hides if they reached it after their writer's key had gone.
+// A source names as parents only what it has verified, which shows that the writer's replies up to there came in time.
+func (c *conversation) hiddenReplies(k *keyring) map[int]bool {
+	hidden := map[int]bool{}
+	named := map[sealing.Name]bool{}
+	believed := map[sealing.Fingerprint]bool{}
+	for i := len(c.items) - 1; i >= 0 && k.List != nil; i-- {
+		it := &c.items[i]
+		switch {
+		case !it.signed():
+		case it.Kind.Sealed().FromSource():
+			for _, parent := range it.Parents {
+				named[parent] = true
+			}
+		case it.Kind == lanternpost.FromEditor:
+			believed[it.Signer] = believed[it.Signer] || named[it.Name] || k.List.Member(it.Signer, c.thread.Team)
+			if !believed[it.Signer] {
+				hidden[i] = true
+			}
+		}
+	}
+	return hidden
 }
 
 // describe gives a document its name, and the size and hash that came with that.

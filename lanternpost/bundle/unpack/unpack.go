@@ -199,7 +199,7 @@ func (o *opener) exported(f *zip.File) error {
 		defer r.Close()
 		return how(name, r)
 	}
-	opened := openedName(name)
+	opened := bundle.OpenedName(name)
 	if _, err := o.root.Lstat(opened); err == nil {
 		return fmt.Errorf("%w: it has %q twice", ErrMalformed, opened)
 	}
@@ -216,11 +216,6 @@ func (o *opener) exported(f *zip.File) error {
 	return write(o.create)
 }
 
-// openedName is that of the file, or for a bundle the folder, that a document becomes.
-func openedName(name string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(name, ".age"), bundle.Suffix)
-}
-
 // document unseals and unpacks one layer each. What is inside those is the source's own.
 func (o *opener) document(name string, r io.Reader) (err error) {
 	if strings.HasSuffix(name, ".age") {
@@ -233,7 +228,7 @@ func (o *opener) document(name string, r io.Reader) (err error) {
 	content := bufio.NewReader(r)
 	start, _ := content.Peek(len(bundleStart)) // reading on meets any failure again
 	if strings.HasSuffix(unsealed, bundle.Suffix) && (string(start) == bundleStart || bundleName.MatchString(unsealed)) {
-		return o.bundle(content, openedName(name))
+		return o.bundle(content, bundle.OpenedName(name))
 	}
 	return o.create(unsealed, content)
 }

@@ -73,6 +73,7 @@ type entryJSON struct {
 	Seal    string `json:"seal,omitempty"`
 	Order   string `json:"order,omitempty"`
 	Doubted string `json:"doubted,omitempty"`
+	Hidden  bool   `json:"hidden,omitempty"` // from the source, perhaps
 	sealedJSON
 }
 
@@ -106,6 +107,7 @@ func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
 		j.Unseen = e.Unseen
+		j.Hidden = e.Hidden
 	}
 	if doc := e.Document; doc != nil {
 		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled, doc.Paused}

@@ -17,6 +17,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // justNow is how long something counts as having only just happened.
@@ -80,6 +81,28 @@ type conversationPage struct {
 	// Skips says that unread entries come before this page. None is before the position Resume.
 	Skips  bool
 	Resume int
+	// ShowsDoubted says that the editor has asked for the text of every former entry, and Unassigned that a restriction has just dropped the assignee.
+	ShowsDoubted, Unassigned bool
+}
+
+// AllDoubted returns the address of this page with every former entry shown, if it hides several.
+func (p conversationPage) AllDoubted() string {
+	isOther := func(e lanternpost.Entry) bool { return e.Seal != sealing.Former || unshown(e.Kind) }
+	if p.ShowsDoubted || len(slices.DeleteFunc(slices.Clone(p.Items), isOther)) < 2 {
+		return ""
+	}
+	fields := "doubted=1"
+	if p.Later() < p.Entries {
+		fields += "&from=" + strconv.Itoa(p.From)
+	}
+	return withFields(p.Link(), fields)
+}
+
+func withFields(address, fields string) string {
+	if strings.Contains(address, "?") {
+		return address + "&" + fields
+	}
+	return address + "?" + fields
 }
 
 // pickFor counts only what this page shows, or the editor had read before. Nothing records
@@ -100,7 +123,7 @@ func (s *Screens) conversationPage(v *visit) error {
 	if err != nil {
 		from = -1
 	}
-	p := conversationPage{MessageID: rand.Text()}
+	p := conversationPage{MessageID: rand.Text(), ShowsDoubted: v.r.Form.Has("doubted"), Unassigned: v.r.Form.Has("unassigned")}
 	p.thread, err = s.look(v, Looking{From: from, Wait: v.live(), Details: true})
 	if err == nil && from > 0 && len(p.Items) == 0 { // it has become shorter, and an empty page would count as all of it
 		p.thread, err = s.look(v, Looking{From: -1, Details: true})
@@ -264,5 +287,10 @@ func (s *Screens) restrictForm(v *visit) error {
 	if !v.r.PostForm.Has("open") {
 		editors = append(v.r.PostForm["editor"], v.editor.ID)
 	}
-	return s.finishFiling(v, "restrict", s.store.Change(v.ctx, Change{Target: v.Target, Editors: &editors, ShareStored: v.r.PostForm.Has("stored")}))
+	err := s.store.Change(v.ctx, Change{Target: v.Target, Editors: &editors, ShareStored: v.r.PostForm.Has("stored")})
+	after := filing.Summary{Editors: editors}
+	if assignee := v.r.PostForm.Get("assignee"); err == nil && assignee != "" && !after.Admits(assignee) && !v.live() {
+		return v.redirect(withFields(v.conversationPath(), "unassigned=1"))
+	}
+	return s.finishFiling(v, "restrict", err)
 }

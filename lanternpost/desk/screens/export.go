@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/bundle"
 	"example.org/wick/lanternpost/sealing"
 )
 
@@ -250,6 +251,9 @@ func (e entryJSON) transcribed() string {
 	case e.downloadable():
 		who = "Source, a document"
 		text = e.path()
+		if opened := bundle.OpenedName(text); opened != text {
+			text = opened + ", or until this export is opened, " + text
+		}
 	case e.Document != nil && e.Document.Verdict == lanternpost.Verified.String() && !e.Document.Deleted:
 		who = "Source, a document"
 		text = "It is not here: it could not be verified."

@@ -49,6 +49,18 @@ type inboxPage struct {
 // DrawnAt is the cursor that "all that match" starts after.
 func (p inboxPage) DrawnAt() string { return CursorOf(filing.Place{Active: p.Drawn.UnixNano()}) }
 
+// Matches returns how many conversations "all that match" takes in, or zero if no count says that.
+func (p inboxPage) Matches() int {
+	count := p.Counts[p.View.Key]
+	if p.Label != "" {
+		count = p.Labels[p.Label]
+	}
+	if p.Search != "" || p.Label != "" && p.View.Key != "" || count > MaxBulk {
+		return 0
+	}
+	return count
+}
+
 // Skipped words the gaps, but for the one that a bar of progress shows.
 func (p inboxPage) Skipped(program bool) []string {
 	p.Incomplete = p.Incomplete && p.Progress.Total == 0

@@ -53,6 +53,8 @@ type Row struct {
 	Fingerprint lanternpost.ID `json:"-"`
 	Team        string         `json:"-"`
 	TeamNumber  uint16         `json:"-"`
+	// Closed says that the program has no key to some of it.
+	Closed bool `json:"-"`
 }
 
 // A Target is the conversation that a call is about.
