@@ -34,7 +34,7 @@ We expected a removal to need a lasting note, and a lifting to need two entries.
 `model/notesworld_test.go` has Raft with its terms, stale leaders and changes of members. It is in Go, since the desks are interchangeable, and a hash that ignores their order makes five affordable. Each desk starts by itself, as the guard does.
 The promise is the guard's: no confirmed write is lost while some disk has it. Every search has one old disk unless it says otherwise. Each election takes one of the entries.
 
-Times are of one core, on a busy machine. The second half needs `go test ./model -large -timeout 0`.
+Times are of one core, on a busy machine. Those marked large need `go test ./model -large -timeout 0`.
 
 | search | entries | claims | states | seconds |
 | --- | --- | --- | --- | --- |
@@ -49,9 +49,22 @@ Times are of one core, on a busy machine. The second half needs `go test ./model
 | two old disks, and starts only on a running desk's word | 2 | 2 | 23,531 | 0.1 |
 | two old disks and an old archive, for what was witnessed | 2 | 2 | 746,279 | 4 |
 | no old disk, two crashes and an old archive | 2 | 2 | 94,814 | 0.4 |
+| large: three desks | 4 | 1 | 1,551,963 | 14 |
+| large: three, a crash, and claims that come to nothing | 3 | 2 | 8,410,316 | 36 |
+| large: five, and a crash | 2 | 2 | 1,786,772 | 14 |
+| large: five, and two old disks | 2 | 2 | 1,971,520 | 16 |
+| large: one to three, two changes | 4 | 1 | 906,845 | 3 |
+| large: three become four, or two | 3 | 1 | 8,306,786 | 115 |
+| large: four become five, or three | 2 | 1 | 1,128,847 | 7 |
+| large: a desk is replaced, from a set opening | 4 | 1 | 9,232,719 | 95 |
+| large: a mark, and its lifting | 4 | 1 | 8,017,778 | 63 |
+| large: a change of members, and a lifting | 4 | 1 | 3,452,330 | 14 |
+| large: two old disks, for what was witnessed | 3 | 2 | 2,213,566 | 7 |
 
-All 22 planted bugs are caught. Four more searches show that a majority does start and confirm: of three, of five, after a lifting and after a growth.
-With the log's model, the searches of `make test` take 24 s on three cores.
+All 22 planted bugs are caught, four of them from a set opening, since a whole search takes up to half a minute to reach them. Four more searches show that a majority does start and confirm: of three, of five, after a lifting and after a growth.
+With the log's model, the searches of `make test` take about 25 s on three cores.
+
+We also drew 200,000 longer stories, of five desks with every kind of step, and none lost a write. That proves little: 20,000 of them caught only three planted bugs of ten. So they were dropped.
 
 **Left out:** timing, pledges, empty and damaged disks, which have no log to count, and moving the notes to another archive. A survey is one step. Nothing shows that every wait ends.
 
@@ -59,7 +72,7 @@ With the log's model, the searches of `make test` take 24 s on three cores.
 
 The guard and pledges lose a confirmed write only when **every** disk that had it has gone back. They wait in all other cases. Notes can also lose one that a desk out of reach still has, in two cases (`TestWhatNotesCanLose`).
 
-1. **As many disks go back as it takes to start:** two of three, or three of five. If the members have changed since the copies were made, count by the smaller cell. A power cut does this to disks that lie about syncing.
+1. **As many disks go back as it takes to start:** two of three, or three of five. If the members have changed since the copies were made, count by the smaller cell; that is reasoned, and not searched. A power cut does this to disks that lie about syncing.
 2. **A disk goes back, and so does the archive with the notes.** Either alone loses nothing.
 
 **The bound.** A start refuses a best log that lacks the log's head or a relay's watermark. So neither case loses what those showed when the disks went back. While an archive works and keeps its head, at most the last 2 s are lost, and nothing that passed a barrier.
@@ -83,7 +96,7 @@ They would still help a marked cell, and so a service with no archive, which is 
 **A start**
 
 6. If all the desks answer, start as today, but for 10 and 11.
-7. Otherwise list the claims, put one that is above them and above this desk's term, with a random suffix, and list again. Go on only if no other is as high. The claim is void once this process ends. Terms of a block are more than any cell could use.
+7. Otherwise, once a majority answers and has no leader, list the claims, put one that is above them and above this desk's term, with a random suffix, and list again. Go on only if no other is as high. The claim is void once this process ends. Terms of a block are more than any cell could use.
 8. **Then** read the notes, and survey. Each running desk saves the block's first term before it answers. A desk is *complete* if its log ends in a later term than any note against it, and it is covered as of every entry from its commit index to that end.
 9. Count by the voters at the best log's commit index. A majority must have answered. Either a majority, and at least two, are complete, or else one is complete, running, and behind no bar or floor.
 10. The best log must have the head of each archive that answers, and every watermark. Look in the log, and not only in what is applied: after a power cut a sound disk may not know what was committed. If it lacks one, wait.

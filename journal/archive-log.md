@@ -41,7 +41,7 @@ The model is in Go, and not for spin, so that it calls the real rules and there 
 | A torn, missing or forked log is refused, and a sound one never is. | In every state. Forgeries, stale copies and what a refusal leaves are table tests of the package. |
 | What is deleted leaves the archive. | Each long story ends with nothing older than the last snapshot. |
 
-Times are of one core, on a busy machine. The second half needs `go test ./model -large -timeout 0`.
+Times are of one core, on a busy machine. Those marked large need `go test ./model -large -timeout 0`.
 
 | search | archives | beats | leaders | and | states | seconds |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -49,6 +49,7 @@ Times are of one core, on a busy machine. The second half needs `go test ./model
 | pruning | 1 | 3 | 1 | a second snapshot, a break, a late put | 34,084 | 0.9 |
 | restoring | 1 | 3 | 2 | a restore | 227,583 | 8 |
 | two restores | 1 | 2 | 2 | two restores | 218,126 | 8 |
+| successors | 1 | 3 | 3 | two restores of a cell that is gone | 230,502 | 5 |
 | rehearsing | 1 | 2 | 2 | a rehearsal | 3,969 | 0.2 |
 | copied spool | 1 | 3 | 2 | a copy | 61,966 | 2 |
 | one archive | 1 | 2 | 1 | a second snapshot, a fault | 23,005 | 0.6 |
@@ -56,6 +57,17 @@ Times are of one core, on a busy machine. The second half needs `go test ./model
 | theft | 1 | 2 | 2 | a revocation | 2,544 | 0.1 |
 | sweeping | 1 | 3 | 2 | a sweep | 30,427 | 1 |
 | 700 drawn stories | 2 | 12 | 4 | two restores, and most of the rest | 64,932 | 6 |
+| large: three leaders | 1 | 4 | 3 | | 10,444,085 | 311 |
+| large: pruning | 1 | 3 | 2 | a second snapshot, a break, a late put | 2,961,701 | 68 |
+| large: restore and prune | 1 | 3 | 2 | a restore, a second snapshot | 17,011,205 | 405 |
+| large: two restores | 1 | 3 | 2 | two restores | 10,244,803 | 191 |
+| large: restoring from two | 2 | 2 | 2 | a restore, from either or both | 20,384,902 | 671 |
+| large: copied spool | 1 | 3 | 2 | a copy, a second snapshot | 1,949,132 | 54 |
+| large: sweeping | 1 | 3 | 2 | a sweep, a restore | 740,960 | 15 |
+| large: two faults | 2 | 2 | 1 | two faults of one archive | 1,850,314 | 38 |
+| large: 45,000 drawn stories | 2 | 12 | 4 | as above | 4,067,310 | 234 |
+
+Two restores of a running cell, with three leaders, did not end in 20 minutes, and had broken nothing. That case is covered only by the drawn stories, and so is a restore beside an archive's fault.
 
 There are 26 planted bugs, and each is caught. Five are the caller's. The other 21 replace an expression in the real source, by the compiler's overlay, so the package has no switch for them.
 

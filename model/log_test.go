@@ -19,6 +19,7 @@ var (
 	pruning     = logWorld{archives: 1, logCounts: logCounts{beats: 3, leaders: 1, periods: 1, breaks: 1, timeouts: 1}}
 	restoring   = logWorld{archives: 1, logCounts: logCounts{beats: 3, leaders: 2, restores: 1}}
 	twoRestores = logWorld{archives: 1, logCounts: logCounts{beats: 2, leaders: 2, restores: 2}}
+	successors  = logWorld{archives: 1, logCounts: logCounts{beats: 3, leaders: 3, restores: 2}, lostAtFirst: true}
 	rehearsing  = logWorld{archives: 1, logCounts: logCounts{beats: 2, leaders: 2, restores: 1}, rehearsals: true}
 	copiedSpool = logWorld{archives: 1, logCounts: logCounts{beats: 3, leaders: 2, copies: 1}}
 	oneArchive  = logWorld{archives: 1, logCounts: logCounts{beats: 2, leaders: 1, periods: 1, faults: 1}}
@@ -52,7 +53,7 @@ func (m logWorld) run() verdict {
 func TestTheLogKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	worlds := map[string]logWorld{
-		"overlapping": overlapping, "pruning": pruning, "restoring": restoring, "two restores": twoRestores,
+		"overlapping": overlapping, "pruning": pruning, "restoring": restoring, "two restores": twoRestores, "successors": successors,
 		"rehearsing": rehearsing, "copied spool": copiedSpool, "one archive": oneArchive, "two archives": twoArchives,
 		"theft": theft, "sweeping": sweeping.with(logCounts{beats: 3, leaders: 2, sweeps: 1}), "bad archives": badArchives, "bad spools": badSpools, "bad keys": badKeys,
 	}
@@ -64,7 +65,7 @@ func TestTheLogKeepsItsPromises(t *testing.T) {
 			"large/copied spool":       copiedSpool.with(logCounts{beats: 3, leaders: 2, copies: 1, periods: 1}),
 			"large/sweeping":           sweeping,
 			"large/two faults":         twoArchives.with(logCounts{beats: 2, leaders: 1, faults: 2}),
-			"large/two restores":       twoRestores.with(logCounts{beats: 3, leaders: 3, restores: 2}),
+			"large/two restores":       twoRestores.with(logCounts{beats: 3, leaders: 2, restores: 2}),
 			"large/restoring from two": twoArchives.with(logCounts{beats: 2, leaders: 2, restores: 1}),
 			"large/bad archives":       badArchives.withWalks(20_000),
 			"large/bad spools":         badSpools.withWalks(20_000),

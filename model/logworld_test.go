@@ -130,11 +130,12 @@ type logState struct {
 
 type logWorld struct {
 	logCounts
-	archives   int
-	rehearsals bool   // in place of restores, which are forced
-	walks      int    // stories to draw, in place of a whole search
-	bug        string // one of the caller's
-	wantServed bool
+	archives    int
+	rehearsals  bool   // in place of restores, which are forced
+	lostAtFirst bool   // the story begins once the cell has confirmed a beat, and lost every disk
+	walks       int    // stories to draw, in place of a whole search
+	bug         string // one of the caller's
+	wantServed  bool
 
 	items    []item
 	ids      map[item]rune
@@ -153,7 +154,12 @@ func (m *logWorld) start() logState {
 	}
 	m.listings = map[itemSet]archivelog.Listing{}
 	m.outcomes = map[[mostArchives]contents]outcome{}
-	return logState{founded: 1}
+	s := logState{founded: 1}
+	if m.lostAtFirst {
+		m.tend(&s, m.elect(&s, 0), 0)
+		s.leaders[0] = logLeader{stopped: [mostArchives]bool{true, true}}
+	}
+	return s
 }
 
 func (m *logWorld) hash(s *logState) uint64 { return maphash.Comparable(hashSeed, *s) }
@@ -249,6 +255,9 @@ func (m *logWorld) clusterSteps(s *logState) {
 		return
 	}
 	for c := range int(s.founded) {
+		if c == 0 && m.lostAtFirst {
+			continue
+		}
 		m.elect(m.try(s), c)
 		m.done(s, "cluster %[1]d elects leader %[2]d, which commits a beat", c, int(s.used.leaders))
 		if s.used.copies < m.copies && !s.clusters[c].rehearsal {

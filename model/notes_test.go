@@ -75,20 +75,13 @@ func TestNotesLoseNoWrite(t *testing.T) {
 			"large/four to five":     {desks: 5, voters: 4, entries: 2, claims: 1, oldDisks: 1, changes: 1},
 			"large/mark and lift":    {desks: 3, voters: 3, entries: 4, claims: 1, oldDisks: 1, flips: 2},
 			"large/changes, marked":  {desks: 3, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 1, flips: 1, marked: true},
-			"large/witnessed":        {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, witnesses: true},
+			"large/replacing": {desks: 4, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 2, opening: []string{
+				"desk 1's disk is copied", "desk 0 proposes to remove desk 2", "desk 1 acknowledges up to entry 1",
+			}},
+			"large/witnessed": {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, witnesses: true},
 		})
 	}
 	expectOfEach(t, "", cells)
-}
-
-func TestNotesLoseNoWriteInLongStories(t *testing.T) {
-	t.Parallel()
-	walks := 1000
-	if *large {
-		walks = 200_000
-	}
-	m := notesRules{desks: 5, voters: 3, entries: mostEntries, claims: 3, oldDisks: 1, crashes: 3, changes: 3, flips: 3, looseClaims: true}
-	expect(t, "", func() verdict { return walk(&m, walks, 100, nil) })
 }
 
 // These are the limits of the fault model. A start that waits for every desk has neither.

@@ -106,7 +106,7 @@ type notesRules struct {
 	looseClaims       bool // a claim is a step of its own, which a running desk may take too
 	wantServing       bool
 	bug               string
-	opening           []string // the first steps, where a whole search would take long to find a planted bug
+	opening           []string // the first steps, where a whole search would take too long
 	next              notesState
 	emit              func(*notesState, step, string)
 }
@@ -126,11 +126,15 @@ func (m *notesRules) start() (s notesState) {
 		s.marked = 1
 	}
 	for _, want := range m.opening {
-		m.steps(new(s), func(next *notesState, how step, _ string) {
+		before := s
+		m.steps(&before, func(next *notesState, how step, _ string) {
 			if how.String() == want {
 				s = *next
 			}
 		})
+		if s == before {
+			panic("no such step: " + want)
+		}
 	}
 	return s
 }

@@ -106,7 +106,7 @@ func retell[S any](m system[S], parents map[uint64]uint64, end uint64, promise s
 }
 
 // walk draws stories that are too long for a search. It draws a kind of step first, by weights of each story's own,
-// so that the kinds with many choices do not crowd out the rest. If atEnd is not nil, it judges each last state.
+// so that the kinds with many choices do not crowd out the rest. atEnd judges each last state.
 func walk[S any](m system[S], seeds, length int, atEnd func(*S) (broken string)) (v verdict) {
 	type choice struct {
 		next   S
@@ -151,10 +151,8 @@ func walk[S any](m system[S], seeds, length int, atEnd func(*S) (broken string))
 			v.story = append(v.story, choices[chosen].how)
 			v.states++
 		}
-		if atEnd != nil {
-			if broken := atEnd(&at); broken != "" {
-				return verdict{v.states, fmt.Sprintf("%s (seed %d)", broken, seed), v.story}
-			}
+		if broken := atEnd(&at); broken != "" {
+			return verdict{v.states, fmt.Sprintf("%s (seed %d)", broken, seed), v.story}
 		}
 	}
 	return verdict{states: v.states}
