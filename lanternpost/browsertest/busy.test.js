@@ -42,6 +42,30 @@ test("a busy desk", { timeout: 480_000 }, async (t) => {
     await counts("Unread", 0);
   });
 
+  await t.test("a label and an assignment are both kept, however they overlap", async () => {
+    await page.goto(desk);
+    await page.getByRole("link", { name: "harbour" }).click();
+    const label = page.getByLabel("Labels");
+    const filed = async (text) => (await (await page.request.get(desk)).text()).includes(text);
+    await label.fill("port");
+    await page.getByLabel("Assigned to").selectOption("robin");
+    await press(page, "Assign");
+    await until("the assignment", () => filed("Mine <span>1</span>"));
+    await page.reload();
+    assert.equal(await label.inputValue(), "port");
+
+    let held;
+    await page.route("**/file", (route) => (held ? route.continue() : (held = route)));
+    await page.getByLabel("Assigned to").selectOption("Nobody");
+    await page.evaluate(() => ["label", "assign"].forEach((act) => document.querySelector(`button[value=${act}]`).click()));
+    await until("the request", () => held);
+    await held.continue();
+    await page.getByRole("button", { name: "Remove the label port" }).waitFor();
+    await until("the second assignment", () => filed("Mine <span>0</span>"));
+    assert.equal(await label.inputValue(), "");
+    await page.unrouteAll();
+  });
+
   await send(...Array.from({ length: 52 }, (_, i) => `cheap watches ${i} here`));
   await send("cheap watches are smuggled");
   await until("the flood", async () => (await (await page.request.get(desk)).text()).includes("smuggled"));

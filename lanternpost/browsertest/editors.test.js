@@ -206,7 +206,8 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
   await scene("an open page follows another editor's filing, until its own editor begins to choose", async () => {
     const assign = async (page, name) => {
       await page.getByLabel("Assigned to").selectOption(name);
-      await Promise.all([page.waitForEvent("load"), press(page, "Assign")]);
+      await Promise.all([page.waitForResponse((answer) => answer.url().includes("/file") && answer.ok()), press(page, "Assign")]);
+      await page.locator("#assigning[data-live]").waitFor();
     };
     await robin.goto(conversation);
     await assign(ines, "ines");

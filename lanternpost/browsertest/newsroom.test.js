@@ -188,9 +188,12 @@ test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) =
     assert.match(await ines.getByLabel("Labels").evaluate((box) => box.validationMessage), /too long/);
     for (const label of ["urgent", "Urgent", "transport and roads", "check with legal", "second source needed"]) {
       await ines.getByLabel("Labels").fill(label);
-      await submit(ines, "Add");
+      await press(ines, "Add");
+      await ines.waitForFunction(() => document.querySelector("#label").value === "");
     }
-    await submit(robin, "Assign");
+    await Promise.all([robin.waitForResponse((answer) => answer.url().includes("/file") && answer.ok()), press(robin, "Assign")]);
+    await robin.locator("#assigning[data-live]").waitFor();
+    await robin.locator("#labels button").nth(3).waitFor();
     assert.equal(await robin.getByLabel("Assigned to").inputValue(), "ines");
     assert.equal(await robin.locator("#labels button").count(), 4);
 

@@ -135,9 +135,9 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     const note = editor.getByLabel("Note for editors");
     await note.fill("Private: is this Dana?");
     await editor.getByLabel("Labels").fill("water");
-    await press(editor, "Add"); // which loads the page afresh
+    await press(editor, "Add");
     await editor.getByRole("button", { name: "Remove the label water" }).waitFor();
-    await editor.waitForLoadState();
+    await editor.reload();
     assert.equal(await note.inputValue(), "Private: is this Dana?");
     assert.equal(await editor.getByLabel("Reply to the source").inputValue(), "");
     await note.press("Control+Enter");

@@ -19,7 +19,7 @@ if (editor && sessionStorage.getItem("editor") !== editor) {
 // A draft outlasts the desk's own links and forms, but not its tab, or signing out. So the browser asks first.
 let mayLeave = false;
 window.addEventListener("beforeunload", (event) => {
-  if (!mayLeave && [...document.querySelectorAll("textarea")].some((box) => box.value.trim())) event.preventDefault();
+  if (unfiled || !mayLeave && [...document.querySelectorAll("textarea")].some((box) => box.value.trim())) event.preventDefault();
   mayLeave = false;
 });
 document.addEventListener("click", (event) => (mayLeave = Boolean(event.target.closest("a")) && !(event.ctrlKey || event.metaKey || event.shiftKey)));
@@ -184,6 +184,31 @@ function compose(form) {
   });
 }
 
+// Changes to labels and to the assignee go in turn, and the page stays. So none abandons another, or what is being typed.
+let filing = Promise.resolve();
+let unfiled = 0;
+function file(event) {
+  const form = event.target;
+  if (!("filing" in form.dataset)) return;
+  event.preventDefault();
+  const body = new URLSearchParams(new FormData(form, event.submitter));
+  const field = form.querySelector("#label, #assignee");
+  if (unfiled++ === 0) tell($("#unfiled"), "");
+  filing = filing.then(async () => {
+    try {
+      await ask(form.getAttribute("action"), { method: "POST", body });
+      if (field?.id === "label" && field.value === body.get("argument")) keepLabel((field.value = ""));
+    } catch (error) {
+      tell($("#unfiled"), error.message);
+    }
+    if (field?.id === "assignee" && field.value === body.get("argument")) form.dataset.live = ""; // it follows the desk again
+    await refresh().catch(() => {}); // stayLive reports it
+    unfiled--;
+  });
+}
+
+const keepLabel = (text) => sessionStorage.setItem("label " + location.pathname, text);
+
 // announceDraft lets the other editors see that this one is answering, while there is a draft in sight.
 async function announceDraft(form) {
   const text = form.querySelector("textarea");
@@ -235,6 +260,11 @@ if ($("#notify")) {
 if ($("#compose")) announceDraft($("#compose"));
 if ($("[data-every]")) stayLive(Number($("[data-every]").dataset.every));
 for (const form of document.querySelectorAll("[data-draft]")) compose(form);
+if ($("#label")) {
+  $("#label").value ||= sessionStorage.getItem("label " + location.pathname) ?? "";
+  $("#label").addEventListener("input", ({ target }) => keepLabel(target.value));
+  document.addEventListener("submit", file);
+}
 // Once the editor has begun to choose, a form keeps the version that it showed. If anyone files meanwhile, the desk refuses it.
 document.addEventListener("input", ({ target }) => target.form?.removeAttribute("data-live"));
 // A double click is one press. The second would abandon the first, and be told that its work was gone.
