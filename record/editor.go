@@ -467,7 +467,12 @@ func (b *beat) file(desks []*node, e Event, field string, value any, arg string)
 	if field == "editors" {
 		return insistAsSeen(b.r, desks, e, "PATCH", map[string]any{field: value}).good()
 	}
-	return insist(b.r, desks, e, "PATCH", "/api/conversations/"+e.Conv, map[string]any{strings.TrimPrefix(field, "mark "): value}).good()
+	change := map[string]any{strings.TrimPrefix(field, "mark "): value}
+	done := insist(b.r, desks, e, "PATCH", "/api/conversations/"+e.Conv, change)
+	if done.Status == http.StatusPreconditionRequired && e.Op != "mark read" { // the judge takes a mark to cover all that came before it
+		done = insistAsSeen(b.r, desks, e, "PATCH", change)
+	}
+	return done.good()
 }
 
 func (b *beat) work(deletes bool) {

@@ -279,7 +279,7 @@ func testAConversation(t *testing.T) {
 		t.Errorf("the source should have its two and the two replies: %+v", entries)
 	}
 
-	c.want(204, "PATCH", api, map[string]any{"label": "port", "assignee": "ada"})
+	c.want(204, "PATCH", c.asSeen(api), map[string]any{"label": "port", "assignee": "ada"})
 	c.want(400, "PATCH", api, map[string]any{"assignee": "nobody"})
 	for _, path := range []string{"/?label=port", "/?view=mine", "/?q=HARBOUR+legal", "/?q=evil", "/?q=" + url.QueryEscape(search.Nickname(s.ID))} {
 		c.await(path, `href="`+page, true)

@@ -82,7 +82,7 @@ func testLabelsAndNicknamesAreFoundHoweverTheyAreTyped(t *testing.T) {
 		ada.want(400, "POST", "/bulk", url.Values{"do": {"spam"}, "all": {"on"}, "q": {typed}}, "Nothing was selected")
 	}
 	ada.lack("/?q=%22"+strings.Fields(search.Nickname(first.ID))[1]+"%22", `href="/c/`)
-	ada.want(204, "PATCH", one, map[string]any{"unlabel": "urgént", "spam": true})
+	ada.want(204, "PATCH", ada.asSeen(one), map[string]any{"unlabel": "urgént", "spam": true})
 	ada.want(200, "GET", one, nil, `"labels":[]`)
 	ada.await("/?q=harbour", "Something in Spam", true)
 	ada.lack("/?q=airport", "Something in Spam")

@@ -57,7 +57,7 @@ func testARemovedEditorStrandsNothingAndLeavesNothingToTheName(t *testing.T) {
 	ada.want(400, "POST", assignedPage+"/file", url.Values{"do": {"assign"}, "argument": {"bo"}}, "no editor") // a page from before
 	ada.want(409, "POST", "/people", url.Values{"remove": {"bo"}, "version": {"bo.0"}})
 	next.want(412, "POST", assignedPage+"/send", url.Values{"as": {"bo"}, "id": {"1"}, "text": {"his draft"}})
-	ada.want(204, "PATCH", assigned, map[string]any{"assignee": "bo"})
+	ada.want(204, "PATCH", ada.asSeen(assigned), map[string]any{"assignee": "bo"})
 	next.want(200, "GET", assigned, nil, `"assignee":"bo"`, `"author":"bo"`)
 	ada.want(200, "GET", "/audit", nil, "<td>bo (removed)", "<td>bo<")
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
@@ -120,22 +119,31 @@ func testAVersionFromBeforeARestoreNamesNoEntryFromAfterIt(t *testing.T) {
 }
 
 // To the desk that serves it, a request that waited in a proxy is one that was written earlier, and comes last.
-func TestALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
-	virtual.Test(t, testALateChangeWithNoVersionUndoesNoAssignment)
+func TestALateChangeWithNoVersionUndoesNothing(t *testing.T) {
+	virtual.Test(t, testALateChangeWithNoVersionUndoesNothing)
 }
 
-func testALateChangeWithNoVersionUndoesNoAssignment(t *testing.T) {
-	if known.Bug(t, "176", "has undone the assignment") {
-		return
-	}
+func testALateChangeWithNoVersionUndoesNothing(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
-	s := c.Begin()
-	_, api := c.tip(s, "a tip")
-	ada.want(204, "PATCH", ada.asSeen(api), map[string]any{"assignee": "ada"})
-	ada.do("PATCH", api, map[string]any{"assignee": ""})
-	if must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Assignee == "" {
-		t.Error("the late change has undone the assignment")
+	c.program("bo", false)
+	type change = map[string]any
+	for _, story := range []struct{ late, later change }{
+		{change{"assignee": ""}, change{"assignee": "ada"}}, {change{"assignee": "bo"}, change{"assignee": "ada"}},
+		{change{"assignee": "ada"}, change{"assignee": ""}}, {change{"unlabel": "Port"}, change{"label": "port"}},
+		{change{"label": "port"}, change{"unlabel": "port"}}, {change{"spam": false}, change{"spam": true}},
+		{change{"spam": true}, change{"spam": false}}, {change{"read": true}, change{"read": false}},
+	} {
+		s := c.Begin()
+		_, api := c.tip(s, "a tip")
+		ada.want(204, "PATCH", api, story.later)
+		filed := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Filing()
+		ada.want(428, "PATCH", api, story.late, "version")
+		if now := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t).Filing(); now != filed {
+			t.Errorf("%v has undone %v", story.late, story.later)
+		}
+		ada.want(204, "PATCH", api, story.later)
+		ada.want(204, "PATCH", ada.asSeen(api), story.late)
 	}
 }
 

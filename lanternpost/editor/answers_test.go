@@ -160,7 +160,7 @@ func testOneChangeCanRespellALabel(t *testing.T) {
 	mara.api = w.url
 	s := w.tip(0, "tip")
 	mara.call(204, "PATCH", path(s), object{"label": "fifa"})
-	mara.call(204, "PATCH", path(s), object{"unlabel": "fifa", "label": "FIFA"})
+	mara.call(204, "PATCH", path(s)+"?version="+mara.version(s), object{"unlabel": "fifa", "label": "FIFA"})
 	if labels := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t).Labels; !slices.Equal(labels, []string{"FIFA"}) {
 		t.Errorf("the labels are %q", labels)
 	}

@@ -68,3 +68,19 @@ func Widens(from, to []string) bool {
 func (c Change) NeedsAllSeen(editors []string) bool {
 	return c.Spam != nil && *c.Spam || c.Editors != nil && Widens(editors, *c.Editors)
 }
+
+// TakesOff reports whether a change asks that a label, an assignee or a mark be gone, even one that is not there.
+func (c Change) TakesOff(s *Summary) bool {
+	return c.replaces(s) || c.Unlabel != "" || c.Spam != nil && !*c.Spam || c.Assignee != nil && *c.Assignee == "" || c.Read != nil && *c.Read == 0
+}
+
+func (c Change) replaces(s *Summary) bool {
+	return slices.Contains(s.Labels, c.Unlabel) || c.Spam != nil && !*c.Spam && s.Spam || c.Assignee != nil && s.Assignee != "" && *c.Assignee != s.Assignee
+}
+
+// MayUndo reports whether an editor's change would go against one that has been made. Only a version can say which of the two was asked for first.
+func (c Change) MayUndo(s *Summary, editor string) bool {
+	adds := c.Label != "" && !slices.Contains(s.Labels, c.Label) || c.Spam != nil && *c.Spam && !s.Spam ||
+		c.Assignee != nil && *c.Assignee != s.Assignee || c.Read != nil && *c.Read != 0 && s.Unread(editor) > 0
+	return c.replaces(s) || adds && s.Refiled || c.Editors != nil && Widens(s.Editors, *c.Editors)
+}

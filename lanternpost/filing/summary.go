@@ -45,6 +45,8 @@ type Summary struct {
 	Spam bool `json:",omitempty"`
 	// Aside says that it was cleared away with a flood, unseen. It is in no other list until it is brought back.
 	Aside bool `json:",omitempty"`
+	// Refiled says that an editor has asked to take off or replace a label, an assignee or a mark: see [Change.MayUndo].
+	Refiled bool `json:",omitempty"`
 	// Returns counts the times that the source has come back by codename.
 	Returns int `json:",omitempty"`
 	// Apart says that no codename leads to it. It has a note from Lanternpost that says why.

@@ -75,6 +75,7 @@ func (s *Step) change(a Asker, c filing.Change, later int) error {
 	if c.Assignee != nil && *c.Assignee != "" && !audience.Admits(*c.Assignee) {
 		return filing.ErrShutOut
 	}
+	refiled := s.Refiled || c.TakesOff(&s.Summary)
 	if c.Label != "" && !slices.Contains(s.Labels, c.Label) {
 		if len(s.Labels) == filing.MaxLabels && !slices.Contains(s.Labels, c.Unlabel) {
 			return filing.ErrManyLabels
@@ -82,6 +83,7 @@ func (s *Step) change(a Asker, c filing.Change, later int) error {
 		s.Labels = append(s.Labels, c.Label)
 		slices.Sort(s.Labels)
 	}
+	s.Refiled = refiled
 	s.Labels = slices.DeleteFunc(s.Labels, func(l string) bool { return l == c.Unlabel })
 	if c.Assignee != nil {
 		s.Assignee = *c.Assignee

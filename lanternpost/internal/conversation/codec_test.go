@@ -33,6 +33,7 @@ func TestGoldenHead(t *testing.T) {
 		if i == 0 { // level 5 has none of these
 			h.ReadTo = nil
 			h.Aside = false
+			h.Refiled = false
 			h.FiledMessage = false
 			h.FiledDocument = false
 			h.Poll = nil
