@@ -155,7 +155,7 @@ func (s *Search) addWords(parts []string) {
 		}
 		words := slices.Collect(compounds(strings.Join(plain, " ")))
 		for len(words) > 0 {
-			n := max(leadingFours(words), 1)
+			n := max(leadingFours(words), leadingNumber(words), 1)
 			s.addCompound(strings.Join(words[:n], joint))
 			words = words[n:]
 		}
@@ -165,9 +165,9 @@ func (s *Search) addWords(parts []string) {
 // inThousands matches a number whose groups mean nothing apart. Those with spaces between may be several numbers.
 var inThousands = regexp.MustCompile(`^\d{1,3}([,.]\d{2,3})*[,.]\d{3}$`)
 
-// addCompound asks that each part be somewhere, unless the whole is. A long number may also be written in fours.
+// addCompound asks that each part be somewhere, unless the whole is. An account's number may also be written in fours.
 func (s *Search) addCompound(compound string) {
-	if groups := inFours(compound); groups != nil {
+	if groups := inFours(compound); groups != nil && !isLongNumber(compound) {
 		t, _ := exactly(compound)
 		t.Wordings[1] = wordingOf(true, groups...)
 		s.Terms = append(s.Terms, t)

@@ -2,8 +2,6 @@ package search
 
 import (
 	"testing"
-
-	"example.org/wick/internal/rigs/known"
 )
 
 func wantFound(t *testing.T, typed, text string) {
@@ -60,10 +58,26 @@ func TestANumberIsNotFoundByAPartOfItsGroups(t *testing.T) {
 }
 
 func TestATelephoneNumberIsFoundHoweverItIsGrouped(t *testing.T) {
-	if known.Bug(t, "1605", "the number is missed") {
-		return
+	t.Parallel()
+	ways := []string{"02079460958", "020 7946 0958", "020-7946-0958", "(020) 7946 0958", "02 07 94 60 95 8", "0207 946 0958", "020.7946.0958"}
+	for _, typed := range ways {
+		wantFound(t, typed, "call "+ways[0]+" today")
 	}
-	if len(Strike(Parse("02079460958").Terms, "020 7946 0958")) > 0 {
-		t.Error("the number is missed")
+	for _, text := range append(ways, "+44 (0)20 7946 0958", "in 2026 020 7946 0958 12 times") {
+		wantFound(t, ways[0], "call "+text+" today")
+		wantFound(t, ways[1], "call "+text+" today")
+	}
+	for _, text := range []string{"020 or 7946 0958", "1020 7946 0958", "020 7946 09581"} {
+		if len(Strike(Parse(ways[0]).Terms, text)) == 0 {
+			t.Errorf("it is found in %q", text)
+		}
+	}
+}
+
+func TestALatinWordIsFoundAfterALongVowel(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{"ユーザーID", "ﾕｰｻﾞｰID"} {
+		wantFound(t, "ID", text)
+		wantFound(t, "ユーザー", text)
 	}
 }

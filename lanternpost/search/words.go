@@ -27,6 +27,12 @@ const (
 	longestParts = 9
 	// mostJoined is how many parts of a longer compound count as one word, as "obrien" does in "O'Brien-Smith". It too bounds what a flood costs.
 	mostJoined = 4
+	// A long number, such as a telephone's, is the same in whatever groups it is written, up to mostGroups of them.
+	shortestNumber = 7
+	longestNumber  = 19
+	mostGroups     = 8
+	// longVowel belongs to both kinds of kana, and so to no script.
+	longVowel = 'ー'
 )
 
 // accents are the marks that people leave out when they type: those of Latin, Greek and Cyrillic, and
@@ -111,9 +117,12 @@ func Words(text string) iter.Seq[string] {
 	}
 }
 
-// EachRoot calls fn with all that a text can be found by: the roots of its words, alone and joined to their neighbours in a compound.
+// EachRoot calls fn with all that a text can be found by: the roots of its words, alone and joined to their neighbours in a compound,
+// and its long numbers.
 func EachRoot(text string, fn func(string)) {
+	var groups []string // the latest digits that stand side by side
 	for compound := range compounds(text) {
+		groups = eachNumber(groups, compound, fn)
 		if strings.IndexByte(compound, joint[0]) < 0 {
 			fn(root(compound))
 			continue
@@ -130,6 +139,42 @@ func EachRoot(text string, fn func(string)) {
 			}
 		}
 	}
+}
+
+// eachNumber adds a compound to a run of groups of digits, and calls fn with the long numbers that end in it.
+func eachNumber(groups []string, compound string, fn func(string)) []string {
+	if !allDigits(compound) {
+		return groups[:0]
+	}
+	for _, part := range partsOf(compound) {
+		groups = append(slices.Delete(groups, 0, max(len(groups)+1-mostGroups, 0)), part)
+		number := part
+		for i := len(groups) - 2; i >= 0 && len(number) < longestNumber; i-- {
+			number = groups[i] + number
+			if isLongNumber(number) {
+				fn(number)
+			}
+		}
+	}
+	return groups
+}
+
+func allDigits(compound string) bool { return strings.Trim(compound, "0123456789"+joint) == "" }
+
+func isLongNumber(word string) bool {
+	return shortestNumber <= len(word) && len(word) <= longestNumber && allDigits(word)
+}
+
+// leadingNumber counts the first compounds that are a long number's groups.
+func leadingNumber(compounds []string) int {
+	n := 0
+	for n < len(compounds) && allDigits(compounds[n]) {
+		n++
+	}
+	if !isLongNumber(joined(strings.Join(compounds[:n], ""))) {
+		return 0
+	}
+	return n
 }
 
 func endsInDigit(folded string) bool {
@@ -222,7 +267,7 @@ func foldOne(character rune) string {
 		case unicode.Is(accents, r) && !unicode.IsPunct(r), invisible.Is(r) && unicode.In(r, unicode.Cf, unicode.Mn, unicode.Lo):
 		case unicode.IsDigit(r):
 			folded += string(PlainDigit(r))
-		case unicode.In(r, unspaced...):
+		case unicode.In(r, unspaced...), r == longVowel:
 			folded += " " + string(r) + " "
 		case unicode.IsLetter(r) || unicode.IsMark(r):
 			folded += cmp.Or(plainLetters[r], string(r))

@@ -241,3 +241,27 @@ func TestAFileThatIsDamagedSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexOfEarlierWordsIsMigrated(t *testing.T) {
+	dir := t.TempDir()
+	x := openIndex(t, dir)
+	var b Batch
+	for n := range pagesPerMigration + 2 {
+		b.Updates = append(b.Updates, update(x, n+1, []string{"unused"}))
+	}
+	must.Succeed(t, x.Write(b))
+	must.Succeed(t, x.update(func(tx *bbolt.Tx) (err error) {
+		for _, u := range b.Updates { // as 5bf3af76 flattened "O'Brien: 020 7946 0958" and "ユーザーID"
+			phrases := " o brien 020 7946 0958 \n obrien 020 7946 0958 \n o-brien 020 7946 0958 \n ユ ー サ ーid \n"
+			err = errors.Join(err, put(tx, x.encrypt(phraseTable, pageKey(u.Row.slot, 0), []byte(phrases))))
+		}
+		return errors.Join(err, tx.Bucket([]byte(noteTable)).Delete(wordsKey))
+	}))
+	x.Close()
+	x = openIndex(t, dir)
+	for _, typed := range []string{"02079460958", "ID", "brien", `"O'Brien 020"`} {
+		if found, _ := find(t, x, typed, math.MaxInt, time.Minute); len(found) != len(b.Updates) {
+			t.Errorf("%s finds %d", typed, len(found))
+		}
+	}
+}

@@ -10,7 +10,7 @@ package folder
 //	roots     slot ‖ page     the page's texts, flattened for words
 //	phrases   slot ‖ page     the same, flattened for phrases
 //	remnants  HMAC of a name  the caller's, and outlasts a deletion
-//	notes     a name          when the oldest deletion was that the file may still have
+//	notes     a name          when the oldest deletion was that the file may still have, and the rules of its words
 
 import (
 	"bytes"
@@ -86,6 +86,9 @@ func (f *Folder) OpenIndex(key [32]byte) (*Index, error) {
 		}
 		return x.readRows(tx)
 	})
+	if err == nil {
+		err = x.migrateWords()
+	}
 	if err != nil {
 		x.Close()
 		return nil, err
