@@ -402,7 +402,7 @@ func insist(r *rand.Rand, desks []*node, e Event, method, path string, body any)
 			take = asText(&page)
 		}
 		ask(&try, pick(r, desks), method, path, body, take)
-		if gap := strings.LastIndex(page, "Older entries are unavailable"); gap >= 0 {
+		if gap := max(strings.LastIndex(page, "Older entries are unavailable"), strings.Index(page, ">Earlier messages<")); gap >= 0 {
 			try.Arg = partOfAPage
 			try.Shown = firstPosition(page[gap:])
 		}

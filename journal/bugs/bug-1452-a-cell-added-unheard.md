@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** Those seconds, and a desk that reaches no gateway either.
+
+**Ended.** A desk that has heard the roster from nobody for 6 s calls every list incomplete, since a cell may have been added: `TestADeskThatHearsNoRosterCallsNoListComplete`. Until then its lists follow a moment behind, as all do.

@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **What is left.** The misses, which were not tried. Both change what is indexed, so desks' sketches and editors' indexes must be made again.
+
+**Ended.** A text now also counts as each number of 7 to 19 digits that up to eight of its neighbouring groups make, and a search for such groups also seeks them joined. The long vowel is a word by itself, as each kana is.
+Desks make their sketches again. An editor's index has every page's words in order, so it flattens those again when it is first opened, with no desk: `TestAnIndexOfEarlierWordsIsMigrated`.
+Matching on the side of the query alone would have needed neither, but no sketch could then rule a conversation out.

@@ -27,3 +27,9 @@ A message that was given up may still be delivered, once, after a later one. A c
 Scripts that name none get in each other's way: 64 at once on one conversation were all served, but the slowest took 8 s, on a busy machine.
 
 **Mended further.** The outside record of clients' requests left `{"editors": []}` with no version in a paused desk, and it lifted a later restriction. A change that lets anyone in must now name a version, as a deletion must, or gets a 428. The test is `TestNoActDestroysOrShowsWhatItsMakerHasNotSeen`. A late change with no version can still undo a label, an assignment or a mark. See [the design](../acts-name-what-was-seen.md).
+
+**Ended.** Nothing in a request with no version says whether it is the earlier or the later, so it may now undo nothing. It gets a 428 if it would take off or replace a label, an assignee or a mark as spam.
+It also does if it would add one, or mark as read, where any editor has asked to take something off. The head keeps one flag for that. `TestALateChangeWithNoVersionUndoesNothing` has eight such pairs.
+
+To require a version on every change needs no flag. But it would break every script that only labels or assigns new tips, which the manual allowed, and which can undo nothing.
+A late restriction with no version can still narrow the readers after a later change widened them, which only shuts out.

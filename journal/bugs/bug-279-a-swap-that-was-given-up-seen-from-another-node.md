@@ -52,3 +52,5 @@ A form that a script makes up with no `version` is still served late. Settling n
 
 **The tests.** `TestNoEarlierChangeIsMadeOnceAnAccountIsSettled` has the desk's part. The marked test demanded that a plain read be final, which the argument above rules out.
 `TestAnotherNodeCanSettleWhatCameOfASwapThatWasGivenUp` replaces it: the same held swap and 50 rounds, with a settling write before the read that must be final.
+
+**A form with no version** is now refused once its account has been settled, so settling stops every earlier request.

@@ -14,3 +14,5 @@
 By reading, one that a salvage gives up stays counted in full.
 
 **Found by** a tester of clients and connectors, by reading.
+
+**Ended.** The converter recounts what earlier desks gave up, and a salvage now gives the room back too: `TestADocumentThatASalvageGivesUpCountsOnlyAsMuchAsArrived`, which counted 400 MiB without it.

@@ -170,6 +170,7 @@ func testNoEarlierChangeIsMadeOnceAnAccountIsSettled(t *testing.T) {
 			t.Errorf("the late write in cell %d: %v", node, err)
 		}
 		ada.want(409, "POST", "/people", removal)
+		ada.want(409, "POST", "/people", url.Values{"promote": {"bo"}}) // a script's, with no version
 		c.stranger().want(409, "POST", invitation, join)
 		bo.want(200, "GET", "/api/conversations", nil)
 	}

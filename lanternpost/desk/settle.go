@@ -26,8 +26,9 @@ var settleMethod = intake.Method[string, staff]("desk.settle/1")
 // Version is what a form names of the account that its page showed.
 func (a account) Version() string { return fmt.Sprint(a.ID(), ".", a.Settled) }
 
+// checkVersionOf takes a form that names no version for one from before any settling.
 func (v *visit) checkVersionOf(a account) error {
-	if v.accountVersion != "" && v.accountVersion != a.Version() {
+	if v.accountVersion != a.Version() && (v.accountVersion != "" || a.Settled > 0) {
 		return errAccountChanged
 	}
 	return nil

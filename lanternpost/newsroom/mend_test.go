@@ -24,6 +24,7 @@ import (
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/format"
 )
 
 // A salvagedRoom is a lone newsroom whose records a test sets to what a salvage may leave of them.
@@ -286,6 +287,29 @@ func testADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
 	left[conversation.DocumentKey(5)] = nil
 	r.salvage(map[wick.SessionID]records{c.box: left})
 	r.goOn(harm{records: map[string]int{}, editors: "d1234ln", returned: "d1234"}, c)
+}
+
+func TestADocumentThatASalvageGivesUpCountsOnlyAsMuchAsArrived(t *testing.T) {
+	virtual.Test(t, testADocumentThatASalvageGivesUpCountsOnlyAsMuchAsArrived)
+}
+
+func testADocumentThatASalvageGivesUpCountsOnlyAsMuchAsArrived(t *testing.T) {
+	r := startSalvagedRoom(t)
+	source := r.open(lanternpost.Secret{}, false)
+	id := source.ID()
+	box := boxOf(source)
+	stream := must.Get(source.Session().OpenStream(r.ctx, wick.Bulk))(t)
+	must.Get(stream.Write(offer("payroll", format.File{Size: 400 * minStored})))(t)
+	testnet.Eventually(t, "it is offered", func() bool { return must.Get(r.Look(r.ctx, id))(t).Entries == 1 })
+	source.Close()
+	h := must.Get(r.savedHead(r.ctx, box))(t)
+	h.Uploads[0].Left-- // the document's record is from before its first byte
+	r.salvage(map[wick.SessionID]records{box: {conversation.HeadKey: h.Encode()}})
+	r.awaitChecks()
+	must.Get(r.Look(r.ctx, id))(t)
+	if h := must.Get(r.savedHead(r.ctx, box))(t); h.Stored != minStored {
+		t.Errorf("the head counts %d bytes", h.Stored)
+	}
 }
 
 // awaitChecks returns once all is done that follows a restore.

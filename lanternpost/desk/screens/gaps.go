@@ -24,7 +24,7 @@ func (g Gaps) Sentences(program bool) (sentences []string) {
 		sentences = append(sentences, "No answer from "+g.Silent.Names()+". For now, the conversations there are missing from this list and its counts.")
 	}
 	if g.Incomplete {
-		cause := "the desk has just started, could not read them"
+		cause := "the desk has just started, is cut off from the mix network, could not read them"
 		if program {
 			cause = "this program has yet to fetch them"
 		}

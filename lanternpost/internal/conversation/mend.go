@@ -339,7 +339,7 @@ func (s *Step) mendDocuments() (sound bool) {
 			continue
 		}
 		sound = false
-		r.Document.Verdict = lanternpost.Damaged
+		s.reckon(&r, func() { r.Document.Verdict = lanternpost.Damaged })
 		r.Document.Paused = false
 		s.saveDocument(&r)
 	}
