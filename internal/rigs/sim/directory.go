@@ -17,6 +17,7 @@ type node struct {
 	generation uint8 // how often it has come back, each time with new keys
 	down       bool
 	unlisted   bool
+	degraded   float64 // the share of packets that it drops, in place of Conditions.Loss; or 0
 }
 
 // Place returns a node's place in its tier. A node's ID is its tier and then its place, and a key's
@@ -145,7 +146,7 @@ func (w *World) crash(nodes []*node, noticed, outage time.Duration) {
 		w.Publish()
 	})
 	w.After(max(outage, noticed+time.Second), func() {
-		each(func(n *node) { *n = node{generation: n.generation + 1} })
+		each(func(n *node) { *n = node{generation: n.generation + 1, degraded: n.degraded} })
 		w.Publish()
 	})
 }

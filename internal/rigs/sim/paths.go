@@ -41,7 +41,7 @@ func (w *World) Travel(t *Trip) {
 	for tier, hop := range t.Path {
 		n := w.node(hop.Ref)
 		keyLost := tier != GatewayTier && n.generation != generation(hop.Ref) // a gateway has stubs for that
-		if n.down || keyLost || w.View.expired(hop.Ref) || w.Rand.Float64() < w.Loss {
+		if n.down || keyLost || w.View.expired(hop.Ref) || w.Rand.Float64() < w.lossAt(n) {
 			return
 		}
 		t.Passed++
@@ -60,7 +60,7 @@ func (w *World) Loop() (transit time.Duration, arrives bool) {
 	for tier := range GatewayTier {
 		nodes := w.View.nodes[tier]
 		ref := nodes[w.Rand.IntN(len(nodes))]
-		if n := w.node(ref); n.down || n.generation != generation(ref) || w.Rand.Float64() < w.Loss {
+		if n := w.node(ref); n.down || n.generation != generation(ref) || w.Rand.Float64() < w.lossAt(n) {
 			return 0, false
 		}
 		transit += w.Exponential(w.Hold)

@@ -4,6 +4,7 @@
 //
 //	clock.go      virtual time
 //	directory.go  nodes that come and go, and views that lag behind them
+//	loss.go       nodes that drop more than others, and the loss that the authorities measure
 //	paths.go      packets, which take the paths and holds that the source really chose
 //	source.go     the source's timers and slots, and its links to its gateways
 //	mint.go       reply blocks with no cryptography
