@@ -9,7 +9,6 @@ import (
 
 	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/internal/protocol/supply"
-	"example.org/wick/internal/protocol/trial"
 	"example.org/wick/sphinx"
 )
 
@@ -52,7 +51,6 @@ type route struct {
 	gateway sphinx.Ref
 	stub    sphinx.Stub // zero once its reply has come
 	dead    bool
-	away    bool
 	fate    fate
 }
 
@@ -89,13 +87,7 @@ func (b *Blocks) follow(net supply.Network, mailboxes []Mailbox) {
 	b.net = net
 	for i := range b.routes {
 		r := &b.routes[i]
-		r.away = false
-		for _, ref := range r.relays {
-			if !r.dead && !net.Accepts(ref) {
-				r.away = true
-				r.dead = !supply.Awaits(net, ref)
-			}
-		}
+		r.dead = r.dead || !net.Accepts(r.relays[0]) || !net.Accepts(r.relays[1]) || !net.Accepts(r.relays[2])
 	}
 }
 
@@ -255,7 +247,7 @@ func (b *Blocks) Observe(snapshot *supply.Snapshot) {
 // known to be gone, and how many of those the intake holds.
 func (b *Blocks) Count(first, next supply.Number) (working, held int) {
 	for at, _ := b.find(first); at < len(b.routes) && b.routes[at].number < next; at++ {
-		if r := &b.routes[at]; !r.dead && !r.away {
+		if r := &b.routes[at]; !r.dead {
 			working++
 			if r.fate == confirmed {
 				held++
@@ -269,7 +261,7 @@ func (b *Blocks) Count(first, next supply.Number) (working, held int) {
 // to name its blocks would tell the intake whose gateway it was.
 func (b *Blocks) Dead() (set supply.Set) {
 	for _, r := range b.routes {
-		if r.dead || r.away && trial.NameAway {
+		if r.dead {
 			set.Add(r.number, r.number+1)
 		}
 	}

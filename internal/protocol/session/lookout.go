@@ -1,13 +1,11 @@
 package session
 
 import (
-	"math"
 	"math/bits"
 	"sync"
 	"time"
 
 	"example.org/wick/internal/protocol/supply"
-	"example.org/wick/internal/protocol/trial"
 )
 
 // A lookout goes by beats, of which a round trip has beatsPerTrip. In each it sends one loop, and notes whether any has come back.
@@ -44,8 +42,6 @@ type Lookout struct {
 	deficit int
 	strayed int // beats since the first loop that came back despite a deficit, or 0
 	lossy   int // for so many more beats
-
-	sent, back float64 // loops, which fade
 }
 
 // BeatEvery returns how often Beat is to be called.
@@ -56,10 +52,6 @@ func (l *Lookout) Beat() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lossy = max(l.lossy-1, 0)
-	if l.closed == 0 {
-		l.sent = l.sent*gaugeFade + gaugeLoops
-		l.back *= gaugeFade
-	}
 	if l.watching {
 		l.deficit = min(l.deficit+1, maxDeficit)
 		if l.strayed > 0 {
@@ -88,49 +80,6 @@ func (l *Lookout) Back() (opened bool) {
 	l.weigh(opened)
 	l.watching = l.closed > 0 || l.strayed > 0
 	return opened
-}
-
-// gaugeLoops more go in each beat, to measure the loss.
-const (
-	gaugeLoops = 8
-	gaugeFade  = 1 - 1.0/(2*beatsPerTrip)
-)
-
-// Gauged takes one that has come back.
-func (l *Lookout) Gauged() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.back++
-}
-
-// measured returns the loss on four hops, if it is clearly above the listed one.
-func (l *Lookout) measured(listed float64) float64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.sent < 0.95*gaugeLoops/(1-gaugeFade) {
-		return listed
-	}
-	passing := min(l.back/l.sent, 1)
-	if passing > 0.75*math.Pow(1-listed, 0.75) {
-		return listed
-	}
-	return min(1-passing*math.Pow(1-listed, 0.25), maxLoss)
-}
-
-// followOutage starts the streams' rounds again when the view says that an outage has ended.
-func (s *Intake) followOutage(now time.Time, net supply.Network) {
-	ended := s.outage && !supply.Outage(net) || supply.Recoveries(net) > s.recoveries
-	if !s.outage {
-		s.outageAt = now
-	}
-	s.outage = supply.Outage(net)
-	s.recoveries = supply.Recoveries(net)
-	if ended && s.sentIn != nil && !s.Streams.Idle() {
-		s.Streams.Restart()
-		s.sentIn = nil
-		s.spokeAt = now
-		s.reserve = reserve{warned: true}
-	}
 }
 
 // weigh takes a loop that has come back off the deficit. The first few after an outage do not make the way lossy.
@@ -174,15 +123,10 @@ func (l *Lookout) opened() int {
 }
 
 // lossy reports whether the node's loops show far more loss than the view.
-func (s *Intake) lossy() bool {
-	return s.config.Lookout != nil && !trial.NoLossy && s.config.Lookout.seesLoss()
-}
+func (s *Intake) lossy() bool { return s.config.Lookout != nil && s.config.Lookout.seesLoss() }
 
 // loss returns the loss that replies are to make up for.
 func (s *Intake) loss(net supply.Network) float64 {
-	if trial.Loops && s.config.Lookout != nil {
-		return s.config.Lookout.measured(net.Loss())
-	}
 	if s.lossy() {
 		return max(net.Loss(), seenLoss)
 	}

@@ -196,7 +196,6 @@ func (t *tally) add(other tally) {
 	t.issued += other.issued
 	t.starved += other.starved
 	t.commits += other.commits
-	t.stocked += other.stocked
 	for purpose, n := range other.spent {
 		t.spent[purpose] += n
 	}

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/internal/protocol/stream"
-	"example.org/wick/internal/protocol/trial"
 	"example.org/wick/internal/rigs/sim"
 )
 
@@ -72,9 +71,6 @@ func (h shape) world(tb testing.TB, seed uint64, varied bool) (*world, variation
 		v.rand = rand.New(rand.NewPCG(seed, 2))
 	}
 	h.early = true
-	if trial.Capacity > 0 {
-		h.config.Capacity = int(trial.Capacity)
-	}
 	w := newWorld(tb, seed, v.network(h.conditions))
 	w.MeasureLoss(time.Duration(v.between(0, 0, 600)) * time.Second)
 	return w, v
@@ -206,25 +202,20 @@ func (h shape) run(tb testing.TB, first, sessions uint64, varied bool) (total fa
 // String gives waits in seconds, and what is sent for one session in a minute.
 func (f fare) String() string {
 	var all tally
-	var peak tally
+	peak := 0
 	for _, spell := range f.spells {
 		all.add(spell)
-		peak.issued = max(peak.issued, spell.issued)
-		peak.slots = max(peak.slots, spell.slots)
-		peak.commits = max(peak.commits, spell.commits)
-		peak.stocked = max(peak.stocked, spell.stocked)
+		peak = max(peak, spell.issued)
 	}
 	minutes := float64(f.sessions) * (time.Duration(len(f.spells)) * peakOver).Minutes()
 	packets := all.slots + all.spent[ForData] + all.spent[ForRepair] + all.spent[ForControl]
-	atPeak := func(count int) float64 { return float64(count*len(f.spells)) / minutes }
 	replies := f.waits[stream.Intake]
 	overdue := append([]float64{0}, f.overdue...)
 	return fmt.Sprintf("p99 %5.2f  p99.9 %5.1f  slowest %5.1f  starved %4.1f%%  mended: p99 %4.1f R, slowest %5.1f R  "+
-		"source p99 %4.1f  opening p90 %4.1f, p99 %5.1f  packets %5.1f  blocks %5.1f  stocked %5.1f  commits %4.1f  peaks %.0f/%.0f/%.0f/%.1f  (seed %d)",
+		"source p99 %4.1f  opening p90 %4.1f, p99 %5.1f  packets %5.1f  blocks %5.1f, peak %4.0f  commits %4.1f  (seed %d)",
 		quantile(replies, 0.99), quantile(replies, 0.999), f.slowest, 100*float64(f.starved)/float64(len(replies)),
 		quantile(overdue, 0.99), quantile(overdue, 1), quantile(f.waits[stream.Source], 0.99), quantile(f.opens, 0.9), quantile(f.opens, 0.99),
-		float64(packets)/minutes, float64(all.issued)/minutes, float64(all.stocked)/minutes, float64(all.commits)/minutes,
-		atPeak(peak.slots), atPeak(peak.issued), atPeak(peak.stocked), atPeak(peak.commits), f.slowestSeed)
+		float64(packets)/minutes, float64(all.issued)/minutes, float64(peak*len(f.spells))/minutes, float64(all.commits)/minutes, f.slowestSeed)
 }
 
 var shapeNames = flag.String("shapes", "", "a pattern for the shapes that BenchmarkShapes runs")

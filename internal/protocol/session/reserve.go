@@ -6,7 +6,6 @@ import (
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/supply"
-	"example.org/wick/internal/protocol/trial"
 )
 
 const (
@@ -25,7 +24,6 @@ type reserve struct {
 	// warned says that a view has shown the source a loss. It may have a grace period, or think its blocks unharmed.
 	warned  bool
 	hurried bool // the loops have started the rounds again, and the source has not supplied since
-	try     int  // blocks
 	contact contact
 	nextAt  time.Time // when another pair may go; zero if it may now
 }
@@ -43,7 +41,7 @@ const (
 func (s *Intake) contact(now time.Time, net supply.Network) contact {
 	round := s.expected(net) + slack
 	switch {
-	case !s.Confirmed() || s.lossy() || trial.NoContact: // only many copies can help
+	case !s.Confirmed() || s.lossy(): // only many copies can help
 		return inTouch
 	case s.sentIn == nil || s.silence(now) < round, s.heard.After(s.repliedAt): // a probe pays for one round
 		return inTouch
@@ -63,7 +61,7 @@ func (r *reserve) lift() { *r = reserve{watched: true} }
 
 // halve is for a view that has lost most paths.
 func (r *reserve) halve() {
-	r.warned = !trial.NoHalve
+	r.warned = true
 	r.nextAt = time.Time{}
 }
 
@@ -120,7 +118,7 @@ func (r *reserve) reached(usable, full int) bool { return usable < r.size(full)+
 // keeps returns how many of the usable blocks are not to be spent now.
 func (r *reserve) keeps(usable, full int) int {
 	if r.nextAt.IsZero() && r.reached(usable, full) {
-		return min(r.size(full), usable) - r.try
+		return min(r.size(full), usable) - minCopies
 	}
 	return r.size(full)
 }

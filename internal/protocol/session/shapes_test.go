@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.org/wick/internal/protocol/trial"
 	"example.org/wick/internal/rigs/sim"
 )
 
@@ -158,24 +157,10 @@ func (w *world) cutSites(from time.Duration, cuts int, cut, between time.Duratio
 			site := w.Rand.IntN(w.Sites)
 			if site == home {
 				w.crashIntake(noticed / 2)
-				w.After(cut+w.Uniform(relists, 8*time.Second), func() {
-					if trial.Leave && w.intake != nil {
-						w.intake.dirty = w.intake.dirty || w.intake.restocked
-						w.flushIntake()
-					}
-					w.After(50*time.Millisecond, func() { w.crashIntake(handover) })
-				})
+				w.After(cut+w.Uniform(relists, 8*time.Second), func() { w.crashIntake(handover) })
 			}
 			w.After(noticed, func() { w.NodeRuns++ })
-			if trial.Joined { // as if the source had waited so long after the view showed the node's return
-				w.After(cut+relists+8*time.Second, func() {
-					if w.source != nil {
-						w.source.supplier.Setback()
-						w.FlushSource()
-					}
-				})
-			}
-			w.CutSite(site, noticed, cut+relists)
+			w.CrashSite(site, noticed, cut+relists)
 		})
 	}
 	return from + time.Duration(cuts)*(cut+between) - between

@@ -8,11 +8,9 @@ package supply
 // refills in place of cover meanwhile, and hurries only if its slots have been too few.
 
 import (
-	"cmp"
 	"time"
 
 	"example.org/wick/internal/protocol/limits"
-	"example.org/wick/internal/protocol/trial"
 )
 
 const (
@@ -37,7 +35,7 @@ type grace struct {
 
 // survivors returns how many blocks a quiet source can count on to tell it of a waiting reply.
 func (s *Supplier) survivors(c Conditions) int {
-	if trial.NoGrace || !c.quiet() || s.doubt.raised || s.doubt.shown {
+	if !c.quiet() || s.doubt.raised || s.doubt.shown {
 		return 0
 	}
 	_, held := s.blocks.Count(s.void, MaxNumber)
@@ -64,7 +62,7 @@ func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
 		return
 	}
 	given := float64(s.survivors(c))/blocksPerSupply + float64(s.doubt.sent)
-	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * cmp.Or(trial.Grace*float64(time.Second), float64(roundsGrace))))
+	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * float64(roundsGrace)))
 	if until.After(now) {
 		s.grace.until = until
 	}
@@ -74,10 +72,7 @@ func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
 // for all that have failed together, and a crowd's are spread out. A run of losses cannot put it off for ever.
 func (s *Supplier) planTopUp(now time.Time, old Network) {
 	left := surviving(old, s.net, 0) * unseenRelaysSurviving(old, s.net)
-	if left < LikelyLost && trial.Budget > 0 {
-		s.fullAt = s.within(now.Add(time.Minute), 4*time.Minute)
-	}
-	if !trial.NoTopUp && shortBelow < left && left < 1 && now.Sub(s.topUpAt) > limits.RefillSpread {
+	if shortBelow < left && left < 1 && now.Sub(s.topUpAt) > limits.RefillSpread {
 		s.topUpAt = s.within(now.Add(convictedWithin), limits.RefillSpread)
 	}
 }

@@ -1,9 +1,5 @@
 package supply
 
-import (
-	"example.org/wick/internal/protocol/trial"
-)
-
 // A block's worth is its chance of still working, where a fresh one's is 1. The intake sees only a
 // block's first hop: the second and third relays and the gateway are hidden from it. But it has the
 // same view as the source, so it knows what share of those has gone since the block was made. It
@@ -71,15 +67,11 @@ func (s *Stock) appraise(net Network) {
 	}
 	if len(s.blocks) == 0 {
 		s.absent = nil
-		s.away = nil
 	} else if s.reviewed != nil {
-		if trial.KeepKey > 0 && s.reviewed != net {
-			s.followAway(s.reviewed, net, s.blocks[len(s.blocks)-1].number+1)
-		}
 		s.absent.follow(s.reviewed, net, s.blocks[0].number, s.blocks[len(s.blocks)-1].number+1)
 	}
 	s.reviewed = net
-	s.since = float32(standing(s.basis, net, 1) * standing(s.basis, net, 2))
+	s.since = float32(unseenRelaysSurviving(s.basis, net))
 }
 
 // Struck reports whether most paths have been lost since the last Review.
@@ -89,9 +81,6 @@ func (s *Stock) Struck(net Network) bool {
 
 // Backdate has a stock that was just inherited count its blocks as made in an earlier view.
 func (s *Stock) Backdate(then Network) {
-	if trial.NoBackdate {
-		return
-	}
 	s.basis = then
 	s.reviewed = then
 }
@@ -118,18 +107,7 @@ func (s *Stock) vouch(net Network) {
 }
 
 // relayChance returns how likely it is that a block's unseen relays work.
-func (s *Stock) relayChance(b *held) float64 {
-	if trial.KeepKey > 0 && s.reviewed != nil && Awaits(s.reviewed, b.firstHop) {
-		return 0
-	}
-	chance := s.lasting(b) * awayChance(s.away, b.number, s.reviewed)
-	if trial.LastTry == 2 {
-		return max(chance, hopeless/gatewayDoubt*1.5)
-	}
-	return chance
-}
-
-func (s *Stock) lasting(b *held) float64 { return float64(b.relays * s.since) }
+func (s *Stock) relayChance(b *held) float64 { return float64(b.relays * s.since) }
 
 // gatewayChance is the same for its gateway. The views alone would not do: a supply may arrive
 // after its view has passed, and a new owner knows nothing of the views before its time.
@@ -149,9 +127,7 @@ func (s *Stock) worth(b *held) float64 {
 	return s.relayChance(b)
 }
 
-func (s *Stock) usable(b *held) bool {
-	return s.worth(b) >= hopeless || trial.LastTry == 1 && s.worth(b) > 0
-}
+func (s *Stock) usable(b *held) bool { return s.worth(b) >= hopeless }
 
 // Usable returns how many blocks are worth spending, and their worth in all.
 func (s *Stock) Usable() (count int, worth float64) {

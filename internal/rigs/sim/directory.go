@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/protocol/trial"
 	"example.org/wick/sphinx"
 )
 
@@ -18,8 +17,6 @@ type node struct {
 	generation uint8 // how often it has come back, each time with new keys
 	down       bool
 	unlisted   bool
-	awaited    bool
-	charged    bool
 	degraded   float64 // the share of packets that it drops, in place of Conditions.Loss; or 0
 }
 
@@ -46,9 +43,6 @@ type View struct {
 	loss          float64
 	hold          time.Duration
 	digest        uint32
-	awaited       []sphinx.Ref
-	outage        bool
-	recoveries    int
 }
 
 func (v *View) Nodes(tier int) []sphinx.Ref            { return v.nodes[tier] }
@@ -84,20 +78,12 @@ func (w *World) survey() *View {
 	v := &View{
 		epoch: uint8(epoch), began: began, expiry: began.Add(2 * w.KeyLifetime), loss: w.ListedLoss, hold: w.Hold, sites: w.Sites,
 	}
-	v.outage = w.closed && trial.Outage > 0
-	if trial.Counter > 0 {
-		v.recoveries = w.recoveries
-	}
 	if w.ServiceAway == 0 {
 		v.Era = 1 + w.Restores
 		v.Service = []sphinx.Ref{{Node: Tiers << 8, Key: sphinx.KeyID(w.ServiceRuns)}, {Node: Tiers<<8 | 1, Key: sphinx.KeyID(w.ServiceRuns + w.NodeRuns)}}
 	}
 	for tier, nodes := range w.nodes {
 		for i, n := range nodes {
-			if n.awaited && tier != GatewayTier {
-				v.awaited = append(v.awaited, sphinx.Ref{Node: sphinx.NodeID(tier<<8 | i), Key: sphinx.KeyID(n.generation) << 8})
-				v.digest = v.digest*31 + uint32(1<<24|tier<<16|i<<8)
-			}
 			if n.unlisted {
 				continue
 			}

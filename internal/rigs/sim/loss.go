@@ -53,12 +53,7 @@ func (w *World) MeasureLoss(up time.Duration) {
 	var tick func()
 	tick = func() {
 		w.After(time.Second, tick)
-		w.watchTrial()
 		loss := w.PathLoss()
-		if w.jumped {
-			mean = loss
-			w.jumped = false
-		}
 		if loss == 1 || w.anyListedDown() { // a probe that met a silent node is no sample
 			return
 		}

@@ -89,9 +89,6 @@ type World struct {
 	AtGateway          func(block int, deliver func()) // may delay a reply's delivery, or drop it
 
 	nodes            [Tiers][]node
-	losses           []float64
-	closed, jumped   bool
-	recoveries       int
 	frozenUntil      time.Time
 	source           Source
 	intake           Intake
