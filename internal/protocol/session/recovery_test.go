@@ -218,6 +218,24 @@ func (f fare) String() string {
 		float64(packets)/minutes, float64(all.issued)/minutes, float64(peak*len(f.spells))/minutes, float64(all.commits)/minutes, f.slowestSeed)
 }
 
+// Once paths work again, no reply waits for long, and none for ever. A round trip's holds are random, and a third of all
+// packets are still lost, so the slowest of thousands has a bound of its own.
+func TestRepliesFlowAgainSoonAfterCorrelatedLoss(t *testing.T) {
+	const (
+		mostly  = 3 // round trips, for 99 in 100
+		atWorst = 10
+	)
+	for _, name := range []string{"after-the-flap", "flapping-site"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := shapes()[name].run(t, 0, max(*seeds/10, 200), false)
+			if f.lost > 0 || quantile(f.overdue, 0.99) > mostly || quantile(f.overdue, 1) > atWorst {
+				t.Errorf("replies waited long after the mending: %v", f)
+			}
+		})
+	}
+}
+
 var shapeNames = flag.String("shapes", "", "a pattern for the shapes that BenchmarkShapes runs")
 
 // BenchmarkShapes prints the figures of each shape, as its scenario has it and with drawn variations, for -seeds sessions.

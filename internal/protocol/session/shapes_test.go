@@ -147,9 +147,8 @@ func shapes() map[string]shape {
 // owner is there, another node takes the session over, and hands it back some seconds after the cut. No view shows that.
 func (w *world) cutSites(from time.Duration, cuts int, cut, between time.Duration) (mended time.Duration) {
 	const (
-		noticed  = 2500 * time.Millisecond
-		relists  = 1200 * time.Millisecond
-		handover = 100 * time.Millisecond
+		noticed = 2500 * time.Millisecond
+		relists = 1200 * time.Millisecond
 	)
 	home := w.Rand.IntN(w.Sites)
 	for i := range time.Duration(cuts) {
@@ -157,13 +156,26 @@ func (w *world) cutSites(from time.Duration, cuts int, cut, between time.Duratio
 			site := w.Rand.IntN(w.Sites)
 			if site == home {
 				w.crashIntake(noticed / 2)
-				w.After(cut+w.Uniform(relists, 8*time.Second), func() { w.crashIntake(handover) })
+				w.After(cut+w.Uniform(relists, 8*time.Second), w.handOver)
 			}
 			w.After(noticed, func() { w.NodeRuns++ })
 			w.CrashSite(site, noticed, cut+relists)
 		})
 	}
 	return from + time.Duration(cuts)*(cut+between) - between
+}
+
+// handOver moves the session to another node of its cell.
+func (w *world) handOver() {
+	const (
+		saving  = 25 * time.Millisecond
+		loading = 100 * time.Millisecond
+	)
+	if w.intake != nil {
+		w.intake.SaveSupply()
+		w.flushIntake()
+	}
+	w.After(saving, func() { w.crashIntake(loading) })
 }
 
 // killUnseen kills a share of each tier, while the view stands still. A source's link to a dead gateway breaks, but

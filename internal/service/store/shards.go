@@ -28,7 +28,7 @@ const (
 	roundEvery = beatEvery
 	// excusedFor takes the place of deadAfter while load explains the silence.
 	excusedFor = limits.ExcusedFor
-	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
+	// handOverEvery spreads out the loading of sessions that follows each move of a shard. It is also the notice that a shard gets.
 	handOverEvery = 500 * time.Millisecond
 	// gatherFor is how long the first node of a cluster to start waits for the
 	// rest, sooner than take every shard only to hand most of them over.
@@ -49,6 +49,8 @@ type Handler struct {
 	// Own announces a shard, before any packet or call for it. Whatever was in
 	// memory for an earlier Shard with that index is stale.
 	Own func(*Shard)
+	// Leaving, if set, is told of a shard that is soon to be handed over, and can save what is only in memory.
+	Leaving func(*Shard)
 	// Packet receives what was given to Send, and must not keep it.
 	Packet func(sh *Shard, packet []byte)
 	// Returned, if set, is told that this node is back, and for how long the others may have taken it for dead.
@@ -69,7 +71,11 @@ type Shard struct {
 	revision atomic.Int64
 	book     *daybook.Book
 	postAt   time.Time // see posting.go
+	leaving  atomic.Bool
 }
+
+// Leaving reports whether the shard is soon to be handed over.
+func (sh *Shard) Leaving() bool { return sh.leaving.Load() }
 
 func (sh *Shard) ownedAt(revision int64) {
 	for was := sh.revision.Load(); was < revision && !sh.revision.CompareAndSwap(was, revision); {
@@ -144,10 +150,11 @@ type keeper struct {
 	owned   [Shards]*Shard
 	fences  map[string]*fence // by the tenure's name
 
-	saved        int64                     // the tenure's count at the last round
-	took         [deadRounds]time.Duration // its latest group, as of each of the last rounds in which it had saved one
-	gatherUntil  time.Time
-	nextHandOver time.Time
+	saved       int64                     // the tenure's count at the last round
+	took        [deadRounds]time.Duration // its latest group, as of each of the last rounds in which it had saved one
+	gatherUntil time.Time
+	leaving     *Shard    // the next to be handed over, or nil
+	leavesAt    time.Time // and when
 }
 
 // A fence is what a keeper has seen of one tenure's fence, to tell whether that node still saves anything.
@@ -383,23 +390,46 @@ func (k *keeper) claims(tab *table) (ops []replica.Op) {
 	return ops
 }
 
-// handOver gives one shard to a node that has too few. Commits already queued
+// handOver gives one shard to a node that has too few, after notice. Commits already queued
 // for it go first, and no more can follow.
 func (k *keeper) handOver(tab *table) []replica.Op {
 	load := tab.load()
-	if load[k.tenure.name] == 0 || !tab.settled() || time.Now().Before(k.nextHandOver) {
-		return nil
-	}
 	// Moving a shard helps only if the two differ by two or more, and the heir is ready, is saving and can be called.
-	heir := lightest(load)
-	if load[k.tenure.name] < load[heir]+2 || tab.unready[heir] || k.fences[heir].rounds > 1 || k.fences[heir].missed {
+	if load[k.tenure.name] == 0 || load[k.tenure.name] < load[lightest(load)]+2 {
+		k.giveNotice(nil)
 		return nil
 	}
-	k.nextHandOver = time.Now().Add(handOverEvery)
+	heir := lightest(load)
+	if !tab.settled() || tab.unready[heir] || k.fences[heir].rounds > 1 || k.fences[heir].missed {
+		return nil
+	}
 	i := slices.Index(tab.owners[:], k.tenure.name)
+	k.giveNotice(k.owned[i])
+	if time.Now().Before(k.leavesAt) {
+		return nil
+	}
 	k.owned[i].lose()
 	k.owned[i] = nil
 	return []replica.Op{putOp(ownerKey(i), []byte(heir))}
+}
+
+// giveNotice makes sh, which may be nil, the one shard that is leaving.
+func (k *keeper) giveNotice(sh *Shard) {
+	if sh == k.leaving {
+		return
+	}
+	if k.leaving != nil {
+		k.leaving.leaving.Store(false)
+	}
+	k.leaving = sh
+	if sh == nil {
+		return
+	}
+	k.leavesAt = time.Now().Add(handOverEvery)
+	sh.leaving.Store(true)
+	if k.handler.Leaving != nil {
+		k.handler.Leaving(sh)
+	}
 }
 
 // settled reports that no shard is free, or about to be. A node that has just restarted has two tenures, and the

@@ -233,14 +233,26 @@ func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
 		keepers[name].observe(tab, false)
 	}
 	lost := 0
+	noticed := map[*Shard]bool{}
 	for i := range Shards {
 		tab.owners[i] = []string{"a", "b"}[i%2]
-		keepers[tab.owners[i]].owned[i] = &Shard{lose: func() { lost++ }}
+		sh := new(Shard)
+		sh.lose = func() {
+			lost++
+			if !sh.Leaving() || !noticed[sh] {
+				t.Errorf("shard %d was handed over with no notice", i)
+			}
+		}
+		keepers[tab.owners[i]].owned[i] = sh
 	}
 	moves := 0
 	for range Shards {
 		for _, k := range keepers {
-			k.nextHandOver = time.Time{}
+			k.handler.Leaving = func(sh *Shard) { noticed[sh] = true }
+			if len(k.handOver(tab)) > 0 {
+				t.Fatal("a shard was handed over before its notice ran out")
+			}
+			k.leavesAt = time.Time{}
 			for _, put := range k.handOver(tab) {
 				tab.owners[put.Key[len(ownerSpace)]] = string(put.Value)
 				moves++
