@@ -120,7 +120,7 @@ func emptyTown(t *testing.T, layers ...int) *town {
 		for key, d := range descriptors {
 			descriptors[key] = &directory.Descriptor{First: w.network.Epoch(time.Now()), Keys: d.Keys}
 		}
-		book := agent.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
+		book := agent.Sign(w.network, authority, time.Now(), directory.Survey{}, entries, descriptors)
 		return update.Encode(book.Bulletin(), directory.Bulletin{})
 	}
 	update := w.sign()

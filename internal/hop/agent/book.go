@@ -23,8 +23,8 @@ type Book struct {
 
 // Sign returns the Book in which an authority says entries, which must be sorted by ID.
 // It keeps descriptors. Each Book must be signed at a later microsecond than the last.
-func Sign(n *directory.Network, authority *link.Identity, now time.Time, loss float64, entries []directory.Entry, descriptors map[link.Key]*directory.Descriptor, charters ...*charter.Charter) *Book {
-	c := directory.Claim{Seat: n.Authority(authority.Key()), Signed: now.UnixMicro(), Loss: uint8(loss*100 + 0.5), Epoch: n.Epoch(now), Entries: entries, Charters: make(directory.Charters)}
+func Sign(n *directory.Network, authority *link.Identity, now time.Time, survey directory.Survey, entries []directory.Entry, descriptors map[link.Key]*directory.Descriptor, charters ...*charter.Charter) *Book {
+	c := directory.Claim{Seat: n.Authority(authority.Key()), Signed: now.UnixMicro(), Survey: survey, Epoch: n.Epoch(now), Entries: entries, Charters: make(directory.Charters)}
 	for _, offered := range charters {
 		c.Charters.Keep(offered)
 	}

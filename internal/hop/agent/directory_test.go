@@ -27,7 +27,7 @@ type bench struct {
 	authorities []*link.Identity
 	nodes       []*benchNode
 	gateway     *benchNode
-	loss        float64
+	survey      directory.Survey
 }
 
 type benchNode struct {
@@ -99,7 +99,7 @@ func (b *bench) book(authority int) *Book {
 		entries = append(entries, n.Entry)
 		descriptors[n.Identity] = n.descriptor
 	}
-	return Sign(b.network, b.authorities[authority], b.now, b.loss, entries, descriptors, benchRoot.Charter(0, 0, nil))
+	return Sign(b.network, b.authorities[authority], b.now, b.survey, entries, descriptors, benchRoot.Charter(0, 0, nil))
 }
 
 // say has authorities tell the gateway.
@@ -221,9 +221,16 @@ func TestUpdatesAreFewAndSmall(t *testing.T) {
 	size("ten probations", 0, 0, func() { set(b.nodes[50:60], directory.Probation) })
 	size("ten returns", 1, 1600, func() { set(b.nodes[50:60], directory.Working) })
 	size("a beacon", 1, 500, func() { b.say(0, 1, 2); b.wait(hoplimits.BeaconEvery) })
+	size("a minute of flapping outages", 0, 0, func() {
+		for range 60 {
+			b.survey.Outage = !b.survey.Outage
+			b.say(0, 1, 2)
+			b.wait(time.Second)
+		}
+	})
 	size("a minute of flapping loss", 2, 16_000, func() {
 		for i := range 60 {
-			b.loss = float64(i) / 100
+			b.survey.Loss = uint8(i % 50 * 2)
 			b.say(0, 1, 2)
 			b.wait(time.Second)
 		}

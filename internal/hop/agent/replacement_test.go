@@ -39,7 +39,7 @@ func (b *bench) lie(n *directory.Network, liar *link.Identity) *Book {
 	truth := b.book(0)
 	entries := slices.Clone(truth.Opinion.Entries)
 	entries[0].Status = directory.Absent
-	return Sign(n, liar, b.now, b.loss, entries, truth.Descriptors)
+	return Sign(n, liar, b.now, b.survey, entries, truth.Descriptors)
 }
 
 func TestSourcesFollowReplacements(t *testing.T) {

@@ -48,7 +48,7 @@ func (b *bench) viewOf(t *testing.T, charters ...*charter.Charter) *directory.Vi
 	for i, c := range charters {
 		plain := b.book(i)
 		held := slices.DeleteFunc([]*charter.Charter{c}, func(c *charter.Charter) bool { return c == nil })
-		books = append(books, Sign(b.network, b.authorities[i], b.now, b.loss, plain.Opinion.Entries, plain.Descriptors, held...))
+		books = append(books, Sign(b.network, b.authorities[i], b.now, b.survey, plain.Opinion.Entries, plain.Descriptors, held...))
 	}
 	f, l, _ := b.source()
 	if _, err := l.Apply(b.now, whole(books...)); err != nil {
@@ -112,7 +112,7 @@ func TestOneAuthorityWakesNoSourceWithTheChartersOfAServiceThatIsNotListed(t *te
 	for serial := range uint64(10) {
 		honest := b.book(2)
 		madeUp := rootkey.New([32]byte{2}).Charter(1, serial, nil)
-		b.gateway.hear(b.now, Sign(b.network, b.authorities[2], b.now, 0, honest.Opinion.Entries, honest.Descriptors, madeUp))
+		b.gateway.hear(b.now, Sign(b.network, b.authorities[2], b.now, directory.Survey{}, honest.Opinion.Entries, honest.Descriptors, madeUp))
 		b.wait(2 * time.Second)
 	}
 	if made := b.gateway.editions - before; made > 0 {
@@ -126,7 +126,7 @@ func TestOneAuthorityUndoesNoRevocationWhenAnotherHasJustGoneDown(t *testing.T) 
 	old := benchRoot.Charter(0, 1, nil)
 	signs := func(i int, c *charter.Charter) *Book {
 		plain := b.book(i)
-		return Sign(b.network, b.authorities[i], b.now, b.loss, plain.Opinion.Entries, plain.Descriptors, c)
+		return Sign(b.network, b.authorities[i], b.now, b.survey, plain.Opinion.Entries, plain.Descriptors, c)
 	}
 	last := signs(2, old)
 	b.now = b.now.Add(5 * time.Minute)
@@ -145,7 +145,7 @@ func TestNoAuthorityCanForgeACard(t *testing.T) {
 	forged.Address = benchRoot.Address()
 	forged.Signed = string(forged.Address[:]) + forged.Signed[len(forged.Address):]
 	plain := b.book(0)
-	book := Sign(b.network, b.authorities[0], b.now, b.loss, plain.Opinion.Entries, plain.Descriptors, &forged)
+	book := Sign(b.network, b.authorities[0], b.now, b.survey, plain.Opinion.Entries, plain.Descriptors, &forged)
 	_, l, _ := b.source()
 	if _, err := l.Apply(b.now, whole(book)); !errors.Is(err, charter.ErrUnsigned) {
 		t.Errorf("got %v", err)

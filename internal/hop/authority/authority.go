@@ -425,6 +425,6 @@ func (a *authority) showAssessments() {
 	a.Metrics.Show("wick_authority_loss", "The one-way loss that this authority signs.", func() float64 {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		return a.core.loss
+		return float64(a.core.survey.Loss) / 100
 	})
 }

@@ -44,7 +44,7 @@ func TestAGatewayBringsBackARevocationThoughTheAuthorityHasSignedSince(t *testin
 	root := rootkey.New([32]byte{1})
 	w := newWorld(t, 1, 3, 2)
 	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
-	old := agent.Sign(w.network, w.authorities[0].identity, w.now, 0, nil, nil, root.Charter(1, 0, nil))
+	old := agent.Sign(w.network, w.authorities[0].identity, w.now, directory.Survey{}, nil, nil, root.Charter(1, 0, nil))
 	for _, a := range w.authorities {
 		w.boot(a)
 	}

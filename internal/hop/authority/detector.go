@@ -86,6 +86,7 @@ type detector struct {
 	budget  float64       // and those that may be sent
 	transit time.Duration // a probe's usual time on links
 	loss    lossMeter
+	outage  outageWatch
 }
 
 // A record is what the probes have shown of one node.
@@ -178,12 +179,18 @@ func (d *detector) see(v *directory.View) {
 	d.loss.adopt(v.Loss())
 }
 
+// findings returns what the probes show of the whole network.
+func (d *detector) findings() directory.Survey {
+	return directory.Survey{Loss: uint8(math.Round(100 * d.loss.published)), Outage: d.outage.holds}
+}
+
 // back notes that a probe has returned intact.
 func (d *detector) back(now time.Time, p *probe) {
 	if p.state == returned {
 		return
 	}
 	p.land(returned)
+	d.outage.back()
 	d.transit += (now.Sub(p.reaches[tiers-1]) - d.transit) / 16
 	for i, r := range p.nodes {
 		at := p.reaches[i]
@@ -270,6 +277,7 @@ func (d *detector) advance(now time.Time) []*probe {
 	d.last = now
 	surveyed := d.surveyed()
 	if slices.ContainsFunc(surveyed.nodes[:], func(tier []*record) bool { return len(tier) == 0 }) {
+		d.outage = outageWatch{} // the view shows why nothing passes, and will show when that ends
 		return nil
 	}
 	d.budget = min(d.budget+maxRate*elapsed, maxRate/4)
@@ -316,6 +324,7 @@ func (r *record) wanted() int {
 func (d *detector) expire(now time.Time, p *probe) bool {
 	if p.state == flying && now.After(p.due) {
 		p.land(lost)
+		d.outage.lost(now)
 		for i, r := range p.nodes {
 			p.excused = p.excused || p.reaches[i].Before(r.resumed)
 			if p.reaches[i].After(r.passed) && p.reaches[i].After(r.since) {

@@ -550,7 +550,7 @@ func TestAuthorityVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
 		a := w.authorities[0]
 		ahead := w.now.Add(72 * time.Hour)
-		a.hear(ahead, agent.Sign(w.network, a.identity, ahead, a.loss, a.said, a.descriptors))
+		a.hear(ahead, agent.Sign(w.network, a.identity, ahead, a.survey, a.said, a.descriptors))
 		w.authorities[1].away = true
 		dead := w.tiers[1][0]
 		w.kill(dead)

@@ -205,7 +205,7 @@ func (w *world) advance(a *simAuthority) {
 	if a.lie != nil {
 		entries := slices.Clone(a.said)
 		a.lie(entries)
-		book = agent.Sign(w.network, a.identity, w.now, 0.9, entries, a.descriptors)
+		book = agent.Sign(w.network, a.identity, w.now, directory.Survey{Loss: 90, Outage: true}, entries, a.descriptors)
 	}
 	w.books[slices.Index(w.authorities, a)] = book
 	w.after(time.Millisecond, func() {

@@ -37,7 +37,7 @@ func testWhatALiarTellsOneGatewayIsPassedOnToAnother(t *testing.T) {
 	defer stop()
 
 	liar := must.Get(netplan.Identity(n.Authorities[2].Config.Identity))(t)
-	tale := agent.Sign(n.Network, liar, time.Now().Add(time.Second), 0, nil, nil)
+	tale := agent.Sign(n.Network, liar, time.Now().Add(time.Second), directory.Survey{}, nil, nil)
 	ln := must.Get(netio.Listen("tcp", n.Authorities[2].Address))(t)
 	chosen := func(key link.Key) bool { return key == gateways[0].Identity }
 	tell := func(c *link.Conn) {

@@ -155,7 +155,7 @@ func viewOf(width int, hold time.Duration) *directory.View {
 		descriptors[n.Identity] = keys
 	}
 	follower := directory.NewFollower(network)
-	follower.Add(now, agent.Sign(network, authority, now, 0, entries, descriptors).Bulletin())
+	follower.Add(now, agent.Sign(network, authority, now, directory.Survey{}, entries, descriptors).Bulletin())
 	return follower.View()
 }
 

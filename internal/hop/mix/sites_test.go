@@ -32,7 +32,7 @@ func viewOfSites(layer string, byOperator bool) *directory.View {
 		descriptors[n.Identity] = keys
 	}
 	follower := directory.NewFollower(network)
-	follower.Add(now, agent.Sign(network, authority, now, 0, entries, descriptors).Bulletin())
+	follower.Add(now, agent.Sign(network, authority, now, directory.Survey{}, entries, descriptors).Bulletin())
 	return follower.View()
 }
 

@@ -21,7 +21,7 @@ const UnknownLoss = 0.3
 type View struct {
 	network  *Network
 	epoch    Epoch
-	loss     uint8
+	survey   Survey
 	entries  []Entry
 	charters Charters
 	id       Hash // of the above
@@ -54,16 +54,16 @@ var (
 )
 
 // internView takes entries sorted by ID.
-func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters Charters) *View {
+func internView(n *Network, epoch Epoch, survey Survey, entries []Entry, charters Charters) *View {
 	network := n.id()
 	all := binary.BigEndian.AppendUint64(network[:], uint64(epoch))
-	all = slices.Grow(charters.Append(append(all, loss), nil), len(entries)*usualEntrySize)
+	all = slices.Grow(charters.Append(append(all, survey.Byte()), nil), len(entries)*usualEntrySize)
 	for i := range entries {
 		all = entries[i].Append(all, HasNode|HasAssessment|HasKey|HasReport)
 	}
 	id := sha256.Sum256(all)
 	v, _ := views.Get(id, func() (*View, error) {
-		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, charters: charters, id: id}
+		v := &View{network: n, epoch: epoch, survey: survey, entries: entries, charters: charters, id: id}
 		v.index()
 		v.indexDomains()
 		v.indexCells()
@@ -199,7 +199,10 @@ func (v *View) Began() time.Time { return v.network.Start(v.epoch) }
 
 // Loss returns the share of packets lost one way on a working path, as the
 // authorities' probes measure it. It moves seldom, and in steps.
-func (v *View) Loss() float64 { return float64(v.loss) / 100 }
+func (v *View) Loss() float64 { return float64(v.survey.Loss) / 100 }
+
+// Outage reports that the authorities' probes all vanish, though the nodes are listed.
+func (v *View) Outage() bool { return v.survey.Outage }
 
 // Hold returns the mean hold at a relay.
 func (v *View) Hold() time.Duration { return v.network.Hold }

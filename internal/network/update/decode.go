@@ -104,7 +104,7 @@ func (r *reader) opinions(n *directory.Network, last directory.Opinions) (*conte
 	for len(r.rest) > 0 && r.rest[0] != noticeMark {
 		c := directory.Claim{
 			Seat:      int(r.byte(len(n.Authorities) - 1)),
-			Loss:      r.byte(100),
+			Survey:    directory.ParseSurvey(r.byte(100)),
 			Signed:    r.int63(),
 			Epoch:     directory.Epoch(r.int63()),
 			Earlier:   r.hashes(n.Span() - 1),

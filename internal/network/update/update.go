@@ -77,7 +77,7 @@ func appendApproval(b []byte, a *directory.Approval) []byte {
 }
 
 func encode(o *directory.Opinion, from byte, base *directory.Opinion) []byte {
-	b := []byte{byte(o.Seat), o.Loss}
+	b := []byte{byte(o.Seat), o.Survey.Byte()}
 	b = binary.BigEndian.AppendUint64(b, uint64(o.Signed))
 	b = binary.BigEndian.AppendUint64(b, uint64(o.Epoch))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(o.Earlier)))

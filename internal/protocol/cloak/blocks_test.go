@@ -42,6 +42,7 @@ func (n *network) Began() time.Time                       { return start }
 func (n *network) Expiry() time.Time                      { return start.Add(24 * time.Hour) }
 func (n *network) Loss() float64                          { return 0 }
 func (n *network) Hold() time.Duration                    { return time.Second }
+func (n *network) Outage() bool                           { return false }
 func (n *network) Digest() uint32                         { return uint32(len(n.down)) }
 func (n *network) Spreads(r [supply.Layers]sphinx.NodeID) bool {
 	return !n.twoSites || r[0]%2 != r[1]%2 || r[1]%2 != r[2]%2

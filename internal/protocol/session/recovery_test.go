@@ -73,6 +73,7 @@ func (h shape) world(tb testing.TB, seed uint64, varied bool) (*world, variation
 	h.early = true
 	w := newWorld(tb, seed, v.network(h.conditions))
 	w.MeasureLoss(time.Duration(v.between(0, 0, 600)) * time.Second)
+	w.WatchForOutages()
 	return w, v
 }
 
@@ -225,7 +226,7 @@ func TestRepliesFlowAgainSoonAfterCorrelatedLoss(t *testing.T) {
 		mostly  = 3 // round trips, for 99 in 100
 		atWorst = 10
 	)
-	for _, name := range []string{"after-the-flap", "flapping-site"} {
+	for _, name := range []string{"after-the-flap", "flapping-site", "unseen-gateway-outage"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := shapes()[name].run(t, 0, max(*seeds/10, 200), false)

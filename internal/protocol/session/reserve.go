@@ -65,6 +65,9 @@ func (r *reserve) halve() {
 	r.nextAt = time.Time{}
 }
 
+// restart is for the end of an outage, which explains the silence so far.
+func (r *reserve) restart() { *r = reserve{warned: true} }
+
 // hurry lets a pair go at once.
 func (r *reserve) hurry() {
 	r.hurried = true

@@ -31,6 +31,7 @@ func (n *network) Began() time.Time                       { return start }
 func (n *network) Expiry() time.Time                      { return start.Add(24 * time.Hour) }
 func (n *network) Loss() float64                          { return 0 }
 func (n *network) Hold() time.Duration                    { return time.Second }
+func (n *network) Outage() bool                           { return false }
 func (n *network) Digest() uint32                         { return uint32(len(n.down)) }
 func (*network) Spreads([3]sphinx.NodeID) bool            { return true }
 

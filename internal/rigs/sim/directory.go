@@ -41,6 +41,7 @@ type View struct {
 	epoch         uint8
 	began, expiry time.Time
 	loss          float64
+	outage        bool
 	hold          time.Duration
 	digest        uint32
 }
@@ -50,6 +51,7 @@ func (v *View) PublicKey(sphinx.Ref) *sphinx.PublicKey { return nil }
 func (v *View) Began() time.Time                       { return v.began }
 func (v *View) Expiry() time.Time                      { return v.expiry }
 func (v *View) Loss() float64                          { return v.loss }
+func (v *View) Outage() bool                           { return v.outage }
 func (v *View) Hold() time.Duration                    { return v.hold }
 func (v *View) Digest() uint32                         { return v.digest }
 
@@ -76,7 +78,7 @@ func (w *World) survey() *View {
 	epoch := w.Now.Sub(Genesis) / w.KeyLifetime
 	began := Genesis.Add(epoch * w.KeyLifetime)
 	v := &View{
-		epoch: uint8(epoch), began: began, expiry: began.Add(2 * w.KeyLifetime), loss: w.ListedLoss, hold: w.Hold, sites: w.Sites,
+		epoch: uint8(epoch), began: began, expiry: began.Add(2 * w.KeyLifetime), loss: w.ListedLoss, outage: w.Outage, hold: w.Hold, sites: w.Sites,
 	}
 	if w.ServiceAway == 0 {
 		v.Era = 1 + w.Restores

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"example.org/wick/internal/protocol/supply"
 )
 
 // Degrade has some nodes of a tier drop a share of their packets for a while. They keep their links and their keys.
@@ -62,6 +64,29 @@ func (w *World) MeasureLoss(up time.Duration) {
 		if samples >= fewest && w.Now.Sub(changed) >= gap && math.Abs(mean-w.ListedLoss) > 2*step {
 			w.ListedLoss = math.Round(mean/step) * step
 			changed = w.Now
+			w.Publish()
+		}
+	}
+	tick()
+}
+
+// WatchForOutages has the view say from now on when no path works, about as soon as package authority does.
+func (w *World) WatchForOutages() {
+	const (
+		beginsAfter = 5 // seconds
+		endsAfter   = 2
+	)
+	contrary := 0
+	var tick func()
+	tick = func() {
+		w.After(time.Second, tick)
+		contrary++
+		if w.Outage == (w.PathLoss() == 1 && supply.Passable(w.View)) {
+			contrary = 0
+		}
+		if contrary == beginsAfter || contrary == endsAfter && w.Outage {
+			contrary = 0
+			w.Outage = !w.Outage
 			w.Publish()
 		}
 	}

@@ -74,6 +74,7 @@ type World struct {
 	Shelf       string // the name of their shelves, if they give one
 	NodeRuns    uint8  // how often one of them has, alone
 	ServiceAway int    // how many faults keep all its nodes out of the view
+	Outage      bool   // as the authorities say
 	Revocations uint32 // of the service's keys, as far as sources have heard
 
 	Own      [2]OwnGateway // the source's: at first, gateways 0 and 1
