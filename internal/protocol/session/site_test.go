@@ -137,3 +137,41 @@ func TestNoBlockIsOfferedAgainToDisksThatArePutBack(t *testing.T) {
 		spend(3)
 	}
 }
+
+// No supply can come sooner than a round trip after the burst's first message.
+func TestAThinnedStockLastsThroughABurst(t *testing.T) {
+	const sessions = 40
+	starved := 0
+	for seed := range uint64(sessions) {
+		w := newWorld(t, seed, threeSites()).open()
+		id := w.chat(false)
+		w.run(2 * time.Minute)
+		w.Filter = func(bool) bool { return false }
+		w.CrashSite(0, 0, time.Hour)
+		w.run(time.Second)
+		w.tally = tally{}
+		for range 8 {
+			w.say(stream.Intake, id, 300)
+			w.run(200 * time.Millisecond)
+		}
+		starved += min(w.tally.starved, 1)
+	}
+	if starved > sessions/5 { // the loss leaves some far fewer blocks than others
+		t.Errorf("in %d sessions of %d a message waited for a block", starved, sessions)
+	}
+}
+
+func TestAMessageLeavesAtOnceOnBlocksOfLittleWorth(t *testing.T) {
+	w := newWorld(t, 1, gentle()).open()
+	id := w.chat(false)
+	w.run(2 * time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.Crash(1, w.Rand.Perm(w.Relays)[:w.Relays*17/20], 0, time.Hour)
+	w.run(time.Second)
+	for range 8 {
+		w.tally = tally{}
+		w.say(stream.Intake, id, 100)
+		w.run(50 * time.Millisecond)
+		w.require(w.tally.spent[ForData] >= minCopies, "a message took %d blocks", w.tally.spent[ForData])
+	}
+}
