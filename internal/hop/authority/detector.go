@@ -103,8 +103,6 @@ type record struct {
 	inFlight int
 	budget   float64 // of a gateway
 
-	rate, samples, poor float64 // see poor.go
-
 	since     time.Time // earlier probes no longer count
 	passes    int
 	firstPass time.Time
@@ -119,7 +117,6 @@ type probe struct {
 	nodes   [tiers]*record
 	reaches [tiers]time.Time // not counting links; the gateway's is on the way back
 	due     time.Time
-	target  *record
 	sample  bool // of the loss
 	weighed bool
 	excused bool // it met some node's outage, which has since ended
@@ -344,7 +341,6 @@ func (d *detector) expire(now time.Time, p *probe) bool {
 	if now.Sub(p.due) < lateness {
 		return false
 	}
-	d.weighPoor(p)
 	if p.sample && p.fair() {
 		d.loss.add(now, p.state == returned)
 	}
@@ -354,7 +350,7 @@ func (d *detector) expire(now time.Time, p *probe) bool {
 // launch adds a probe through target, if there is one, and nodes drawn from the
 // other tiers of from. It returns nil if that would be one too many.
 func (d *detector) launch(now time.Time, from pool, target *record) *probe {
-	p := &probe{nodes: d.draw(from, target), target: target}
+	p := &probe{nodes: d.draw(from, target)}
 	for tier, r := range p.nodes {
 		p.reaches[tier] = now
 		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: r.key}

@@ -368,12 +368,12 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	switch silent := j.detector.silent(s.record); {
 	case silent && s.serving:
 		s.record.pardon(now) // the probation starts again
-	case silent, !s.serving && s.record.poor >= certainty && j.canSpare(s):
+	case silent:
 		s.accuse(now)
 	case s.serving:
 		// With nothing to lose, one probe is enough.
 		needed := len(j.detector.working[s.Tier]) == 0
-		if needed && s.record.passes > 0 || j.hasServed(s) && s.record.poor == 0 {
+		if needed && s.record.passes > 0 || j.hasServed(s) {
 			s.serving = false
 			s.standing = now
 		}

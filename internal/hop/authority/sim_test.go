@@ -33,7 +33,6 @@ type world struct {
 	view        *directory.View
 	books       [3]*agent.Book
 
-	drops       func(*probe) bool
 	departures  map[*simNode]int // from the working nodes
 	accusations int              // one authority's charges of silence
 	changes     int
@@ -190,9 +189,7 @@ func (w *world) advance(a *simAuthority) {
 	book, probes := a.advance(w.now)
 	for _, p := range probes {
 		w.probes++
-		if w.drops == nil || !w.drops(p) {
-			w.travel(a.core, p, 0)
-		}
+		w.travel(a.core, p, 0)
 	}
 	for _, s := range a.subjects {
 		if s.charge > 0 && !a.charged[s] {
