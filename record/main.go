@@ -31,6 +31,7 @@ type shape struct {
 	restore, rot, twins   bool
 	chores                bool
 	upgrades, sick, sited bool
+	recent                bool // the upgrade is from level 6, and not 4
 	sealed, hostile       bool
 	converts              bool  // to sealing, in the storm
 	salvages              bool  // the disaster leaves one disk, and no backup
@@ -53,7 +54,7 @@ var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "ce
 
 // namedShapes run only when they are asked for, so that each seed keeps its shape.
 var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "salvage", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore",
-	"sealed", "cells-sealed", "sealed-restore", "sealing", "upgrade-sealing", "hostile"}
+	"sealed", "cells-sealed", "sealed-restore", "sealing", "upgrade-sealing", "hostile", "recent-upgrade", "cells-recent-upgrade", "recent-upgrade-restore"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -67,6 +68,7 @@ func shapeOf(name string, r *rand.Rand) shape {
 	}
 	s.restore = strings.HasSuffix(name, "restore")
 	s.upgrades = strings.Contains(name, "upgrade")
+	s.recent = strings.Contains(name, "recent")
 	s.sealed = strings.Contains(name, "sealed")
 	switch name {
 	case "sealing", "upgrade-sealing":

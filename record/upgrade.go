@@ -56,7 +56,9 @@ func (p *person) nameLight() {
 // other nodes are restarted. Any node or source that one of those restarts has the new release too.
 func (s *storm) upgrade(r *rand.Rand) {
 	e := Event{Kind: "fault", Op: "upgrade", Node: names(s.desks), T0: now()}
-	s.listCells()
+	if !s.recent {
+		s.listCells()
+	}
 	s.disks.Lock()
 	s.calm.Lock()
 	within(90, s.well)
@@ -126,7 +128,7 @@ func (p *person) installNewer() {
 		within(200, p.settled.Load)
 	}
 	pr := p.process.Load()
-	if pr == nil || !pr.earlier {
+	if pr == nil || !pr.outdated {
 		return
 	}
 	pr.kill()

@@ -310,7 +310,7 @@ func (w *world) build() {
 	switch {
 	case w.sealed:
 		w.signMasthead(w.makeKeys())
-	case w.upgrades:
+	case w.upgrades && !w.recent:
 		w.signMasthead("")
 	default:
 		w.signMasthead("unsealed_messages = true\n")

@@ -63,7 +63,7 @@ func TestPause(t *testing.T) {
 	}
 	s.addOpenSessions(*sessions)
 	for _, d := range s.desks {
-		s.relabel(d, 6)
+		fixture.Relabel(t, d.intake, 6)
 	}
 
 	began := time.Now()
@@ -93,20 +93,6 @@ func TestPause(t *testing.T) {
 	}
 	if count := l.countListed(); count != *ended+*sessions {
 		t.Errorf("the inbox has %d conversations", count)
-	}
-}
-
-// relabel gives a stopped desk's spool another level, and leaves its records as they are.
-func (s *service) relabel(d *desk, level int) {
-	defer func(present int) { replica.SpoolFormat.Newest = present }(replica.SpoolFormat.Newest)
-	var entries []store.Entry
-	replica.SpoolFormat.Newest++ // or there would be nothing to convert
-	image := must.Get(replica.ReadDiskImage(must.Get(spoolconfig.Of(d.intake))(s.t), func(e store.Entry) { entries = append(entries, e) }))(s.t)
-	defer image.Close()
-	replica.SpoolFormat.Newest = level
-	must.Succeed(s.t, image.ReplaceDisk(slices.Values(entries)))
-	for _, aside := range must.Get(filepath.Glob(filepath.Join(d.intake.Dir, "set-aside-*")))(s.t) {
-		must.Succeed(s.t, os.RemoveAll(aside))
 	}
 }
 
