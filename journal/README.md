@@ -87,6 +87,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [restarts-and-returns](restarts-and-returns.md): a half-read stream, a killed forwarder, a late job and a restored newsroom each passed for something else.
 - [one-call](one-call.md): etcd in a package of its own, and one typed call between nodes; a reply's 26 frames become 20, at about the same cost.
 - [conversion](conversion.md): a spool is converted on its raw keys, before any node has a shard; every moment of four real spools is a test.
+- [one-format](one-format.md): servers know one level; each stopped node converts its own disk, and the guard picks the most advanced.
 - [upgrades](upgrades.md): one level for the whole spool keeps an old node out, so no record needs to survive one; a source's "too old" is proved, and ends nothing.
 
 ## The tip line

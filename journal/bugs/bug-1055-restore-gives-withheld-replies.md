@@ -13,3 +13,5 @@
 **Cost.** Such a reply that was truly unread must be written again, unless its session outlasts the restore.
 
 **The rest.** A return now withholds the replies that waited at the backup whenever the history is withheld, however early that was chosen. `TestARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup` has lost its mark. A reply from before level 5 still goes, since an upgrade may itself be a restore, and is documented to deliver it. A memo for each reply that is read would be exact, but would show the bucket's provider when such a source is there.
+
+**The last of it.** An upgrade is [no longer a restore](../one-format.md), so that exception is gone. `TestWhatEarlierCommitsStoredOpens` restores a backup of level 4, and wants the reply withheld.

@@ -11,3 +11,5 @@
 **The test.** The three in `newsroom/unseen_test.go`.
 
 **The cost.** A reply that an earlier session saved, and never showed, stays *Saved by the source*. Voidings that an earlier release recorded stay as they are, since what they named was not kept.
+
+**The rest.** [The converter](../one-format.md) now narrows those to what is certain. `TestOnlyAReplyThatWasSurelyNotShownStaysUnseen`.
