@@ -82,7 +82,7 @@ func (f *faultyDesks) Submit(ctx context.Context, s screens.Submission) ([]int, 
 }
 
 func newSaga(t *testing.T, seed int) *saga {
-	w := inCells(t, 1)
+	w := unsealedOn(t, rig.StartThin)
 	s := &saga{world: w, random: mathrand.New(mathrand.NewPCG(uint64(seed), 0))}
 	s.laptops = map[string]*laptop{}
 	s.keyed = map[string]bool{}

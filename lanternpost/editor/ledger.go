@@ -91,7 +91,8 @@ func (l *ledger) grantOf(it *item) grant {
 	for _, id := range holders {
 		give(id)
 	}
-	if !it.signed() { // a desk may have brought it from another conversation
+	// A desk may have brought an unsigned entry from another conversation. A share only shows a new key what its account has had.
+	if !it.signed() || it.Kind == lanternpost.Share {
 		return g
 	}
 	for _, a := range l.audiences {

@@ -254,7 +254,7 @@ func (r *recovery) sort(items []item, team uint16) (keys entryKeys) {
 	serials := r.vouchedSerials(items)
 	for i := range items {
 		it := &items[i]
-		if it.Key == (sealing.EntryKey{}) || unshown(it.Kind) {
+		if it.Key == (sealing.EntryKey{}) || it.Kind == lanternpost.Audience {
 			continue
 		}
 		// While the list has expired, or all who were named have gone, a source seals to the safe alone.
@@ -263,6 +263,10 @@ func (r *recovery) sort(items []item, team uint16) (keys entryKeys) {
 		g := l.grantOf(it)
 		switch {
 		case r.addressed(it.Recipients) && len(it.Recipients) == 1: // to one of their teams
+		case it.Kind == lanternpost.Share:
+			if it.signed() && r.addressed(it.Recipients) && !l.has(it, r.editor.Identity) {
+				keys.own = append(keys.own, it.Shared)
+			}
 		case meant && it.Serial == 0 && it.Team == team:
 			keys.team = append(keys.team, it.Shared)
 		case meant || r.addressed(l.holders(it)) || ofTheirTeam && (g.accounts[r.editor.Account] || g.toTeamOf(&r.Trust, r.editor.Identity)):

@@ -209,13 +209,14 @@ func (p *Program) draftShare(k *keyring, c *conversation) (b batch) {
 	listed := p.firstListed(c)
 	for _, reader := range c.colleagues(k) {
 		vouched := slices.Contains(p.folder.secrets().Vouched, reader.Identity.Fingerprint())
+		wasListed := slices.Contains(listed, reader.Account)
 		b.only = []sealing.Identity{p.me.Identity(), reader.Identity}
 		b.Messages = shareMessages(c.keysOf(func(it *item) bool {
 			if l.has(it, reader.Identity) {
 				return false
 			}
 			g := l.grantOf(it)
-			return g.keys[reader.Identity.Key().ID()] || vouched && (g.accounts[reader.Account] || slices.Contains(listed, reader.Account))
+			return g.keys[reader.Identity.Key().ID()] || vouched && (g.accounts[reader.Account] || wasListed && it.Kind != lanternpost.Share)
 		}))
 		if len(b.Messages) > 0 {
 			break
@@ -238,11 +239,11 @@ func (c *conversation) colleagues(k *keyring) []sealing.Person {
 	})
 }
 
-// keysOf returns the keys of some of the signed entries that have a text. A desk can move an entry that it has sealed itself
+// keysOf returns the keys of some of the signed entries, but for audiences, which the whole team has. A desk can move an entry that it has sealed itself
 // to another conversation, so only a person shares those.
 func (c *conversation) keysOf(wanted func(*item) bool) (keys []sealing.Shared) {
 	for i := range c.items {
-		if it := &c.items[i]; it.signed() && !unshown(it.Kind) && wanted(it) {
+		if it := &c.items[i]; it.signed() && it.Kind != lanternpost.Audience && wanted(it) {
 			keys = append(keys, it.Shared)
 		}
 	}
@@ -257,6 +258,7 @@ func (c *conversation) closedTo(k *keyring, editors ...sealing.Person) bool {
 	}
 	l := c.ledger(k)
 	return len(c.keysOf(func(it *item) bool {
-		return !l.teamHas(it, c.thread.Team) && slices.ContainsFunc(editors, func(e sealing.Person) bool { return !l.has(it, e.Identity) })
+		lacks := func(e sealing.Person) bool { return !l.has(it, e.Identity) }
+		return it.Kind != lanternpost.Share && !l.teamHas(it, c.thread.Team) && slices.ContainsFunc(editors, lacks)
 	})) > 0
 }
