@@ -16,5 +16,3 @@ By reading, one that a salvage gives up stays counted in full.
 **Found by** a tester of clients and connectors, by reading.
 
 **Ended.** The converter recounts what earlier desks gave up, and a salvage now gives the room back too: `TestADocumentThatASalvageGivesUpCountsOnlyAsMuchAsArrived`, which counted 400 MiB without it.
-
-**The rest.** [The converter](../one-format.md) counts each conversation's documents again, and a salvage gives the room back. `TestADocumentThatWasGivenUpCountsOnlyAsMuchAsArrived`, `TestADocumentThatASalvageGivesUpCountsOnlyAsMuchAsArrived`.

@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"errors"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -109,6 +110,12 @@ func sessionsGoOn(t *testing.T, w stored, ann *fixture.Editor) {
 		if c := must.Get(ann.Read(w.Sources[name].ID))(t); c.Returns > 0 {
 			t.Errorf("%s has lost its session, and has had to return", name)
 		}
+	}
+
+	earlier := fingerprint(t, w.Path("backup", "spool.backup"))
+	must.Get(w.Run(w.Etc(0), "lanternpost-desk", "backup", "desk.toml", w.Path("backup")))(t)
+	if !maps.Equal(earlier, fingerprint(t, w.Path("backup", "spool.backup.kept-1"))) {
+		t.Error("a new backup has replaced the only one that the earlier release can restore")
 	}
 }
 

@@ -82,7 +82,7 @@ func TestAMarkOfLevelFourStillFindsItsMessage(t *testing.T) {
 	var s Step
 	wanted := s.markOf(m)
 	sum := crc32.ChecksumIEEE(m.Text)
-	s.Recent = WidenMarks(slices.Concat(wanted.id[:], []byte{byte(sum >> 24), byte(sum >> 16), byte(sum >> 8), byte(sum), 0, 0, 0, 7}))
+	s.Recent = slices.Concat(wanted.id[:], []byte{0x80, 0, 0, 0, byte(sum >> 24), byte(sum >> 16), byte(sum >> 8), byte(sum), 0, 0, 0, 7})
 	if position, err := s.findMessage(m, wanted); position != 7 || err != nil {
 		t.Errorf("a retry gives %d, %v", position, err)
 	}

@@ -66,15 +66,6 @@ func checksumOf(m Message) format.EntryID {
 	return checksumFlag | format.EntryID(sum)
 }
 
-// WidenMarks converts marks of level 4: a hash of the id (8 bytes), a checksum (4) and a position (4).
-func WidenMarks(old []byte) (marks []byte) {
-	for ; len(old) >= 16; old = old[16:] {
-		sum := format.EntryID(binary.BigEndian.Uint32(old[8:]))
-		marks = mark{[8]byte(old), checksumFlag | sum, int(binary.BigEndian.Uint32(old[12:]))}.append(marks)
-	}
-	return marks
-}
-
 // marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
 func (h *Head) marksMoved() int {
 	written := h.Count[lanternpost.FromEditor] + h.Count[lanternpost.Note] + h.Unshown

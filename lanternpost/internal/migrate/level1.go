@@ -99,7 +99,7 @@ func (s *session) mark(e lanternpost.Entry, written int) {
 	if e.Kind == lanternpost.Note {
 		sum = ^sum
 	}
-	mark := conversation.WidenMarks(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(id[:8], sum), uint32(e.Position)))
+	mark := widenMarks(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(id[:8], sum), uint32(e.Position)))
 	h := &s.head
 	if len(h.Recent) == maxRecent*len(mark) {
 		key := fmt.Sprintf("%s%x", conversation.IDTable, (written-maxRecent)/marksPerRecord)

@@ -67,7 +67,7 @@ func TestOnlyAReplyThatWasSurelyNotShownStaysUnseen(t *testing.T) {
 		"another device saved one": {func(b *thread) { b.Fresh = 1 }, conversation.Unseen{Seq: 1}},
 		"after a restore":          {func(b *thread) { b.Restored = now }, conversation.Unseen{Position: 3}},
 		"after seal-stored":        {func(b *thread) { b.Converted = true }, conversation.Unseen{Position: 3}},
-		"from before level 5":      {func(b *thread) { b.Recent = conversation.WidenMarks(make([]byte, 16)) }, conversation.Unseen{Position: 3}},
+		"from before level 5":      {func(b *thread) { b.Recent = widenMarks(make([]byte, 16)) }, conversation.Unseen{Position: 3}},
 	} {
 		h, _ := convertSpoilt(t, w, 5, "void", func(b *thread) {
 			b.Unseen = new(conversation.Unseen)

@@ -104,14 +104,14 @@ func (s *session) convertRecords() error {
 	if s.level == 1 {
 		return s.convertLevel1()
 	}
-	s.head.Recent = conversation.WidenMarks(s.head.Recent)
+	s.head.Recent = widenMarks(s.head.Recent)
 	for _, key := range s.Keys(conversation.IDTable) {
 		switch key {
 		case editorsKey:
 		case hailKey:
 			s.Delete(key)
 		default:
-			s.Put(key, conversation.WidenMarks(s.Get(key)))
+			s.Put(key, widenMarks(s.Get(key)))
 		}
 	}
 	open, err := conversation.DecodePage(s.Get(conversation.OpenKey))
@@ -125,6 +125,16 @@ func (s *session) convertRecords() error {
 	}
 	s.Put(conversation.OpenKey, open.Encode())
 	return nil
+}
+
+// widenMarks converts marks of level 4: a hash of the id (8 bytes), a checksum (4) and a position (4). From level 5
+// the checksum has the place of an entry's ID, which is 8 bytes with the top bit set.
+func widenMarks(old []byte) (marks []byte) {
+	for ; len(old) >= 16; old = old[16:] {
+		marks = append(append(marks, old[:8]...), 0x80, 0, 0, 0)
+		marks = append(marks, old[8:16]...)
+	}
+	return marks
 }
 
 // setApart has no codename lead to the conversation. An ID that follows from the codename goes too.
