@@ -51,7 +51,7 @@ func tipFrame(kind byte, body ...[]byte) []byte {
 func tipHello(returning byte, proof []byte) []byte {
 	const (
 		frameHello = 1
-		version    = 3
+		version    = 5
 	)
 	return tipFrame(frameHello, []byte{version, returning}, proof, make([]byte, 2+len(lanternpost.ID{})))
 }
