@@ -274,10 +274,11 @@ func (c *conversation) rejudge(k *keyring) {
 	for again := c.row.Judged != k.stamp; again; {
 		shares := len(c.thread.Shares)
 		seen := c.thread.Seen
+		serial := c.thread.Audience.Serial
 		c.reopen(k)
 		c.introduce(k)
 		c.row.Judged = k.stamp
-		again = len(c.thread.Shares) > shares || c.thread.Seen > seen && c.thread.AudienceMissing()
+		again = len(c.thread.Shares) > shares || c.thread.Audience.Serial > serial || c.thread.Seen > seen && c.thread.AudienceMissing()
 	}
 }
 

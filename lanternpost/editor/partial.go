@@ -72,11 +72,10 @@ func audienceEntry(id lanternpost.EntryID, body []byte) sealing.Entry {
 	return sealing.Entry{ID: sealing.EntryID(id), Kind: sealing.KindAudience, Format: sealing.FormatSealed, Body: body}
 }
 
-// retakeAudience judges again a verified audience entry whose serial was too far ahead, since those before it may have opened.
-// One that comes before the standing entry has had its turn, as it has at the source.
+// retakeAudience judges again a verified audience entry whose serial was too far ahead, since those before it may hold by now.
 func (c *conversation) retakeAudience(k *keyring, position int) {
 	kept, found := c.audienceAt(position)
-	if found && kept.Serial > c.thread.Audience.Serial && position >= c.afterAudience() && c.thread.Open(&k.Trust, audienceEntry(kept.ID, kept.Body)).Applied {
+	if found && kept.Serial > c.thread.Audience.Serial && c.thread.Open(&k.Trust, audienceEntry(kept.ID, kept.Body)).Applied {
 		c.touch(len(c.items))
 	}
 }

@@ -206,18 +206,19 @@ func (r *recovery) recover(c requested) {
 	r.report.Given = append(r.report.Given, line)
 }
 
-// open judges a history as a source's device would, which tries again what it doubted if an audience turns out to be missing.
+// open judges a history as a source's device would, which tries again what it doubted for as long as that changes the audience.
 func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (items []item) {
 	for _, e := range entries {
 		items = append(items, openedOf(e, thread.Open(&r.Trust, e)))
 	}
-	if !thread.AudienceMissing() {
-		return items
-	}
-	for i, e := range entries {
-		if items[i].Verdict == sealing.Former {
-			items[i] = openedOf(e, thread.Open(&r.Trust, e))
+	for again := true; again; {
+		serial := thread.Audience.Serial
+		for i, e := range entries {
+			if ahead := e.Kind == sealing.KindAudience && items[i].Serial > thread.Audience.Serial; ahead || items[i].Verdict == sealing.Former {
+				items[i] = openedOf(e, thread.Open(&r.Trust, e))
+			}
 		}
+		again = thread.Audience.Serial > serial
 	}
 	return items
 }

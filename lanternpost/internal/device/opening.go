@@ -123,6 +123,9 @@ func (d *Device) take(e Entry, letter sealing.Letter, thread *sealing.Thread, tr
 	}
 	letter.AfterGap = e.Kind == format.Audience && d.Holed && d.audiencesFrom(e.Position) == format.KeptAudiences
 	opened := th.Take(trust, letter)
+	if e.Kind == format.Audience && opened.Verdict == sealing.Verified && opened.Serial > th.Audience.Serial {
+		opened.Verdict = sealing.Former // it is too far ahead, and is judged again once those before it hold
+	}
 	if th.Seen > s.Thread.Seen && th.AudienceMissing() { // it may be one that was doubted
 		s.Judged = 0
 	}
