@@ -156,7 +156,11 @@ func (s *saga) filing() string {
 
 // request reports whether a request succeeded. If not, it must have changed nothing.
 func (s *saga) request(l *laptop, method, route string, body object) bool {
-	before := s.filing()
+	before := ""
+	for before != s.filing() { // until no program has a share left to file
+		before = s.filing()
+		time.Sleep(2 * retryAfter)
+	}
 	status, answer, err := l.try(method, path(s.source)+route+"?version="+l.version(s.source), body)
 	must.Succeed(s.t, err)
 	if after := s.filing(); status >= 300 && after != before {
