@@ -203,6 +203,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## Mending by cause
 
+- [one-signed-record](one-signed-record.md): audiences name accounts, change in one commit, and are shared by one rule.
 - [who-may-read](who-may-read.md): one rule for the desk, the editors' program and the safe.
 - [choice-of-team](choice-of-team.md): a source's choice is made once, for all its devices.
 - [acts-name-what-was-seen](acts-name-what-was-seen.md): what deleting, widening and marking must name.

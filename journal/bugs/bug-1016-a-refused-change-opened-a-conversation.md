@@ -13,3 +13,5 @@
 **Cost.** One more call to a desk for each restriction. The two parts are still two steps: a fault or a colleague's change between them leaves the first done, and the error says so.
 
 **What lost.** Doing the rest first: a label would then show, for a moment, to those whom the same request shuts out.
+
+**Ended** by [one signed record](../one-signed-record.md).

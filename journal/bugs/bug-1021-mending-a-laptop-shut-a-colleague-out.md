@@ -11,3 +11,5 @@
 **Test.** `TestMendingOneLostLaptopShutsNoColleagueOut`.
 
 **Cost.** If all the readers have new laptops, they can read after a plain recovery, and write after one with `--hand-over`. A request has one more optional field.
+
+**Ended** by [one signed record](../one-signed-record.md).

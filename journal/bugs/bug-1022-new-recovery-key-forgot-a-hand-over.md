@@ -13,3 +13,5 @@
 **Cost.** One place in the list for each replaced key. The source is told that whoever chose its readers has gone. A hand-over away from an editor who could still read needs the safe again.
 
 **What lost.** Trusting the old key as before: replacing it would then revoke nothing.
+
+**Ended** by [one signed record](../one-signed-record.md).

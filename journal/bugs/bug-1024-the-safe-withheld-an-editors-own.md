@@ -13,3 +13,5 @@
 **Cost.** If nobody had written under the restriction, what came later still takes `--hand-over`.
 
 **What lost.** Believing the audience entry itself: an editor who is shut out can sign a rival with the same serial.
+
+**Ended** by [one signed record](../one-signed-record.md).

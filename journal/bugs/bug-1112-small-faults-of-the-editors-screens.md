@@ -11,3 +11,5 @@
 **Test.** `TestARefusedEnrolmentKeepsWhatWasTyped` and `TestTheNewsOfAKeyEndsWithItsRemoval`.
 
 **Cost.** None.
+
+**Ended,** but for a search's count (1950). The pages now name a dropped assignee and a row with no key, open a former key's entries at once, and count a view's matches. A transcript names a document as it is once opened.

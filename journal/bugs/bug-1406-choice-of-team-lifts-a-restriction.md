@@ -16,3 +16,5 @@
 
 **Attacked.** The team still reads the earlier replies. Enrolling a colleague's new laptop with the past files an audience, which passes for a release of the notes. A program that had fetched a note, and was off during the restriction, keeps it.
 The fix also brought 1681. A second reader found the rewritten test less strict than the marked one, since it stops that program.
+
+**Ended** by [one signed record](../one-signed-record.md).

@@ -9,3 +9,5 @@
 **Open.** No fix has been tried, and it has no marked test.
 
 **What was tried.** Having the safe fix the one chosen team that it knows of, in `partial.go`. The tester's script then passed once, but the new test passed without the change too, and the recovered editor saw colleagues' replies as `former`. It was not kept.
+
+**Ended** by [one signed record](../one-signed-record.md).

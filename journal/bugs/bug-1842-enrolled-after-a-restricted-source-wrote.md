@@ -17,3 +17,5 @@ The judge's `mayLackKeys` excuses only an editor who was once off the list or lo
 
 **Test.** None but that run. A small one would restrict a conversation to two editors, turn sealing on with one enrolled,
 let the source write, enrol the other with the past, and have her read.
+
+**Ended** by [one signed record](../one-signed-record.md).

@@ -17,3 +17,5 @@
 **Test.** `TestTheSafeTakesNoConversationFromItsReadersUnasked`, marked as expected to fail.
 
 **What lost.** A memory in the safe: it has never seen the true audience either. Wanting `--hand-over` for every lost laptop: that gives far more, and would become a habit.
+
+**Ended** by [one signed record](../one-signed-record.md).
