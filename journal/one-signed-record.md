@@ -58,5 +58,5 @@ After conversion each editor read what they had before, the newest key wrote wit
 ## What is left
 
 - A hold of notes from level 6 lasts while one of its editors has a key, even outside the team. The safe does not end it.
-- A source that has withheld its history cannot bear out a replaced recovery key's hand-over on a new device. If the editor who lost the conversation is in the team again, that device seals to them, and the desks keep it from them. This was found by reading.
+- A source that has yet to hear of a replaced recovery key's hand-over, or to bear it out, goes by the earlier readers until the heir has asked the safe again.
 - A restriction from before sealing is still the desk's word until an editor signs it, since an account with no key cannot be named.

@@ -12,6 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 	stored "example.org/wick/lanternpost/internal/conversation"
@@ -89,8 +90,8 @@ func testAnEditorEnrolledAfterARestrictedSourceWroteReadsThat(t *testing.T) {
 }
 
 func TestAHandOverFromAnEditorWhoCanStillReadOutlastsItsKey(t *testing.T) {
-	for _, sourceHasWritten := range []bool{true, false} {
-		virtual.Run(t, fmt.Sprint("the source has written: ", sourceHasWritten), func(t *testing.T) {
+	for _, source := range []string{"writes", "is silent", "writes and withholds"} {
+		virtual.Run(t, "the source "+source, func(t *testing.T) {
 			w := inCells(t, 1)
 			mara := w.enrolling()
 			omar := mara.hire("omar", true)
@@ -103,8 +104,12 @@ func TestAHandOverFromAnEditorWhoCanStillReadOutlastsItsKey(t *testing.T) {
 			mara.recover(true)
 			mara.reply(s, "I have taken over")
 			w.hears(s, "I have taken over")
-			if sourceHasWritten {
+			if source != "is silent" {
 				w.say(s, "good")
+			}
+			if source == "writes and withholds" {
+				must.Succeed(t, s.WithholdHistory(t.Context()))
+				w.awaits("the desk has the choice", func() bool { return mara.sees(s).NoHistory })
 			}
 			mara.staff("Courts", "mara", "omar")
 			serial := mara.keys().Serial
@@ -112,7 +117,7 @@ func TestAHandOverFromAnEditorWhoCanStillReadOutlastsItsKey(t *testing.T) {
 			w.recovery = sealing.NewSeed()
 			w.name(mara)
 			w.awaits("the list is renewed", func() bool { return mara.keys().Serial > serial })
-			if !sourceHasWritten {
+			if source != "writes" {
 				if warnings := mara.awaitReady().warnings(s); !strings.Contains(warnings, "ask the safe") {
 					t.Errorf("the heir is told %q", warnings)
 				}
@@ -120,7 +125,12 @@ func TestAHandOverFromAnEditorWhoCanStillReadOutlastsItsKey(t *testing.T) {
 			}
 			w.until("", func() string { return mara.warnings(s) })
 			s = w.returns(s, 2)
-			w.hears(s, "I have taken over")
+			mara.reply(s, "it is still me")
+			w.awaits("the source believes the heir", func() bool {
+				history := must.Get(s.History(t.Context()))(t)
+				doubted := slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return e.Seal != sealing.Verified })
+				return !doubted && len(history) > 0 && string(history[len(history)-1].Text) == "it is still me"
+			})
 			w.say(s, "my name")
 			w.awaits("the heir reads it", mara.canRead(s, "my name"))
 			if slices.Contains(omar.opens(s), "my name") {

@@ -42,10 +42,11 @@ type request struct {
 type requested struct {
 	ID      lanternpost.ID
 	Entries []sealing.Entry
-	// Length counts all its entries, sealed or not. That, Keyed and Teams are the desk's word, as in a [filing.Summary].
-	Length *int     `json:",omitempty"`
-	Keyed  bool     `json:",omitempty"`
-	Teams  []uint16 `json:",omitempty"`
+	// Length counts all its entries, sealed or not. That and the rest are the desk's word, as in a [filing.Summary].
+	Length    *int     `json:",omitempty"`
+	Keyed     bool     `json:",omitempty"`
+	Teams     []uint16 `json:",omitempty"`
+	NoHistory bool     `json:",omitempty"`
 }
 
 type answer struct {
@@ -126,7 +127,7 @@ func (c *conversation) needsSafe(k *keyring, me sealing.Identity) bool {
 }
 
 // handOverLapsed reports that a recovery key which has been replaced took the conversation from an editor who could read it again,
-// and that nothing of the source's bears that out. A device that has yet to hear of it would not believe it.
+// and that nothing of the source's that a return brings back bears that out. A device that has yet to hear of it would not believe it.
 func (c *conversation) handOverLapsed(k *keyring) bool {
 	var before, handOver *item
 	for i := range c.items {
@@ -135,7 +136,7 @@ func (c *conversation) handOverLapsed(k *keyring) bool {
 		switch {
 		case it.Verdict != sealing.Verified:
 		case it.Kind != lanternpost.Audience:
-			if handOver != nil && it.Signer == (sealing.Fingerprint{}) && it.Serial >= handOver.Serial {
+			if handOver != nil && it.Signer == (sealing.Fingerprint{}) && it.Serial >= handOver.Serial && !c.row.NoHistory {
 				handOver = nil
 			}
 		case it.Signer == k.Recovery.Fingerprint():
@@ -183,6 +184,7 @@ func (p *Program) sealedHistory(ctx context.Context, c *requested) error {
 			c.Length = &from
 			c.Keyed = log.Summary.Keyed
 			c.Teams = log.Summary.Teams
+			c.NoHistory = log.Summary.NoHistory
 			return nil
 		}
 	}

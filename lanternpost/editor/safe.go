@@ -156,7 +156,7 @@ func (r *recovery) member(team uint16) bool {
 // and gives the rest of that audience only what was meant for their whole team.
 func (r *recovery) recover(c requested) {
 	thread := sealing.NewThread(r.me, sealing.Recovery, c.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
-	items := r.open(thread, c.Entries)
+	items := r.open(thread, c)
 	keys := r.sort(items, thread.Team)
 	doubt := settleTeam(thread, c)
 	line := fmt.Sprintf("%s (%s)", search.Nickname(cmp.Or(lanternpost.ID(thread.Anchor), c.ID)), c.ID)
@@ -207,14 +207,17 @@ func (r *recovery) recover(c requested) {
 }
 
 // open judges a history as a source's device would, which tries again what it doubted for as long as that changes the audience.
-func (r *recovery) open(thread *sealing.Thread, entries []sealing.Entry) (items []item) {
-	for _, e := range entries {
+func (r *recovery) open(thread *sealing.Thread, c requested) (items []item) {
+	for _, e := range c.Entries {
 		items = append(items, openedOf(e, thread.Open(&r.Trust, e)))
 	}
 	for again := true; again; {
 		serial := thread.Audience.Serial
-		for i, e := range entries {
-			if ahead := e.Kind == sealing.KindAudience && items[i].Serial > thread.Audience.Serial; ahead || items[i].Verdict == sealing.Former {
+		for i, e := range c.Entries {
+			ahead := e.Kind == sealing.KindAudience && items[i].Serial > thread.Audience.Serial
+			_, byEditor := r.Personnel.Person(items[i].Signer)
+			unproved := c.NoHistory && !byEditor // a return has nothing that bears out a replaced key
+			if (ahead || items[i].Verdict == sealing.Former) && !unproved {
 				items[i] = openedOf(e, thread.Open(&r.Trust, e))
 			}
 		}
