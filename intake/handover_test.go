@@ -1,0 +1,71 @@
+package intake_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
+)
+
+// A quiet source's first aid waits in its owner's memory, and no view tells the source of a handover.
+func TestFirstAidOutlastsAHandover(t *testing.T) {
+	virtual.Test(t, testFirstAidOutlastsAHandover)
+}
+
+func testFirstAidOutlastsAHandover(t *testing.T) {
+	type block struct {
+		session wick.SessionID
+		id      wick.BlockID
+	}
+	s := testservice.New(t, testnet.Options{Intakes: 3, Hold: 450 * time.Millisecond}, intake.Config{})
+	var mu sync.Mutex
+	stocked := map[block]bool{}            // at the first two nodes
+	inherited := map[wick.SessionID]bool{} // one of those, at the third
+	for i := range s.Configs {
+		s.Configs[i].Trace = &wick.Trace{Stocked: func(session wick.SessionID, blocks []wick.BlockID) {
+			mu.Lock()
+			defer mu.Unlock()
+			for _, id := range blocks {
+				if i < 2 {
+					stocked[block{session, id}] = true
+				} else if stocked[block{session, id}] {
+					inherited[session] = true
+				}
+			}
+		}}
+	}
+	s.Start()
+	s.Stop(2)
+	var sessions []wick.SessionID
+	for range 15 {
+		sessions = append(sessions, must.Get(s.Dial(s.Source()))(t).ID())
+	}
+	time.Sleep(40 * time.Second) // until they are quiet
+
+	mu.Lock()
+	clear(stocked)
+	mu.Unlock()
+	for _, relay := range s.Net.Tiers[1] {
+		must.Succeed(t, relay.Stop())
+		relay.Start()
+	}
+	time.Sleep(10 * time.Second)
+	s.Start()
+	testnet.Eventually(t, "the third node has its share", func() bool { return s.Nodes[2].Shards() == 20 })
+	must.Succeed(t, s.Nodes[2].LoadAll())
+	time.Sleep(time.Second)
+
+	mu.Lock()
+	defer mu.Unlock()
+	for _, session := range sessions {
+		if s.Nodes[2].Owns(session) && !inherited[session] {
+			t.Errorf("session %v was handed over with no block that works", session)
+		}
+	}
+}
