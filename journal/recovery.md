@@ -54,7 +54,7 @@ With that handover the simulation failed as the real runs did. Its slowest waits
 | `flapping-site`, with the three landed rules | p99 | slowest | starved | packets | blocks |
 | --- | --- | --- | --- | --- | --- |
 | alone | 5.0 | 8.8 | 4.9% | 73 | 182 |
-| and `lasttry=1` | 4.8 | 7.1 | 3.1% | 74 | 181 |
+| and `lasttry=1`, or `lasttry=2` | 4.8 | 7.1 | 3.1%, 3.0% | 74 | 181 |
 | and `keepkey=15` | 4.3 | 11.2 | 1.8% | 59 | 133 |
 | the same, naming the blocks of relays that may return (`nameaway`) | 5.9 | 12.2 | 2.4% | 61 | 144 |
 
@@ -75,7 +75,7 @@ That costs nothing in a flap. In a long cut it does: the desk cannot clear out t
 **A desk that keeps its blocks needs no aid.** So the outage was landed, and the counter was not. No source reacts, and the bit makes no edition, so it can single nobody out, and no liar can start a rush.
 It takes a majority. A liar, beside an authority whose own probes fail, can move it to and fro; each unanswered session then gets at most one round in a round trip. A false outage keeps back half a stock only until the source is heard.
 
-Here a tenth of the sessions have a reply waiting, and their refills make the peak. Among 40,000 the counter's aid would be nearly all of it.
+With variations the counter gave 4.3 R and 6.8 R, against 2.9 R and 3.7 R. Here many sessions have a reply waiting, and their refills make the peak. Among 40,000 the counter's aid would be nearly all of it.
 The real authorities show an outage after 2.5 to 4.9 s, and its end after 0.4 to 0.9 s. The bit is the lowest of the loss, which was always even, so no format changed.
 It is not set while a tier is empty: after a restart of all gateways it would clear before the sources have their links.
 
@@ -95,7 +95,7 @@ A lost site leaves a block worth a third, and each message of a burst took at on
 | the same, and quiet sources refill only to 64 for some minutes (`budget=64`) | 1.99 | 5.4 | 0.1% | 259 |
 
 `pace` was landed. Rationing buys its starved share with longer waits. The grace period already is "those with a reply waiting first, the rest within a budget", and every shorter one is the storm that [it was made to end](refills.md).
-**So 2% starved is not reached at today's cost,** and the slowest is not bounded by 12 s: about one burst in 200 loses every survivor, and waits for the grace period (K89).
+**So 2% starved is not reached at today's cost,** and the slowest is not bounded by 12 s: by arithmetic about one burst in 200 loses every survivor, and waits for the grace period (K89).
 
 **A bug in `pace`, which only the varied shapes found.** A round that is owed under half a packet sends none, so on blocks worth under a quarter it spun without sending. A block now counts for at least 0.3.
 
@@ -162,7 +162,32 @@ The *landed* rules are `leave`, `outage` and `pace`. *All* adds `loops,tell,noja
 
 With no majority, one session in 1,500 still waited ten minutes, which is 403. A calm day, on 4,000 seeds, has a p99 of 1.85 s, 18.8 packets and 27.4 blocks before, with the landed rules, and with all. That leaves out the 16 loops a second of each desk.
 
-REAL
+### The landed code
+
+| 1,500 fresh seeds: p99, slowest | plain | varied |
+| --- | --- | --- |
+| `after-the-flap` | 4.9, 9.6 | 4.4, 7.9 |
+| `flapping-site` | 5.2, 14.6 | 5.0, 14.6 |
+| `unseen-gateway-outage`, from the mending | 1.5 R, 3.0 R | 2.0 R, 3.1 R |
+| `site-lost` | 3.0, 14.6; 4.3% starved | 2.5, 5.2 |
+
+These are all the runs on real processes, on three threads of a busy host. *Before* is 5bf3af76.
+
+| p99, slowest | seed | before | landed | |
+| --- | --- | --- | --- | --- |
+| `after-the-flap` (6, 15) | 140 | 9.0, 54 | 5.5, 7.3 | |
+| | 7401 | | 5.9, 8.6 | |
+| `flapping-site` (6, 20) | 105 | 9.9, 15 | **6.6**, 9.6 | |
+| | 7402 | 7.7, 63 | **6.6**, 11.5 | each by itself |
+| | 7402 | | **12.4, 24** | beside other tests |
+| | 7402 | 17, 20 | **41, 50** | together, and beside other tests: the sources ran 11 and 35 s late |
+| `unseen-gateway-outage`, the slowest beyond its 70 s (20) | 137 | 70 | 4.1 | |
+| | 7403 | | 7.8 | |
+| `site-lost`, 600 sessions and a fourfold surge | 7404 | 13, 17; 14% starved | 7.8, 11; 2.7% | together: the sources ran 8 and 1 s late, so the waits say little |
+| `blackout`, 600 sessions | 7405 | 15.4, 21 | 15.4, 19 | together; nearly all is the desks' start |
+
+So `flapping-site` still misses its p99. Its slow replies are mostly bursts that are written as a cut begins, before a view shows it. Nothing was run at full size.
+The short forms of the attacks `outage`, `hoard` and `readers` held, and so did `casting-vote`. `flicker` named 13 gateways of 96, where chance is 16.
 
 ## What can be deleted
 
@@ -172,7 +197,7 @@ Each was switched off on top of the landed rules, or of all. These shapes do not
 | --- | --- | --- |
 | a source's `doubtedLoss` | none in `site-and-authority` | delete with `tell` |
 | a source's insisting | 6.9, 33 for 7.0, 33 there | delete with `tell` |
-| the reserve's three states of contact | 6.7, 18 there | NOCONTACT |
+| the reserve's three states of contact | 6.7, 18 there, and none in `unseen-gateway-outage` | keep: they carry the outages that the authorities miss |
 | the lookout's *lossy* state | 9.4, 66 there: lifting the reserve still matters | let the measured loss lift it, and delete the deficit |
 | the worth below which a block is not spent | a little better in `flapping-site` | delete for relays; gateways that are absent were not tried |
 | a paused conversation counting as quiet | `site-lost` as fast, with a peak of 210 blocks for 118 | keep |
@@ -188,6 +213,6 @@ Each was switched off on top of the landed rules, or of all. These shapes do not
    Insisting and `doubtedLoss` go. Land 1 and 2 together, and only after a run with relays that drop from overload.
 3. **Only a late answer shows a jam,** and silence does not. Land it if `crowd` and `big-cell` open as soon as before. If not, take `jamcap=1.7` with `insist`, which misses 40 s with no majority.
 4. **No loss of relays forbids a block** (`lasttry=2`).
-5. **Keep a relay's key through 15 s of absence,** naming none of its blocks meanwhile, only if `flapping-site` still misses 6 s on quiet processors. It saves a quarter of the blocks there, and costs `site-lost` 0.4 s.
+5. **Keep a relay's key through 15 s of absence,** naming none of its blocks meanwhile, only if `flapping-site` still misses 6 s with rule 4. It saves a quarter of the blocks there, and costs `site-lost` 0.4 s.
 
 Do not land the counter, `fastloss`, `skipfirst`, `tries`, `ration`, or eviction as it stands.

@@ -1,5 +1,7 @@
 # 930: a dry intake waits for a probe, if the relays were never at fault
 
+An outage that most authorities' probes meet too is [mended](../recovery.md#2-an-outage-that-no-node-can-be-blamed-for). This page is of the others.
+
 **Open for long outages.** It is what is left of [405](bug-405-large-stock-and-dry-intake.md). A stock of 64 [now lasts](bug-K86-a-burst-takes-the-whole-stock.md) through five minutes for a short reply, and not through ten.
 No pace mends every length: each try uses up a block, so tries at bounded gaps end.
 

@@ -1,5 +1,7 @@
 # 984: after some pairs of faults, a reply is later than it would be with no loops
 
+An outage that most authorities' probes meet too is [mended](../recovery.md#2-an-outage-that-no-node-can-be-blamed-for). This page is of the others.
+
 **Mended where no loop comes back,** [with K86](bug-K86-a-burst-takes-the-whole-stock.md), which has the new figures. Where the gateways pass nothing for long after the relays are back, one reply in 100 still waits one or two minutes. The rest of this page is from before.
 
 It came with the fix for [405](bug-405-large-stock-and-dry-intake.md), and is what [982](bug-982-a-reserve-that-the-loops-hurried.md) and [983](bug-983-half-a-stock-kept-for-lost-loops.md) leave. Nothing is lost, and the wait is that of any [dry intake](bug-930-a-dry-intake-and-sound-relays.md).
