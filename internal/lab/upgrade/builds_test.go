@@ -77,7 +77,6 @@ func buildNext(t *testing.T) build {
 	o.replace("internal/network/link/link.go", "NextProtos: append(protocols, ", "NextProtos: append(offerNext(protocols), ")
 	o.add("internal/network/link", "link.go")
 	o.raise("internal/protocol/session/handshake.go", "session protocol")
-	o.replace("lanternpost/internal/format/frame.go", "Newest: Version}", "Newest: Version + 1}")
 	o.raise("lanternpost/internal/device/model.go", "source's folder")
 	return compile(t, "next", t.TempDir(), o.files, "wick", "wick-node", "lanternpost", "lanternpost-desk")
 }
