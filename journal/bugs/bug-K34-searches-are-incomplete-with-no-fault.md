@@ -9,3 +9,6 @@
 **Not mended.** Nobody has explained it.
 
 **The test.** That seed, by timing.
+
+**Seen again** with that seed, through the converter: 8 of the 136 last searches, and no other promise was broken. The run shared three cores with another test of two cells.
+Its median search took 2.7 s and the slowest 12 s, where a desk waits a few seconds for another cell. So both runs were starved. It has not been run on quiet cores.
