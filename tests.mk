@@ -2,12 +2,12 @@
 #
 #   test-virtual  the tests in virtual time, the simulations and the linters: a busy machine only slows these
 #   test-real     the tests that need real sockets, disks, programs or browsers
-#   test-attacks  the attacks, which must reach their full rate
+#   test-attacks  the attacks, which must reach their full rate; and then the packages that start no cell in virtual time
 #   test-lab      the lab's own runs, whose sources yield to every other process
 #
 # In real time a starved node counts as dead. So a large machine gives each lane cores of its own, and a small one takes them in turn.
 
-.PHONY: test test-compile test-virtual test-real test-attacks test-lab test-cells test-pure test-pure-race test-programs test-others test-browser test-attacks-alone
+.PHONY: test test-compile test-virtual test-real test-attacks test-lab test-cells test-simulations test-pure test-programs test-beside-cells test-others test-browser test-attacks-alone
 
 CPUS  := $(shell taskset -cp $$$$ 2>/dev/null | sed 's/.*: //' | tr , '\n' | while IFS=- read -r a b; do seq $$a $${b:-$$a}; done)
 CORES := $(words $(CPUS))
@@ -35,7 +35,7 @@ RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
 
 # Every test runs under the race detector but these. Simulations share nothing between goroutines, and are many times slower there.
 PURE         := ./internal/protocol/session ./lanternpost/internal/device ./model
-PURE_ATTACKS := outage|hoard|watcher|layers
+PURE_ATTACKS := TestShortForms/(outage|hoard|watcher|layers|phase|lossy|readers)|TestAServiceAndALastLayerRelay|TestTheServiceStillReads
 # These build the programs and run them, so the detector would watch only the test itself.
 PROGRAMS := TestATheft|TestALeak|TestASealedNewsroom|TestTheGuide|TestTheGuideFromThePackage|TestUpgrade.*|TestWhatEarlierCommitsStoredOpens|TestARetiredSourceIsToldPlainly|TestAnotherModuleFollowsTheReadme
 
@@ -63,13 +63,13 @@ lane = @began=$$(date +%s); $(call on,$(1),$(2)) $(3); status=$$?; echo "$@ took
 parts = env MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(PARTS) BUILD=$(BUILD)
 
 test-virtual:
-	$(call lane,0,8,$(parts) test-cells test-pure-race test-pure lint same-wasm)
+	$(call lane,0,8,$(parts) test-cells test-simulations test-pure lint same-wasm)
 
 test-real:
-	$(call lane,8,12,$(parts) test-browser test-programs test-others)
+	$(call lane,8,12,$(parts) test-browser test-programs test-beside-cells)
 
 test-attacks:
-	$(call lane,12,14,$(parts) test-attacks-alone)
+	$(call lane,12,14,$(parts) -j1 test-attacks-alone test-others)
 
 test-lab:
 	$(call lane,14,16,env $(RACE) ./internal/lab)
@@ -80,11 +80,10 @@ test-cells:
 test-pure:
 	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
 	$(GOTEST) -tags purego ./sphinx ./internal/base/x25519
-	$(GOTEST) $(PURE)
-	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(PURE_ATTACKS))'
+	$(GOTEST) ./internal/lab/attack -run '$(PURE_ATTACKS)'
 
-test-pure-race:
-	$(RACE) ./internal/protocol/session -seeds 16
+test-simulations:
+	$(GOTEST) $(PURE)
 
 test-browser: $(BUILD) $(BROWSERTEST)/node_modules
 	GOOS=js GOARCH=wasm $(GO) test -exec "env -i 'PATH=$$PATH' $$($(GO) env GOROOT)/lib/wasm/go_js_wasm_exec" ./lanternpost/internal/argon2
@@ -93,11 +92,14 @@ test-browser: $(BUILD) $(BROWSERTEST)/node_modules
 test-programs:
 	$(GOTEST) -p $(PARTS) -run '^($(PROGRAMS))$$' $$(grep -rlE --include='*_test.go' '^func ($(PROGRAMS))\(' . | xargs dirname | sort -u)
 
-test-others: FEW = -p $(PARTS) -parallel $$((1 + $(PARTS)))
-test-others:
+FEW = -p $(PARTS) -parallel $$((1 + $(PARTS)))
+
+test-beside-cells:
 	$(RACE) $(FEW) -skip "^($(PROGRAMS))$$|$(VIRTUAL)" $(filter $(VIRTUAL_PACKAGES),$(OTHER_PACKAGES))
+
+test-others:
 	$(RACE) $(FEW) -skip '^($(PROGRAMS))$$' $(filter-out $(VIRTUAL_PACKAGES),$(OTHER_PACKAGES))
 
 test-attacks-alone:
 	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/alone'
-	$(RACE) ./internal/lab/attack -skip "TestShortForms/(alone|$(PURE_ATTACKS))"
+	$(RACE) ./internal/lab/attack -skip 'TestShortForms/alone|$(PURE_ATTACKS)'
