@@ -681,6 +681,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1845](bug-1845-a-new-laptop-does-not-apply-again.md): a new laptop does not apply again after a restore.
 - [1930](bug-1930-an-unticked-row-was-deleted.md): a row that was unticked was deleted.
 - [1931](bug-1931-a-label-was-dropped.md): a label or an assignment was dropped without a word.
+- [1932](bug-1932-documents-records-stay-after-a-purge.md): a flood's documents keep their records in the spool after a purge.
 - [1960 to 1963](../told.md): a device turned green, showed no sign of another, dropped a notice, or called discarded words mistyped.
 - [1970](bug-1970-last-words-before-a-reset.md): what a side said before its reset was thrown away.
 - [1971](bug-1971-a-bucket-took-no-large-memo.md): a bucket took no memo of over 16 MiB, and nobody was told.

@@ -7,3 +7,9 @@ A third (ccaa33d6) had the disk, but not the machine to itself, and failed befor
 Whoever runs it next should give it 20 GB, 16 GiB of memory, and a machine that does nothing else.
 
 **Found by** the half-hour's attack on three desks.
+
+**A small form reached the purge** (c1076f28), which now [sets aside](../setting-aside.md). It had every trick, three real desks and a bucket, on three cores in all. The constants of `trialFor` were changed by hand: five minutes, 12 Mbit/s, 60 sessions at once and 50 honest sources.
+The purge took 16 s over 5,663 sessions, of which 3,087 were conversations with messages. None was listed afterwards, every desk stopped, and newcomers got in. Replies' p99 was 1.3 s, and a desk's memory 924 MiB.
+That is a tenth of the run that failed, so it neither shows the bug nor clears it. It did show [1932](bug-1932-documents-records-stay-after-a-purge.md).
+
+An earlier try measured nothing: the attacker still spoke version 3 of the tip line, and filed no conversation. `siege` says so when that happens, and `half-hour` does not.

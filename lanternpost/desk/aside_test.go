@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
@@ -197,6 +198,29 @@ func testSettingAsideFreesTheSeatAndTheSpool(t *testing.T) {
 	ada.await("/?view=unread", page, true)
 	if history := must.Get(again.History(ctx))(t); len(history) != 2 {
 		t.Errorf("the source is given %+v", history)
+	}
+}
+
+func TestSettingAsideFreesTheSpoolOfManySmallDocuments(t *testing.T) {
+	virtual.Test(t, testSettingAsideFreesTheSpoolOfManySmallDocuments)
+}
+
+func testSettingAsideFreesTheSpoolOfManySmallDocuments(t *testing.T) {
+	if known.Bug(t, "1932", "the spool still has") {
+		return
+	}
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
+	ada := c.program("ada", true)
+	s := c.Begin()
+	for n := range 20 {
+		must.Get(s.Upload(t.Context(), "", "junk", strings.NewReader(fmt.Sprint(n))))(t)
+	}
+	c.tip(s, "cheap watches")
+	ada.await("/", "20 documents", true)
+	ada.want(200, "POST", "/api/purge", Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}, Unread: true}, `"aside":1`)
+	testnet.Eventually(t, "its entries leave the spool", func() bool { return c.spoolOf(s)["log"] == 0 })
+	if left := c.spoolOf(s); left["document"] > 0 {
+		t.Errorf("the spool still has %v", left)
 	}
 }
 
