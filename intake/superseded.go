@@ -37,7 +37,7 @@ func (n *Node) Supersede(why string) { n.supersession.byService.Store(&why) }
 // [Node.Superseded] may then be out of date.
 func (n *Node) CutOff() bool { return n.port.CutOff() }
 
-// isReplacedIn reports that a view lacks this node, and that its cell is served there by strangers alone.
+// isReplacedIn reports that a view lacks this node, and gives its cell to strangers alone, whether they work or not.
 func (n *Node) isReplacedIn(v *directory.View, identity link.Key) bool {
 	if v.Has(identity) {
 		return false
@@ -46,5 +46,5 @@ func (n *Node) isReplacedIn(v *directory.View, identity link.Key) bool {
 	isPeer := func(other cells.Node) bool {
 		return other.Address != n.cfg.Cluster && slices.Contains(n.cfg.Peers, other.Address)
 	}
-	return own.Working() > 0 && !slices.ContainsFunc(own.Nodes, isPeer)
+	return len(own.Nodes) > 0 && !slices.ContainsFunc(own.Nodes, isPeer)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/netio"
@@ -61,6 +62,12 @@ func testANodeLearnsThatTheRosterHasGivenItsCellToAnother(t *testing.T) {
 	testnet.Eventually(t, "the earlier node to know", func() bool { return s.Nodes[0].Superseded() != "" })
 	if why := s.Nodes[1].Superseded(); why != "" {
 		t.Errorf("its heir says that %s", why)
+	}
+	s.Stop(1)
+	s.Stop(2)
+	time.Sleep(time.Minute)
+	if s.Nodes[0].Superseded() == "" {
+		t.Error("it serves again while its heirs are down")
 	}
 	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), roster, 0o644))
 	testnet.Eventually(t, "it to be taken back", func() bool { return s.Nodes[0].Superseded() == "" })
