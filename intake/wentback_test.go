@@ -116,6 +116,26 @@ func testARefusalOutlastsTheRelaysMemoryAndSparesTheLaterDisks(t *testing.T) {
 	wantRefusal(t, c.Service)
 }
 
+// The relays have only marks of the later era, which prove nothing, and must not vouch for the shelf either.
+func TestADiskFromBeforeARestoreKeepsNoBlock(t *testing.T) {
+	virtual.Test(t, testADiskFromBeforeARestoreKeepsNoBlock)
+}
+
+func testADiskFromBeforeARestoreKeepsNoBlock(t *testing.T) {
+	c := newStockedCell(t, testnet.Options{Intakes: 1})
+	c.stopAll()
+	putBack := c.copyDisks()
+	salvageAndRestore(t, c.Service)
+	restartFirstLayer(t, c.Service)
+	c.Start()
+	dialAll(t, c.Service, c.Source())
+	c.stopAll()
+	putBack()
+	if c.restart() {
+		t.Error("the shelf was kept")
+	}
+}
+
 func TestARelayThatAnswersLateStopsEveryNodeOfACellThatHasGoneBack(t *testing.T) {
 	virtual.Test(t, testARelayThatAnswersLateStopsEveryNodeOfACellThatHasGoneBack)
 }

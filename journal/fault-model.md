@@ -11,7 +11,7 @@ Limits of anonymity moved to [the threat model](../docs/threat-model.md), which 
 
 ## Candidates
 
-**None of these has been challenged yet, and all are still in the list.** "Must say" is what the user has to be told, at the moment that it matters, before the row may go. "Weakest point" is where to attack.
+These are the arguments as they were put. [The challenge](#the-challenge) has what became of each. "Must say" is what the user has to be told, at the moment that it matters, before the row may go. "Weakest point" is where to attack.
 
 | row | limit | the argument | weakest point | must say |
 | --- | --- | --- | --- | --- |
@@ -46,6 +46,42 @@ These need no limit, but the same challenge.
 | 1703, a desk dials a gateway | It was a bug, and is [mended](dialling-by-role.md). | |
 | K48, K51, K70, K76, K80, K83, K140 | These say what sealing does not hide, and belong in [secrets.md](../docs/secrets.md) or [sealing.md](../docs/sealing.md). Only K70 follows from a limit: whoever carries a message can drop it. | Forward secrecy, sealed labels and unlinkable signatures all exist. They are missing features. |
 | K149, K150, K151 | They are the project's state: no signing key, no audit, no checked translation, no release. | A source's safety rests on K150. |
+
+## The challenge
+
+Someone who wrote neither the page nor the code tried to refute each argument, by reading the code and the screens' words. What is said of other systems is from general knowledge, and was not run.
+An argument had to cover the whole row. **Three rows left the list: 279, K56 and K33.** The others stay.
+
+| row | the attempt | verdict |
+| --- | --- | --- |
+| 279 | FoundationDB does better for one kind of unknown commit, by writing until the first cannot land. That is *Settle*, and it needs the majority whose silence caused the doubt. After a timeout it too leaves the outcome open. | **Stands,** by limit 3. The desk says "The outcome is unknown", and how to settle it. `Swap` says to read on the same node, and `ErrUnknown` now does too. |
+| K56 | Let an unfinished upload expire, as S3 can. But a cancellation that never comes looks just like a source who is offline, so that would destroy acknowledged bytes on a guess. | **Stands,** by limits 3 and 4. The document shows "the newsroom has not heard yet", and a source who leaves is told what it may keep. |
+| K33 | `link.Read` returns only an address whose own checksum is right, and tries other readings only for digits that no address has. Of 20,000 links with two wrong characters, none gave an address. | **Stands:** the row was stale. For an unknown address the source is told to take the link again. |
+| 221 | Some wait follows from limit 3. But Wick itself notices a dead desk in 4 s, and a dead link in 10. | Stays. `wick network status` does not yet say when the desks last heard the network. |
+| 694 | The race can be ended, as TCP's half-close ends it. The newsroom orders replies and the voiding, and the device takes replies until the voiding is saved. So it has the reply, and could show it before erasing. | **Refuted.** [Not showing it](bugs/bug-694-a-reply-after-the-last-yes.md) is a choice for the source's safety, and perhaps the right one, but no limit. Editors are told truly. |
+| K17 | Nothing opens data with no key. But set-up makes one copy of each key, only advises a spare, and accepts a masthead with one recipient. | **Refuted** by limit 1's own second sentence. Nor does `open` say which key a document needs. |
+| 403 | No safe way was found for a network with most relays dead. But the row also covers half dead, where a source's own loops cannot be falsified by the service. And five authorities, which are planned, would outlast two. | Limit 5 stands, and **the row is refuted.** A source is not told that the authorities have no majority. |
+| K82 | Drop every block at each whole restart, as Wick did before watermarks. No block is then ever sent twice. | **Refuted.** Keeping blocks is a choice for speed. |
+| K85, K90 | Chance loses the copies, but a timer sets the long wait that follows. Work on recovery is meant to end both. | **Refuted.** Limit 6 excuses a second try, and not twenty round trips. |
+| K50 | A message that has left cannot be sealed again. But a device that was off for a week could ask before it seals, as it now can with a `Poll`. MLS has a group's server refuse a message of an old epoch. | **Refuted** for all but the message in flight. |
+| K55 | Keep half of the folder's key at the desks. An editor must sign in there anyway, so little would be lost. | **Refuted.** |
+| K59 | The copy stays even on a device that is in reach, and has been told of the voiding. | **Refuted:** limit 4 does not cover it. The source is told, before voiding. |
+| K98, K113 | A copy of the lookup keys in the other cells would answer. A cell that never started has no codenames to wait for. | **Refuted.** |
+| 311 | Limit 4 offers a choice, and a lease takes the side that widens no access. One-time codes could each belong to one cell. | **Refuted.** |
+| K81, K110 | With five authorities, one down and one lying leave a majority. Tor has more still. | **Refuted:** three is a default. |
+| K78 | The source could ask its third gateway, and a view could expire sooner than a day. | **Refuted.** Limit 3 gives some delay, and not this one. |
+| K84 | etcd asks a majority at each read by default, and the spool can too. | **Refuted.** |
+| K93 | The same hang costs 2 s in an idle cell, and a second is planned. | **Refuted.** |
+| K32 | ZFS checks each block as it is read, and sums at every read are planned. Until then 103 shows that a bad record can spread. | **Refuted.** |
+| K62 | The work and the false tips follow from limit 7, as for Tor's onion services, and a newcomer is told that the line is busy. | Stays. A source whose upload is held up is not told why. |
+| K97 | Limit 7 lets a newcomer wait for a place, but these places are free. | **Refuted:** the reserve and the 40 s are choices. |
+| K63, 321 | Tor's clients move on from dead guards, and Nym bounds a stranger's packets by credentials. Each has a price in anonymity, which is an argument for the threat model, and not for this page. | **Refuted.** |
+| K27 | The promise is that a search is exact, or says not. | Stays, until the page says which word matched. |
+| K48, K51, K70, K76, K80, K83, K140 | Signal has forward secrecy. In K70 only dropping and delaying follow from a limit, since editors could sign receipts. | **Refuted.** They are missing features. |
+| K149, K150, K151 | Each can be ended by work. | They stay. |
+
+**The page itself** was wrong in four places, now mended. It said that one authority down costs nothing (K110), and that a cell which is down delays only its own (K98). It said that two old disks always catch up, where the cell
+may now [be refused](refusing-old-disks.md#the-outside-test). And limit 5 said that a source sees only what the service answers, which is untrue of its loops.
 
 ## Not candidates
 

@@ -42,3 +42,27 @@ A mark keeps its size, so relays are unchanged: its nonce has 16 random bytes, a
 - Two copies of one era that have both served each lack the other's writes, so both are refused. A copy serves only if it hears no relay that knows better as it starts. But if one then answers, the copy has up to 2 s to leave marks that refuse the live cell at its next link.
 - So can a thief who has a node's identity and keys, until a revocation changes the key of the marks. The cell's disks are whole, so the salvage loses nothing.
 - `wick cluster status` shows a refused node as giving no answer. The reason is in its log.
+
+## The outside test
+
+Someone who wrote none of this ran the real programs, each in a namespace of its own, on three cores of a busy machine. Each row is one run. A capture of every desk's SYNs showed none to or from a gateway, where the programs of 5bf3af76 made 48 in one run.
+
+| run | result |
+| --- | --- |
+| Three desks under load, through 17 faults: kills of all, silent cuts, a pause, a lagging desk, an old disk, an empty one, and no authorities. Then two restores of one backup, and a salvage. | never refused, and nothing confirmed was lost before the first restore |
+| The same for a lone desk, with 13 faults | the same |
+| Two cells of level 6, converted with one desk behind, killed, and one restored. Then the other's disks were put back. | only that cell was refused, and only then |
+| A desk of three replaced, a rehearsal, and a plain restore that served in the live cell's place for a while | the live cell was never refused |
+| A tip was saved while one desk was down, and the other two were put back. | all three were refused |
+| Old disks were started while the first layer was silently cut off, with one source online. Nobody wrote. They were refused once the cut healed, and the later disks were put back, as the message advises. | **the later disks were refused too: bug 2002** |
+| The same, with no source online | the later disks served |
+| `all-disks-go-back` | fails openly: each desk exits with its reason, and no block opens twice |
+
+No lying relay was run. `TestNoMarkRefusesASoundSpoolAndEveryLaterOneRefusesACopy` has the replays. All cells share the marks' key, so only their different eras keep one's mark from refusing another.
+
+**2002** is the third point above, and needs no editor: taking up a session is a write, and its mark leaves before the relay's record has been compared. `TestTheLaterDiskServesAfterAnOldOneWasRefusedLate` shows it.
+A link that carried nothing until its record had been compared would end this case.
+
+**The changed tests** were tried with planted bugs. With every shelf kept, `TestACellWhoseDisksAreAllPutBackSpendsNoBlockTwice` now passes, since restarting the first layer kills the blocks anyway.
+`TestARelayThatAnswersLateStopsEveryNodeOfACellThatHasGoneBack` catches that, by a block spent twice. A shelf that is kept in spite of marks that prove nothing was caught by none of these tests, so `TestADiskFromBeforeARestoreKeepsNoBlock` is new.
+That test also shows that a disk from before a restore is not refused by the later era's marks. Only a newsroom's `take-over` stops it.

@@ -686,6 +686,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1970](bug-1970-last-words-before-a-reset.md): what a side said before its reset was thrown away.
 - [1971](bug-1971-a-bucket-took-no-large-memo.md): a bucket took no memo of over 16 MiB, and nobody was told.
 - [1980 and 1981](bug-1980-aid-dropped-in-a-handover.md): first aid was dropped when a shard changed its owner.
+- [2001](bug-2001-a-replaced-desk-served-again.md): a replaced desk served again whenever its successor was down.
+- [2002](../refusing-old-disks.md#the-outside-test): old disks that are refused late get the later disks refused too.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.
