@@ -683,6 +683,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1931](bug-1931-a-label-was-dropped.md): a label or an assignment was dropped without a word.
 - [1932](bug-1932-documents-records-stay-after-a-purge.md): a flood's documents keep their records in the spool after a purge.
 - [1960 to 1963](../told.md): a device turned green, showed no sign of another, dropped a notice, or called discarded words mistyped.
+- [1964](bug-1964-a-first-reply-is-called-unknown.md): a reply to a conversation that had just begun was called unknown.
 - [1970](bug-1970-last-words-before-a-reset.md): what a side said before its reset was thrown away.
 - [1971](bug-1971-a-bucket-took-no-large-memo.md): a bucket took no memo of over 16 MiB, and nobody was told.
 - [1980 and 1981](bug-1980-aid-dropped-in-a-handover.md): first aid was dropped when a shard changed its owner.

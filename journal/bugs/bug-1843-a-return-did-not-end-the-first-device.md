@@ -4,12 +4,22 @@
 
 **How it showed.** Source s00 left its device 2 at 170.62 s, and that device had not learnt of the return at 412.49 s.
 
-**Cause.** Not known. Nobody has read the logs.
+Record 7719 `upgrade` later broke P42 in the same way, at 5bf3af76. Neither run's logs were kept.
 
-**Fix.** None was tried. **Test.** None but that run.
+**A cause, reproduced.** A session that a return ends says farewell for two minutes. One that a conversion ends is just gone, and its source learns of that only by a knock. A source knocks at once if it sees its whole cell restart, but a quiet one that has not does so only after five probes, some 150 s and up to 225.
+The record kills whole cells while they convert, which mostly hides this. In a copy of it that did not, and in which every source moved just after the upgrade, a quiet device of the earlier release said "Connected" until the run ended, 88 s after the upgrade.
+So the return had nothing left to end, and the device had not been told. That the two first runs were this is inferred, and not proved.
 
-**Seen again** three times in record 7719 `cells-recent-upgrade`, through the converter, and there the record was read. Each first device still ran the earlier program, which the recorder replaces only on a source's present device.
-The newsroom cannot speak to that program. Two said that they were too old, after 15 s. The third was idle, and showed "Connected" for the 187 s that were left: it knocks only after five probes, up to 45 s apart.
-The first run's record is gone, so that this was its cause too is a guess.
+| at 5bf3af76 | |
+| --- | --- |
+| 7719 `upgrade` and 41042 `cells-upgrade`, as they are | held, once each |
+| both, with every source moving around the upgrade | held, once each, in 61 moves |
+| 7719 `upgrade`, with those moves and no kills | broke P42, in one move of 17 |
+| 7719 `three`, with no upgrade | held, in only 3 moves |
 
-**Now** the recorder stops such a device, and expects no word from it. The wait is in the earlier program, and stays.
+**A wrong guess.** That it came with the wrong counts of unread messages in 7719. Those did not show again at 5bf3af76, and are not explained.
+
+**Still open.** The converter now stops the whole cell, and an earlier program is told that it is too old. But in one such run a quiet one still said "Connected" 80 s later. By reading, the same holds with no upgrade for a device that misses all of the farewell; that was not run.
+Knocking more often would shorten the wait, at a key exchange for each knock.
+
+**Test.** None.
