@@ -110,7 +110,8 @@ async function play(t, kind) {
 
   // She keeps it to herself, and loses her laptop. Only the safe has what followed.
   await ines.page.select("#assignee", "robin");
-  await ines.submit("Assign", "Who signed it?");
+  await ines.tab.press("Assign");
+  await ines.page.waitForSelector('#assigning[data-live] option[value="robin"][selected]');
   await ines.unfold();
   await ines.submit("Restrict", "Sealed to the source and to ines");
   await ines.tab.see("it is now assigned to nobody");
