@@ -21,6 +21,7 @@ type pipe struct {
 	writes  []write
 	unread  int
 
+	held                       bool // see Hold
 	writerClosed, readerClosed bool
 	reading, writing           deadline
 }
@@ -52,6 +53,8 @@ func (p *pipe) change(f func()) {
 	p.changed.Broadcast()
 }
 
+func (p *pipe) wake() { p.change(func() {}) }
+
 func (p *pipe) setDeadline(d *deadline, at time.Time) {
 	p.change(func() {
 		d.at = at
@@ -59,7 +62,7 @@ func (p *pipe) setDeadline(d *deadline, at time.Time) {
 			d.timer.Stop()
 		}
 		if wait := time.Until(at); wait > 0 {
-			d.timer = time.AfterFunc(wait, func() { p.change(func() {}) })
+			d.timer = time.AfterFunc(wait, p.wake)
 		}
 	})
 }
@@ -73,15 +76,17 @@ func (p *pipe) read(b []byte) (int, error) {
 			return 0, net.ErrClosed
 		case p.reading.passed():
 			return 0, os.ErrDeadlineExceeded
+		case p.held:
+			p.changed.Wait()
 		case len(p.writes) == 0 && p.writerClosed:
 			return 0, io.EOF
 		case len(p.writes) == 0:
 			p.changed.Wait()
 		case p.writes[0].arrives.After(time.Now()):
-			wait := time.Until(p.writes[0].arrives)
-			p.mu.Unlock()
-			time.Sleep(wait)
-			p.mu.Lock()
+			// Not a sleep, which Close would not end: etcd closes a stream, and waits for its reader, with a mutex held.
+			arrival := time.AfterFunc(time.Until(p.writes[0].arrives), p.wake)
+			p.changed.Wait()
+			arrival.Stop()
 		default:
 			return p.take(b), nil
 		}
@@ -115,7 +120,7 @@ func (p *pipe) write(b []byte) (n int, err error) {
 			return n, net.ErrClosed
 		case p.writing.passed():
 			return n, os.ErrDeadlineExceeded
-		case p.readerClosed:
+		case p.readerClosed && !p.held:
 			return n, os.NewSyscallError("write", syscall.EPIPE)
 		case n == len(b):
 			return n, nil
@@ -138,7 +143,21 @@ type conn struct {
 
 func pair(from, to netip.AddrPort) (near, far *conn) {
 	near = &conn{in: newPipe(), out: newPipe(), local: net.TCPAddrFromAddrPort(from), remote: net.TCPAddrFromAddrPort(to)}
-	return near, &conn{in: near.out, out: near.in, local: near.remote, remote: near.local}
+	return near, OtherEnd(near).(*conn)
+}
+
+// OtherEnd returns the peer's end of a connection of this package's.
+func OtherEnd(c net.Conn) net.Conn {
+	near := c.(*conn)
+	return &conn{in: near.out, out: near.in, local: near.remote, remote: near.local}
+}
+
+// Hold cuts a connection of this package's silently, or mends it. While it is held nothing arrives at either end, not even the news
+// that the other has closed. Afterwards all of it does, as TCP would send it again.
+func Hold(c net.Conn, held bool) {
+	for _, p := range []*pipe{c.(*conn).in, c.(*conn).out} {
+		p.change(func() { p.held = held })
+	}
 }
 
 // Pipe stands in for [os.Pipe].

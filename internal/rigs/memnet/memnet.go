@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.org/wick/internal/base/when"
 )
 
 const (
@@ -101,7 +103,7 @@ func (n *Network) DialContext(ctx context.Context, network, address string) (net
 	if to.Addr().IsUnspecified() {
 		to = netip.AddrPortFrom(localhost, to.Port())
 	}
-	time.Sleep(2 * latency)
+	when.Sleep(ctx, 2*latency)
 	c, err := n.connect(ctx, to)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Addr: net.TCPAddrFromAddrPort(to), Err: err}
