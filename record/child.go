@@ -8,16 +8,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"os"
+	"io"
 	"reflect"
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 )
@@ -42,31 +42,34 @@ type child struct {
 	drawn   source.Entrance
 	light   atomic.Pointer[lanternpost.Conversation]
 
-	mu   sync.Mutex
+	mu   when.Mutex
+	out  *json.Encoder
 	last *View
 	told time.Time
 }
 
-func runChild(networkFile, address, dir string) {
-	c := &child{dir: dir}
+// runChild returns once in has ended, and it has let go of its folder.
+func runChild(ctx context.Context, networkFile, address, dir string, in io.Reader, out io.Writer) {
+	c := &child{dir: dir, out: json.NewEncoder(out)}
 	var err error
 	c.network, err = wick.LoadNetwork(networkFile)
 	must(err)
 	c.address, err = wick.ParseAddress(address)
 	must(err)
 	c.client = source.New(dir, c.network)
+	defer c.close()
 	go func() {
-		for ; ; sleep(0.25) {
+		for ; ctx.Err() == nil; sleep(0.25) {
 			c.look(false)
 		}
 	}()
-	for in := json.NewDecoder(os.Stdin); ; {
+	for orders := json.NewDecoder(in); ; {
 		var o order
-		if in.Decode(&o) != nil {
+		if orders.Decode(&o) != nil {
 			return
 		}
 		var r report
-		r.Text, err = c.obey(o)
+		r.Text, err = c.obey(ctx, o)
 		switch {
 		case errors.Is(err, lanternpost.ErrUnknown):
 			r.Err = "unknown"
@@ -77,7 +80,7 @@ func runChild(networkFile, address, dir string) {
 		}
 		c.look(true)
 		c.mu.Lock()
-		json.NewEncoder(os.Stdout).Encode(r)
+		c.out.Encode(r)
 		c.mu.Unlock()
 		if o.Codename != "" {
 			debug.FreeOSMemory()
@@ -85,8 +88,15 @@ func runChild(networkFile, address, dir string) {
 	}
 }
 
-func (c *child) obey(o order) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 120*time.Second)
+func (c *child) close() {
+	c.client.Lock()
+	if light := c.light.Load(); light != nil {
+		light.Close()
+	}
+}
+
+func (c *child) obey(ctx context.Context, o order) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 120*time.Second)
 	defer cancel()
 	codename := lanternpost.Codename(o.Codename)
 	light := c.light.Load()
@@ -154,7 +164,7 @@ func (c *child) look(always bool) {
 	if v != nil && (always || !reflect.DeepEqual(v, c.last) || time.Since(c.told) > 20*time.Second) {
 		c.last = v
 		c.told = began
-		json.NewEncoder(os.Stdout).Encode(report{View: v, Began: began.UnixNano()})
+		c.out.Encode(report{View: v, Began: began.UnixNano()})
 	}
 }
 

@@ -11,12 +11,14 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"example.org/wick/internal/base/when"
 )
 
 type storm struct {
 	*world
 	people    []*person
-	calm      sync.RWMutex // each fault reads it, and a disaster writes it
+	calm      when.RWMutex // each fault reads it, and a disaster writes it
 	disks     sync.Mutex   // held from the loss of a disk until the cluster is whole again
 	archiving sync.Mutex
 }
@@ -85,31 +87,36 @@ func (s *storm) down(r *rand.Rand, nodes []*node, lasts float64) {
 	case 2:
 		s.hit("pause", nodes, lasts, pause(nodes))
 	default:
-		s.hit("isolate", nodes, lasts, func() func() { return cut(nodes, slices.Concat(s.nodes, s.homes)) })
+		s.hit("isolate", nodes, lasts, func() func() { return machines.cut(nodes, slices.Concat(s.nodes, s.homes)) })
 	}
 }
 
 func (s *storm) sever(op string, these, those []*node, lasts float64) {
 	e := Event{Kind: "fault", Op: op, Node: names(these), Arg: names(those), T0: now()}
-	mend := cut(these, those)
+	mend := machines.cut(these, those)
 	sleep(lasts)
 	mend()
 	note(e)
 }
 
-// swapDisk stops a desk, and keeps a copy of its disk, or puts an earlier one back, or empties it.
-func (s *storm) swapDisk(r *rand.Rand, n *node) {
+// drawSwap returns an op for swapDisk.
+func drawSwap(r *rand.Rand, n *node) string {
+	if _, err := os.Stat(n.spool() + ".old"); err == nil && r.IntN(3) > 0 {
+		return "roll back"
+	}
+	if r.IntN(2) == 0 {
+		return "copy"
+	}
+	return "wipe"
+}
+
+// swapDisk stops a desk, and keeps a copy of its disk, or puts an earlier one back, or empties it. It reports false if another fault is in the way.
+func (s *storm) swapDisk(r *rand.Rand, n *node, op string) bool {
 	if !s.disks.TryLock() {
-		return
+		return false
 	}
 	defer s.disks.Unlock()
 	old := n.spool() + ".old"
-	op := "wipe"
-	if _, err := os.Stat(old); err == nil && r.IntN(3) > 0 {
-		op = "roll back"
-	} else if r.IntN(2) == 0 {
-		op = "copy"
-	}
 	whole := func() bool { return status(n) && ask(&Event{}, n, "GET", "/readyz", nil, nil) }
 	done := s.hit(op, []*node{n}, 3*r.Float64(), func() func() {
 		s.stop(pick(r, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}), n)
@@ -129,6 +136,7 @@ func (s *storm) swapDisk(r *rand.Rand, n *node) {
 		within(500, func() bool { return whole() || quiet.Load() })
 		s.calm.RLock()
 	}
+	return done
 }
 
 func (s *storm) strike(r *rand.Rand) {
@@ -153,7 +161,7 @@ func (s *storm) strike(r *rand.Rand) {
 	case dice < 45:
 		s.down(r, cell[:(len(cell)+1)/2], lasts)
 	case dice < 57 && s.nodesPerCell > 1:
-		s.swapDisk(r, desk)
+		s.swapDisk(r, desk, drawSwap(r, desk))
 	case dice < 66:
 		s.down(r, []*node{pick(r, s.those(func(n *node) bool { return n.role != "desk" }))}, lasts)
 	case dice < 69:
@@ -180,10 +188,13 @@ func (s *storm) strike(r *rand.Rand) {
 			s.down(r, cell, 1.5*lasts)
 		}
 	default:
-		p := pick(r, s.people)
-		note(Event{Kind: "fault", Op: "kill source", Src: p.name})
-		p.process.Load().kill()
+		killSource(pick(r, s.people))
 	}
+}
+
+func killSource(p *person) {
+	note(Event{Kind: "fault", Op: "kill source", Src: p.name})
+	p.process.Load().kill()
 }
 
 func (s *storm) failArchive(r *rand.Rand, lasts float64) {
@@ -408,7 +419,7 @@ func (s *storm) twins(r *rand.Rand, crowd []*person) {
 		wake = pause(a)()
 	} else { // its way out fails a little before it does
 		e.Op = "kill"
-		mend := cut(a, slices.Concat(b, s.role("relay:1")))
+		mend := machines.cut(a, slices.Concat(b, s.role("relay:1")))
 		sleep(3)
 		wake = s.halt(syscall.SIGKILL, a)()
 		e.T0 = now()

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -36,6 +37,7 @@ type shape struct {
 	converts              bool  // to sealing, in the storm
 	salvages              bool  // the disaster leaves one disk, and no backup
 	oneCell               bool  // is all that a disaster takes
+	oneProcess            bool  // has the desks and everyone else in it, so nothing can be seized
 	large                 int64 // the size of one more document
 }
 
@@ -136,7 +138,7 @@ var (
 func main() {
 	switch args := os.Args[1:]; args[0] {
 	case "source":
-		runChild(args[1], args[2], args[3])
+		runChild(context.Background(), args[1], args[2], args[3], os.Stdin, os.Stdout)
 	case "judge":
 		os.Exit(judge(readRecord(args[1])))
 	case "run":
@@ -146,34 +148,39 @@ func main() {
 		if len(args) > 3 {
 			name = args[3]
 		}
-		file, err := os.Create(filepath.Join(args[1], "record.jsonl"))
-		must(err)
-		record.file = bufio.NewWriter(file)
 		limit, _ := strconv.Atoi(os.Getenv("LIMIT"))
-		var over atomic.Bool
-		go func() { run(args[1], seed, name); over.Store(true) }()
-		if !within(float64(cmp.Or(limit, 700)), over.Load) {
-			fmt.Println("The run is out of time.")
-		}
-		os.Exit(judge(recorded()))
+		r := rand.New(rand.NewPCG(seed, 0))
+		w := &world{dir: args[1], shape: shapeOf(name, r)}
+		os.Exit(judge(w.record(seed, r, float64(cmp.Or(limit, 700)))))
 	}
+}
+
+// record runs for at most so many seconds, and returns what happened.
+func (w *world) record(seed uint64, r *rand.Rand, limit float64) []*Event {
+	file, err := os.Create(filepath.Join(w.dir, "record.jsonl"))
+	must(err)
+	record.file = bufio.NewWriter(file)
+	var over atomic.Bool
+	go func() { w.run(seed, r); over.Store(true) }()
+	if !within(limit, over.Load) {
+		fmt.Println("The run is out of time.")
+	}
+	return recorded()
 }
 
 func mark(op, trouble string) { note(Event{Kind: "mark", Op: op, Err: trouble}) }
 
-func run(dir string, seed uint64, name string) {
+func (w *world) run(seed uint64, r *rand.Rand) {
 	dice := func(n int) *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(n))) }
-	r := dice(0)
-	w := &world{dir: dir, shape: shapeOf(name, r)}
 	w.oneCell = w.restore && seed%2 == 0
 	note(Event{Kind: "mark", Op: "shape", Arg: fmt.Sprintf("seed %d %+v", seed, w.shape), Pos: []int{w.cells, w.nodesPerCell, w.admit}})
 	if w.upgrades {
-		earlier.Store(new(filepath.Join(dir, "bin", "earlier")))
+		earlier.Store(new(filepath.Join(w.dir, "bin", "earlier")))
 	}
 	if w.sealed {
 		mark("sealed", "")
 	}
-	w.build()
+	w.open()
 	accounts := slices.Concat(staff, guests)
 	if w.chores {
 		accounts = slices.Concat(accounts, racers, []string{besieged, namesake})
@@ -252,6 +259,9 @@ func run(dir string, seed uint64, name string) {
 		}
 		if w.sealed {
 			story.Go(func() { s.changeStaff(dice(5)) })
+		}
+		if w.story != nil {
+			story.Go(func() { w.story(s, dice(7)) })
 		}
 		work.Go(func() { s.crashPrograms(dice(6)) })
 		switch {
@@ -454,7 +464,7 @@ func (w *world) inspect() {
 			note(Event{Kind: "view", Op: "last", Src: p.name, Device: p.device, View: pr.view.Load(), Final: true})
 		}
 	}
-	if w.sealed || w.converts {
+	if (w.sealed || w.converts) && !w.oneProcess {
 		w.seizeSealed()
 	}
 	mark("inspected", "")
@@ -481,7 +491,7 @@ func belongsToNoConversation(file string) bool {
 
 // clearUp looks for what is left in the archive, for plain text on any disk, and for crashes in the logs.
 func (w *world) clearUp() {
-	lingering.Wait()
+	w.lingering.Wait()
 	for _, p := range everyone {
 		p.process.Load().kill()
 	}

@@ -12,13 +12,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // A program is one folder, and the process that has it open.
 type program struct {
 	w         *world
 	name, dir string
-	cmd       atomic.Pointer[exec.Cmd]
+	task      atomic.Pointer[task]
 	pages     atomic.Pointer[url.URL]
 	busy      sync.Mutex // held by a fault
 }
@@ -63,27 +64,26 @@ func (p *program) start() {
 	log := w.log("editor-" + p.name)
 	defer log.Close()
 	cmd.Stderr = log
-	out, _ := cmd.StdoutPipe()
 	stretching <- struct{}{}
-	must(cmd.Start())
-	line, _ := bufio.NewReader(out).ReadString('\n')
+	task := machines.spawn(cmd)
+	line, _ := bufio.NewReader(task.out).ReadString('\n')
 	<-stretching
 	pages, _ := url.Parse(strings.TrimSpace(strings.TrimPrefix(line, "pages:")))
 	p.pages.Store(pages)
-	p.cmd.Store(cmd)
+	p.task.Store(task)
 	programs.Store(p.name, p)
 	go func() {
-		cmd.Wait()
-		if p.cmd.Load() == cmd {
-			note(Event{Kind: "exit", Op: "by itself", Node: "editor-" + p.name, Status: cmd.ProcessState.ExitCode(), Err: w.lastLine("editor-" + p.name)})
+		status := task.wait()
+		if p.task.Load() == task {
+			note(Event{Kind: "exit", Op: "by itself", Node: "editor-" + p.name, Status: status, Err: w.lastLine("editor-" + p.name)})
 		}
 	}()
 }
 
 func (p *program) kill() {
-	if cmd := p.cmd.Swap(nil); cmd != nil {
-		cmd.Process.Kill()
-		within(10, func() bool { return cmd.Process.Kill() != nil })
+	if task := p.task.Swap(nil); task != nil {
+		task.signal(syscall.SIGKILL)
+		task.wait()
 	}
 }
 

@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -95,7 +96,7 @@ func (s *storm) changeStaff(r *rand.Rand) {
 	}
 	within(s.storm*(0.1+0.3*r.Float64()), calm)
 	lost := programOf(loser)
-	lost.busy.Lock()
+	within(math.Inf(1), lost.busy.TryLock)
 	note(Event{Kind: "fault", Op: "lost laptop", Who: loser})
 	lost.kill()
 	if s.enrol(loser) {

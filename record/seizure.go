@@ -101,11 +101,11 @@ func (z *seizure) look(place string, text []byte) {
 func (z *seizure) searchMemory(n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.cmd == nil {
+	if n.task == nil {
 		return
 	}
-	regions, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.cmd.Process.Pid))
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", n.cmd.Process.Pid))
+	regions, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.task.pid))
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", n.task.pid))
 	if err != nil {
 		return
 	}

@@ -27,7 +27,7 @@ var ailments = []ailment{
 	{"no calls in", func(s *storm, n *node) func() { return rule("", "to "+n.ip+" ipproto tcp dport 4800") }},
 	{"no calls out", func(s *storm, n *node) func() { return rule("", "from "+n.ip+" ipproto tcp dport 4800") }},
 	{"no bucket", func(s *storm, n *node) func() { return rule(n.name, "ipproto tcp dport 9000") }},
-	{"no first layer", func(s *storm, n *node) func() { return cut([]*node{n}, s.role("relay:1")) }},
+	{"no first layer", func(s *storm, n *node) func() { return machines.cut([]*node{n}, s.role("relay:1")) }},
 	{"stutter", func(_ *storm, n *node) func() { return stutter(n) }},
 }
 
@@ -66,7 +66,7 @@ func (s *storm) sicken(r *rand.Rand) {
 		n := pick(r, s.desks)
 		s.bear(Event{Op: ailments[i].op, Node: n.name}, func() func() { return ailments[i].do(s, n) })
 	}
-	s.bear(Event{Op: noPassage}, func() func() { return cut(s.role("relay:1"), s.role("relay:2")) })
+	s.bear(Event{Op: noPassage}, func() func() { return machines.cut(s.role("relay:1"), s.role("relay:2")) })
 }
 
 // bear keeps a fault for long, and has the operator look at every desk meanwhile.
@@ -106,10 +106,10 @@ func (w *world) siteList() string {
 func (s *storm) loseSites(r *rand.Rand) {
 	order := r.Perm(sites)
 	dark := s.site(order[0])
-	s.bear(Event{Op: "site cut off", Node: names(dark)}, func() func() { return cut(dark, slices.Concat(s.nodes, s.homes)) })
+	s.bear(Event{Op: "site cut off", Node: names(dark)}, func() func() { return machines.cut(dark, slices.Concat(s.nodes, s.homes)) })
 	burnt := s.site(order[1])
 	s.bear(Event{Op: "site lost", Node: names(burnt)}, func() func() {
-		mend := cut(burnt, slices.Concat(s.nodes, s.homes))
+		mend := machines.cut(burnt, slices.Concat(s.nodes, s.homes))
 		s.stop(syscall.SIGKILL, burnt...)
 		return func() {
 			s.restartASurvivor(r, s.site(order[2]))

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -31,7 +32,7 @@ type node struct {
 	busy           sync.Mutex // held by a fault
 
 	mu   sync.Mutex
-	cmd  *exec.Cmd // nil while it is meant to be down
+	task *task // nil while it is meant to be down
 	done chan struct{}
 }
 
@@ -43,9 +44,11 @@ type world struct {
 	enrolment             string // the public half of the enroller's key
 	bucket                *bucket
 	nodes, desks          []*node
-	homes                 []*node     // the sources' machines
-	sealing               atomic.Bool // the root has signed keys for that
-	backedUp, restored    atomic.Bool // by a disaster; the second only if the archive has survived
+	homes                 []*node                  // the sources' machines
+	sealing               atomic.Bool              // the root has signed keys for that
+	backedUp, restored    atomic.Bool              // by a disaster; the second only if the archive has survived
+	lingering             sync.WaitGroup           // the devices that sources have left running
+	story                 func(*storm, *rand.Rand) // if set, it plays beside the drawn faults, and the storm waits for it
 }
 
 // sh runs a command that must succeed.
@@ -56,7 +59,7 @@ func sh(dir string, args ...string) string {
 	cmd.Dir = dir
 	cmd.Stdout = &out
 	cmd.Stderr = &complaint
-	if err := cmd.Run(); err != nil {
+	if err := machines.execute(context.Background(), cmd); err != nil {
 		must(fmt.Errorf("%v: %w: %s%s", args, err, &out, &complaint))
 	}
 	return strings.TrimSpace(out.String())
@@ -78,8 +81,12 @@ func (n *node) exactly(ctx context.Context, args ...string) *exec.Cmd {
 func (n *node) operate(seconds int, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(seconds)*time.Second)
 	defer cancel()
-	out, err := n.command(ctx, args...).CombinedOutput()
-	return string(out), err
+	cmd := n.command(ctx, args...)
+	var out bytes.Buffer
+	cmd.Stdout = &out
+	cmd.Stderr = &out
+	err := machines.execute(ctx, cmd)
+	return out.String(), err
 }
 
 func (n *node) spool() string { return filepath.Join(n.etc, "..", "spool") }
@@ -109,22 +116,22 @@ func (w *world) launch(n *node) {
 	fmt.Fprintf(log, "--- started at %.1f\n", now())
 	cmd.Stdout = log
 	cmd.Stderr = log
-	must(cmd.Start())
+	task := machines.spawn(cmd)
 	done := make(chan struct{})
-	n.cmd = cmd
+	n.task = task
 	n.done = done
 	go func() {
-		cmd.Wait()
+		status := task.wait()
 		n.mu.Lock()
-		if n.cmd == cmd {
-			note(Event{Kind: "exit", Op: "by itself", Node: n.name, Status: cmd.ProcessState.ExitCode(), Err: w.lastLine(n.name)})
+		if n.task == task {
+			note(Event{Kind: "exit", Op: "by itself", Node: n.name, Status: status, Err: w.lastLine(n.name)})
 		}
 		n.mu.Unlock()
 		close(done)
 		sleep(1)
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if n.cmd == cmd {
+		if n.task == task {
 			w.launch(n)
 		}
 	}()
@@ -139,8 +146,8 @@ func (w *world) lastLine(name string) string {
 func (n *node) signal(s syscall.Signal) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.cmd != nil {
-		n.cmd.Process.Signal(s)
+	if n.task != nil {
+		n.task.signal(s)
 	}
 }
 
@@ -148,23 +155,23 @@ func (n *node) signal(s syscall.Signal) {
 func (w *world) stop(s syscall.Signal, nodes ...*node) {
 	each(nodes, func(n *node) {
 		n.mu.Lock()
-		cmd := n.cmd
+		task := n.task
 		done := n.done
-		n.cmd = nil
+		n.task = nil
 		n.mu.Unlock()
-		if cmd == nil {
+		if task == nil {
 			return
 		}
 		e := Event{Kind: "exit", Op: "asked", Node: n.name, T0: now()}
-		cmd.Process.Signal(s)
+		task.signal(s)
 		select {
 		case <-done:
 		case <-time.After(40 * time.Second):
 			e.Op = "hung"
-			cmd.Process.Signal(syscall.SIGQUIT) // for the stacks
+			task.signal(syscall.SIGQUIT) // for the stacks
 			<-done
 		}
-		e.Status = cmd.ProcessState.ExitCode()
+		e.Status = task.wait()
 		if s == syscall.SIGTERM {
 			e.Err = w.lastLine(n.name)
 			note(e)
@@ -218,8 +225,7 @@ var cuts struct {
 	count int
 }
 
-// cut drops all packets between two sets of machines, and returns what mends that.
-func cut(these, those []*node) (mend func()) {
+func (namespaces) cut(these, those []*node) (mend func()) {
 	cuts.Lock()
 	defer cuts.Unlock()
 	cuts.count++
@@ -248,7 +254,7 @@ func hostList(nodes []*node) string {
 	return "[" + strings.Join(ips, ", ") + "]"
 }
 
-func (w *world) build() {
+func (namespaces) build(w *world) {
 	// Each program has a mount namespace of its own, which must follow this run's when the archive's folder is unmounted.
 	must(syscall.Mount("none", "/", "", syscall.MS_SHARED|syscall.MS_REC, ""))
 	must(syscall.Mount("none", "/run", "tmpfs", 0, "")) // in this run's own mount namespace, for `ip netns`
@@ -334,6 +340,11 @@ func (w *world) build() {
 		}
 	})
 	w.address = sh(w.desks[0].etc, "lanternpost-desk", "address", "desk.toml")
+}
+
+// open builds the machines, and starts them all.
+func (w *world) open() {
+	machines.build(w)
 	each(w.nodes, w.start)
 	if !within(90, w.well) {
 		must(fmt.Errorf("the desks did not start: %s", w.lastLine(w.desks[0].name)))
