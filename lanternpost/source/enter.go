@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"example.org/wick"
@@ -94,8 +95,12 @@ func (c *Client) enterAsSpelt(ctx context.Context, e Entrance) error {
 	if err != nil {
 		return err
 	}
+	leftByCrash := slices.Contains(c.subfolders(folderPrefix), o.settings.Folder)
 	// Saving the settings, which name the subfolder, is the one step that makes that the conversation.
 	err = c.connect(ctx, &o, e)
+	if err == nil && leftByCrash { // its history is only as new as that try
+		err = o.conversation.Fetch(ctx)
+	}
 	if err == nil {
 		err = c.commit(&o)
 	}

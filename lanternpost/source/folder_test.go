@@ -175,6 +175,23 @@ func testAReturnThatCrashesLosesNoReply(t *testing.T) {
 	}
 }
 
+func TestAReturnThatCrashesThenBringsWhatCameMeanwhile(t *testing.T) {
+	virtual.Test(t, testAReturnThatCrashesThenBringsWhatCameMeanwhile)
+}
+
+func testAReturnThatCrashesThenBringsWhatCameMeanwhile(t *testing.T) {
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	p.enter(t.TempDir(), Entrance{}).Lock()
+	dir := t.TempDir()
+	p.enter(dir, Entrance{Return: true}).Lock()
+	must.Succeed(t, os.Remove(filepath.Join(dir, settingsFile))) // which is written last
+	must.Get(r.Rooms[0].Send(t.Context(), *p.id, newsroom.Message{Text: []byte("stay away")}))(t)
+	if got := p.sees(p.enter(dir, Entrance{Return: true})); got != "stay away" {
+		t.Errorf("the source sees %q", got)
+	}
+}
+
 func TestErasingLocksAProgramThatIsRunning(t *testing.T) {
 	virtual.Test(t, testErasingLocksAProgramThatIsRunning)
 }
