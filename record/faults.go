@@ -170,7 +170,7 @@ func (s *storm) strike(r *rand.Rand) {
 		s.sever("cut", []*node{pick(r, s.homes)}, s.nodes, lasts)
 	case dice < 80 && s.archive != "" && s.archiving.TryLock():
 		defer s.archiving.Unlock()
-		s.failArchive(r, 1.5*lasts)
+		s.failArchive(pick(r, archiveFailures), 1.5*lasts)
 	case dice < 90 && s.cells > 1:
 		for range 2 { // they return while their own cell may be down
 			pick(r, s.people).hurry.Store(true)
@@ -197,8 +197,11 @@ func killSource(p *person) {
 	p.process.Load().kill()
 }
 
-func (s *storm) failArchive(r *rand.Rand, lasts float64) {
-	e := Event{Kind: "fault", Op: "archive down", Arg: pick(r, []string{"503", "403", "hang", "deny"}), T0: now()}
+// archiveFailures are the values of a bucket's failing.
+var archiveFailures = []string{"503", "403", "hang", "deny"}
+
+func (s *storm) failArchive(how string, lasts float64) {
+	e := Event{Kind: "fault", Op: "archive down", Arg: how, T0: now()}
 	if s.archive == "folder" { // as when its disk is not mounted
 		e.Arg = "unmounted"
 		must(syscall.Mount("none", s.bucket.dir, "tmpfs", 0, ""))

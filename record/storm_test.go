@@ -69,17 +69,9 @@ var deck = []card{
 		sleep(5 + 10*r.Float64())
 		return s.swapDisk(r, desk, "roll back")
 	},
-	func(s *storm, r *rand.Rand) bool {
-		if !s.archiving.TryLock() {
-			return false
-		}
-		defer s.archiving.Unlock()
-		s.failArchive(r, 10+15*r.Float64())
-		return true
-	},
-	func(s *storm, r *rand.Rand) bool {
-		return s.toSomeSource(r, killSource)
-	},
+	// Only a refusal is sure to make a write fail. The bucket's client outwaits the others, if they are short.
+	func(s *storm, r *rand.Rand) bool { return s.archiveDown(r, "403") },
+	func(s *storm, r *rand.Rand) bool { return s.toSomeSource(r, killSource) },
 	func(s *storm, r *rand.Rand) bool {
 		return s.toSomeSource(r, func(p *person) {
 			p.hurry.Store(true)
@@ -92,6 +84,15 @@ func one(r *rand.Rand, nodes []*node) []*node { return []*node{pick(r, nodes)} }
 
 func (s *storm) crash(r *rand.Rand, nodes []*node) bool {
 	return s.hit("kill", nodes, 8*r.Float64(), s.halt(syscall.SIGKILL, nodes))
+}
+
+func (s *storm) archiveDown(r *rand.Rand, how string) bool {
+	if !s.archiving.TryLock() {
+		return false
+	}
+	defer s.archiving.Unlock()
+	s.failArchive(how, 10+15*r.Float64())
+	return true
 }
 
 // toSomeSource does something to one that has a conversation, and will not give it up.
