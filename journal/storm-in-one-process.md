@@ -13,6 +13,17 @@ The tests that did run had one fault each, and wrote their own expectations.
 | Only drawn faults | one storm in CI would often lack a wipe, or a disk put back. So a shuffled deck has each kind once, and the drawn faults fall on top of it |
 | A switch that makes stretching cheap | it would halve the CPU, but would put a way to weaken a codename into the audited code |
 
+| one storm, on a machine with a load of over 100 | CPU |
+| --- | --- |
+| as it is, of which Argon2 is half | 95 s |
+| with the race detector | 267 s |
+
+## Planted bugs
+
+Two of `plants.patch`, one at a time, on seed 1. A return that forgets what was read broke P50. A fold that takes the archive's refusal for success broke P12, P38, P40 and P66.
+
+The second was missed at first. The deck's card drew how the archive fails, and a bucket that hangs, or that does the work and denies it, loses nothing. The card now refuses, and the drawn faults have the other ways.
+
 ## What it cannot show
 
 - A kill falls between two instants, and never within a write. The disk keeps whatever was written, synced or not.
