@@ -74,8 +74,9 @@ test-attacks:
 test-lab:
 	$(call lane,14,16,env $(RACE) ./internal/lab)
 
+# The storm in ./record is the longest single test, so it starts first.
 test-cells:
-	$(RACE) -p $(PARTS) -run "$(VIRTUAL)" $(VIRTUAL_PACKAGES)
+	$(RACE) -p $(PARTS) -run "$(VIRTUAL)" ./record $(filter-out ./record,$(VIRTUAL_PACKAGES))
 
 test-pure:
 	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
