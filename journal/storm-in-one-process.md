@@ -34,6 +34,10 @@ The second was missed at first. The deck's card drew how the archive fails, and 
 
 ## What it found
 
+33 fresh seeds were run once each, with Argon2 made cheap by `go test -overlay`. Two failed.
+
 - **A return that was killed, and tried again, said that it was done with a stale history** (P42, seed 100). The second try takes up the first one's session, so a reply from between the two came 2.4 s after the return had ended.
   Such a try now fetches before it ends. TestAReturnThatCrashesThenBringsWhatCameMeanwhile.
+- **A reply that is repeated from a new laptop succeeds, and is audited as failed** (P57, seed 407; 2050, open). The desk refuses it, and only the program can then see that the texts are the same.
+  Any storm can meet this, if a repeat straddles the loss of the laptop.
 - **The network in memory could freeze the clock.** A reader slept until its next bytes arrived, and a close did not wake it. etcd closes its streams with a mutex held when it takes a snapshot.
