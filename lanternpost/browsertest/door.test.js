@@ -227,7 +227,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await codenameField.fill(codename);
     await press(page, "Bring it back");
     await press(page, "Connect directly");
-    await see(page, "The newsroom has no conversation");
+    await see(page, "The newsroom has no conversation under this codename. Check");
   });
 
   await scene("the link works with no JavaScript", async () => {
