@@ -9,8 +9,12 @@ import (
 	"example.org/wick/internal/protocol/supply"
 )
 
-// outageShare is the part of a stock that is kept for an outage's end. The rest is spent as usual, in case there is none.
-const outageShare = 2
+const (
+	// outageShare is the part of a stock that is kept for an outage's end. The rest is spent as usual, in case there is none.
+	outageShare = 2
+	// loopsShare is the part that is kept until loops come back.
+	loopsShare = 6
+)
 
 // followOutage starts the streams' rounds again when an outage ends, at full strength.
 func (s *Intake) followOutage(now time.Time, net supply.Network) {
@@ -18,6 +22,7 @@ func (s *Intake) followOutage(now time.Time, net supply.Network) {
 	case net.Outage() == !s.outageAt.IsZero():
 	case net.Outage():
 		s.outageAt = now
+		s.openedThen = s.openings
 	default:
 		s.outageAt = time.Time{}
 		if s.unanswered(now, net, s.spokeAt) {
@@ -30,3 +35,15 @@ func (s *Intake) followOutage(now time.Time, net supply.Network) {
 
 // inOutage reports that there is an outage, and that no word from the source has belied it.
 func (s *Intake) inOutage() bool { return s.heard.Before(s.outageAt) }
+
+// keptForOutage gives up the loops' share once they are back, since the authorities may be unable to say that the outage has ended.
+func (s *Intake) keptForOutage() int {
+	kept := s.stock.Full() / outageShare
+	if s.config.Lookout != nil {
+		s.config.Lookout.watch()
+	}
+	if s.openings != s.openedThen {
+		kept -= s.stock.Full() / loopsShare
+	}
+	return kept
+}
