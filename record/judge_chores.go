@@ -66,7 +66,9 @@ func (c *court) chores() {
 	purged := slices.ContainsFunc(c.events, func(e *Event) bool { return e.Op == "purge" })
 	for _, f := range c.files {
 		// Work that came too late to spare a conversation has brought it back.
-		if purged && c.inspected && f.workedOn(math.Inf(1)) && len(f.wipes) == len(f.cleared) {
+		broughtBack := f.workedOn(math.Inf(1)) && len(f.wipes) == len(f.cleared)
+		spared := f.workedOn(math.Inf(1), "label", "mark read") && len(f.wipes) == 0
+		if purged && c.inspected && (spared || broughtBack) {
 			c.hold(c.threads[f.id] != nil && !c.threads[f.id].Aside, "P61 a conversation that an editor had worked on was cleared away", &Event{Src: f.name})
 		}
 	}
