@@ -14,4 +14,4 @@
 
 **What lost.** Trusting the old key as before: replacing it would then revoke nothing.
 
-**Ended** by [one signed record](../one-signed-record.md).
+**Narrowed** by [one signed record](../one-signed-record.md#what-is-left).

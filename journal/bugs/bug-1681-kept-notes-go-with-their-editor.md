@@ -12,4 +12,4 @@
 
 **On paper.** The signature covers the recipients, so a desk cannot strip the team's wrap, and it cannot verify the safe's signature. Each way that was seen needs a change of protocol, or a new kind of hand-over. None was built.
 
-**Ended** by [one signed record](../one-signed-record.md).
+**Narrowed** by [one signed record](../one-signed-record.md#what-is-left).
