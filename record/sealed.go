@@ -112,7 +112,7 @@ func (w *world) remove(who string) *Event {
 func (w *world) store(method string, argument, value any) bool {
 	answer := struct{ Value, Problem any }{Value: value}
 	e := Event{Op: "store", Who: staff[0]}
-	return ask(&e, w.desks[rand.IntN(len(w.desks))], "POST", "/api/store/1/"+method, argument, into(&answer)) && answer.Problem == nil
+	return ask(&e, w.desks[rand.IntN(len(w.desks))], "POST", "/api/store/2/"+method, argument, into(&answer)) && answer.Problem == nil
 }
 
 // noteKeysOf records the IDs of the teams' keys that an editor has been given.

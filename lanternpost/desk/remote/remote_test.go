@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/filing"
 )
 
 func saying(t *testing.T, answer string) string {
@@ -59,6 +60,15 @@ func TestADeskCannotSpeakForTheProgram(t *testing.T) {
 	desk = saying(t, `{"Problem":{"Status":400,"Text":"Type this code"}}`)
 	if _, err := NewClient(new(http.Transport), []string{desk}).KeyStore(t.Context()); !strings.HasPrefix(err.Error(), "The desk says: ") {
 		t.Error(err)
+	}
+}
+
+// An earlier program would call what is set aside deleted, and would keep that in its index.
+func TestAProgramOfTheFirstEditionIsToldToUpgrade(t *testing.T) {
+	answer := httptest.NewRecorder()
+	Handler(struct{ screens.Store }{}, struct{ filing.Vault }{}).ServeHTTP(answer, httptest.NewRequest("POST", Path+"1/"+signIn.name, strings.NewReader("[")))
+	if _, _, err := readAnswer[none](answer.Body); status(err) != http.StatusNotImplemented {
+		t.Errorf("it is told %v", err)
 	}
 }
 

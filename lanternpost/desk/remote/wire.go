@@ -19,7 +19,7 @@ import (
 const Path = "/api/store/"
 
 // edition follows Path. It changes when a call does, in a way that the other end could not pass over.
-const edition = "1/"
+const edition = "2/"
 
 const (
 	// Whoever has not signed in may send strangersRequest. largestRequest fits a batch of the longest messages.
