@@ -6,11 +6,38 @@ package editor
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 )
+
+var errMayRepeat = errors.New("the message may be a repeat")
+
+// mayRepeat reports that this account may have written a message's text before it had this folder. Looking for the id then
+// spares the audit log a refusal. The texts of this folder and of colleagues do not count, so a stock reply costs no call.
+func (p *Program) mayRepeat(k *keyring, c *conversation, m filing.Message) bool {
+	if m.ID == "" {
+		return false
+	}
+	for i := range c.items {
+		it := &c.items[i]
+		if it.Kind != kindOf(m) || !bytes.Equal(it.Text, m.Text) {
+			continue
+		}
+		writer, known := k.people[it.Signer]
+		if !known || writer.Account == c.account && writer.Identity != p.me.Identity() {
+			return true
+		}
+	}
+	return false
+}
+
+// auditRepeat has a desk audit a repeat that only the program could recognise. The text stays here, so nothing can be filed.
+func (p *Program) auditRepeat(ctx context.Context, t screens.Target, m filing.Message, position int) error {
+	return p.submitAll(ctx, screens.Submission{Target: t, Messages: []filing.Message{{ID: m.ID, Note: m.Note}}, Repeats: &position})
+}
 
 // findRepeat returns the position of the entry that has a message's id, kind and text, or else [screens.ErrIDTaken].
 func (p *Program) findRepeat(ctx context.Context, id lanternpost.ID, m filing.Message) (position int, err error) {

@@ -22,30 +22,43 @@ func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, erro
 	if len(s.Messages) > filing.MaxBatch {
 		return nil, worded(http.StatusBadRequest, filing.ErrLargeBatch)
 	}
-	messages := s.Messages
-	positions, err := p.submit(ctx, s)
-	for err == screens.ErrIDTaken && len(positions) < len(messages) {
-		repeated, failure := p.findRepeat(ctx, s.ID, messages[len(positions)])
+	var positions []int
+	for lookFirst := true; ; {
+		more, err := p.submit(ctx, s, lookFirst)
+		positions = append(positions, more...)
+		s.Messages = s.Messages[len(more):]
+		if err != screens.ErrIDTaken && err != errMayRepeat || len(s.Messages) == 0 {
+			return positions, err
+		}
+		repeated, failure := p.findRepeat(ctx, s.ID, s.Messages[0])
+		lookFirst = failure == nil
+		if failure != nil && err == errMayRepeat {
+			continue // a desk takes it, or refuses it and audits that
+		}
+		if failure == nil {
+			failure = p.auditRepeat(ctx, s.Target, s.Messages[0], repeated)
+		}
 		if failure != nil {
 			return positions, failure
 		}
 		positions = append(positions, repeated)
-		s.Messages = messages[len(positions):]
+		s.Messages = s.Messages[1:]
 		if len(s.Messages) == 0 {
 			return positions, nil
 		}
-		var more []int
-		more, err = p.submit(ctx, s)
-		positions = append(positions, more...)
 	}
-	return positions, err
 }
 
-func (p *Program) submit(ctx context.Context, s screens.Submission) ([]int, error) {
+// submit gives errMayRepeat, and sends nothing, if it is to look first and the first message may be a repeat that a desk would refuse.
+func (p *Program) submit(ctx context.Context, s screens.Submission, lookFirst bool) ([]int, error) {
 	return p.write(ctx, s.Target, p.backlog.vouchesFor(s.ID), func(k *keyring, c *conversation) (batch, error) {
 		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages)}}
 		if !c.plain(k) || slices.ContainsFunc(s.Messages, func(m filing.Message) bool { return m.Note }) {
-			return b, p.checkWriter(k, c)
+			err := p.checkWriter(k, c)
+			if err == nil && lookFirst && len(s.Messages) > 0 && p.mayRepeat(k, c, s.Messages[0]) {
+				err = errMayRepeat
+			}
+			return b, err
 		}
 		b.Plain = true
 		if !s.Plain {

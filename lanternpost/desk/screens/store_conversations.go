@@ -136,6 +136,9 @@ type Submission struct {
 	Plain bool `json:",omitempty"`
 	// FromSafe tells the audit log that the messages are the safe's answer.
 	FromSafe bool `json:",omitempty"`
+	// Repeats, if set, is the position at which the editor's program has found the one message, which then has no text.
+	// The desk audits it as any repeat, and files nothing.
+	Repeats *int `json:",omitempty"`
 }
 
 // An Act is something that an editor does to one conversation or many.
