@@ -38,6 +38,9 @@ The second was missed at first. The deck's card drew how the archive fails, and 
 
 - **A return that was killed, and tried again, said that it was done with a stale history** (P42, seed 100). The second try takes up the first one's session, so a reply from between the two came 2.4 s after the return had ended.
   Such a try now fetches before it ends. TestAReturnThatCrashesThenBringsWhatCameMeanwhile.
-- **A reply that is repeated from a new laptop succeeds, and is audited as failed** (P57, seed 407; 2050, open). The desk refuses it, and only the program can then see that the texts are the same.
-  Any storm can meet this, if a repeat straddles the loss of the laptop.
+- **A reply that is repeated from a new laptop succeeded, and was audited as failed** (P57, seed 407; 2050). The desk refuses it, and only the program can then see that the texts are the same.
+  The program now has the desk audit the repeat, by its id and position and with no text, so that nothing can be filed. TestARepeatThroughAnotherFolderIsNotAuditedAsFailed.
+  It looks before it submits if its index has the same text from before this folder: under an earlier key of the account, or plain. Looking for a colleague's text too would cost calls for every stock reply.
+  So a repeat of a colleague's message, or of one that the index has yet to fetch, has the refusal's line before its own.
+  Submitting under the stored entry's ID needs no change to the desk, but a plain note has no such ID, and nor has a mark from before spool level 5.
 - **The network in memory could freeze the clock.** A reader slept until its next bytes arrived, and a close did not wake it. etcd closes its streams with a mutex held when it takes a snapshot.
