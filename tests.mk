@@ -60,7 +60,7 @@ test-compile:
 
 # $(call lane,FROM,TO,COMMAND) says how long it took. Its own make has its own count of jobs.
 lane = @began=$$(date +%s); $(call on,$(1),$(2)) $(3); status=$$?; echo "$@ took $$(($$(date +%s) - began)) s"; exit $$status
-parts = env MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(PARTS) BUILD=$(BUILD)
+parts = env MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(PARTS) BUILD=$(BUILD) PARTS=$(PARTS)
 
 test-virtual:
 	$(call lane,0,8,$(parts) test-cells test-simulations test-pure lint same-wasm)
@@ -86,14 +86,15 @@ test-pure:
 test-simulations:
 	$(GOTEST) $(PURE)
 
+# Few tests in real time run at once.
+FEW = -p $(if $(filter 1,$(PARTS)),1,2) -parallel $(if $(filter 1,$(PARTS)),2,4)
+
 test-browser: $(BUILD) $(BROWSERTEST)/node_modules
 	GOOS=js GOARCH=wasm $(GO) test -exec "env -i 'PATH=$$PATH' $$($(GO) env GOROOT)/lib/wasm/go_js_wasm_exec" ./lanternpost/internal/argon2
 	cd $(BROWSERTEST) && node --test
 
 test-programs:
-	$(GOTEST) -p $(PARTS) -run '^($(PROGRAMS))$$' $$(grep -rlE --include='*_test.go' '^func ($(PROGRAMS))\(' . | xargs dirname | sort -u)
-
-FEW = -p $(PARTS) -parallel $$((1 + $(PARTS)))
+	$(GOTEST) $(FEW) -run '^($(PROGRAMS))$$' $$(grep -rlE --include='*_test.go' '^func ($(PROGRAMS))\(' . | xargs dirname | sort -u)
 
 test-beside-cells:
 	$(RACE) $(FEW) -skip "^($(PROGRAMS))$$|$(VIRTUAL)" $(filter $(VIRTUAL_PACKAGES),$(OTHER_PACKAGES))
