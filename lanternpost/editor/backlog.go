@@ -69,6 +69,9 @@ func (b *backlog) queue(e errand) {
 		if old.since.Before(e.since) {
 			e.since = old.since
 		}
+		if old.Place == ahead(e.ID) {
+			e.Place = old.Place
+		}
 	}
 	b.waiting[e.ID] = e
 	b.order.ReplaceOrInsert(e.Place)
@@ -92,6 +95,13 @@ func (b *backlog) take() (ids []lanternpost.ID) {
 		ids = append(ids, place.ID)
 	}
 	return ids
+}
+
+// tookAhead reports that a conversation is being fetched, and had the place [ahead].
+func (b *backlog) tookAhead(id lanternpost.ID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.taken, func(e errand) bool { return e.Place == ahead(id) })
 }
 
 // finish is told what came of each that was taken.

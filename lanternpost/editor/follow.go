@@ -85,14 +85,15 @@ func (f *followed) locate(row *folder.Row) {
 
 // foresee returns the log of a conversation about which a desk would only wait for a silent cell, or else nil.
 // A desk calls nothing gone until every cell has said so. The row is nil if the index has none.
-func (f *followed) foresee(id lanternpost.ID, row *folder.Row) *filing.Log {
+// Only what the follower has itself put ahead can be gone, since a request may hear of a new conversation first.
+func (f *followed) foresee(id lanternpost.ID, row *folder.Row, putAhead bool) *filing.Log {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	cell := f.cellNaming(id)
 	if len(f.silent) == 0 || cell != nil && !slices.Contains(f.silent, int(*cell)) {
 		return nil
 	}
-	gone := cell == nil && (row == nil || f.disowns(row))
+	gone := putAhead && cell == nil && (row == nil || f.disowns(row))
 	return &filing.Log{Gone: gone, Silent: !gone}
 }
 
@@ -205,7 +206,7 @@ func (p *Program) logsWithoutWaiting(ctx context.Context, wanted []filing.From) 
 	var asked []filing.From
 	var places []int
 	for i, from := range wanted {
-		if log := p.followed.foresee(from.ID, p.index.Row(from.ID)); log != nil {
+		if log := p.followed.foresee(from.ID, p.index.Row(from.ID), p.backlog.tookAhead(from.ID)); log != nil {
 			logs[i] = *log
 		} else {
 			asked = append(asked, from)
