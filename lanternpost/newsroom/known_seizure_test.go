@@ -15,17 +15,6 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// inTheClear reports whether a text can be read in a conversation's records, with the node's keys alone.
-func inTheClear(t *testing.T, r *rig.Rig, s *rig.Source, text string) bool {
-	for record, err := range r.Rooms[0].Node().Records(t.Context(), s.Box(), "") {
-		must.Succeed(t, err)
-		if bytes.Contains(record.Value, []byte(text)) {
-			return true
-		}
-	}
-	return false
-}
-
 func TestASealedDeskCannotReadALabel(t *testing.T) {
 	virtual.Test(t, testASealedDeskCannotReadALabel)
 }
@@ -44,16 +33,6 @@ func testASealedDeskCannotReadALabel(t *testing.T) {
 		if inTheClear(t, r, s, text) {
 			t.Errorf("the desk can read %q", text)
 		}
-	}
-}
-
-// turnSealingOn also seals what is stored.
-func turnSealingOn(t *testing.T, r *rig.Rig) {
-	r.SealMessages(true).Publish(map[uint16][]string{0: {"ana"}})
-	watch(t, r.Rooms[0])
-	awaitSealable(t, r.Rooms[0])
-	if done := must.Get(r.Rooms[0].SealStored(t.Context()))(t); done.Failed != nil || done.Sealed+done.Waiting == 0 {
-		t.Fatalf("sealing has done %+v", done)
 	}
 }
 

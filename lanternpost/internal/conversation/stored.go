@@ -163,7 +163,7 @@ func sealName(record []byte, sealer Sealer) (stored []byte, waiting bool, err er
 	switch {
 	case err != nil || d.Header.Format != format.Plain || d.Document.Deleted:
 		return nil, false, err
-	case d.Document.Verdict == lanternpost.Unfinished: // whoever is moving its bytes has a copy of the record
+	case d.Document.Verdict == lanternpost.Unfinished && !d.Document.Paused: // whoever is moving its bytes has a copy of the record
 		return nil, true, nil
 	}
 	d.Header.Entry = d.id()
