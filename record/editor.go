@@ -270,6 +270,7 @@ func list(e Event, n *node, view, query string) *Event {
 		}
 		e.List.Rows = append(e.List.Rows, page.Conversations...)
 		e.List.Warned = e.List.Warned || page.Incomplete || len(page.Silent) > 0
+		e.List.Silent = append(e.List.Silent, page.Silent...)
 		after = page.Next
 	}
 	return note(e)

@@ -114,6 +114,7 @@ type List struct {
 	Rows   []Row
 	Pages  int
 	Warned bool           // it said incomplete or silent
+	Silent []int          `json:",omitempty"` // the cells that its pages called so
 	Counts map[string]int `json:",omitempty"`
 }
 
