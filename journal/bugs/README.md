@@ -682,6 +682,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1930](bug-1930-an-unticked-row-was-deleted.md): a row that was unticked was deleted.
 - [1931](bug-1931-a-label-was-dropped.md): a label or an assignment was dropped without a word.
 - [1932](bug-1932-documents-records-stay-after-a-purge.md): a flood's documents keep their records in the spool after a purge.
+- [1952](bug-1952-texts-outlasted-their-sealing.md): texts and names outlasted `seal-stored`.
 - [1960 to 1963](../told.md): a device turned green, showed no sign of another, dropped a notice, or called discarded words mistyped.
 - [1964](bug-1964-a-first-reply-is-called-unknown.md): a reply to a conversation that had just begun was called unknown.
 - [1970](bug-1970-last-words-before-a-reset.md): what a side said before its reset was thrown away.

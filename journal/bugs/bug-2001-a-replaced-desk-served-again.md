@@ -12,3 +12,6 @@ Three seconds after the new desk was stopped, it served again, and confirmed 43 
 **Test.** `TestANodeLearnsThatTheRosterHasGivenItsCellToAnother` now stops the heirs, and failed before.
 
 **Cost.** A slip in the roster that names a wrong key for a lone desk shuts its editors out until it is mended. No reply would have left that desk meanwhile.
+
+**A second reading,** of the code alone, found no way for an outage to shut out a sound desk. The rule needs a view that lacks the desk, and never asks the archive. With no majority of authorities there is no new view, and a desk that is down or unheard stays in the view.
+A desk can drop out if one authority is down and the other two differ about its entry. It then counts as replaced only if the view also has the address of none of its peers, as when they have been down since the authorities restarted. A lone desk never does.
