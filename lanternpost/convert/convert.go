@@ -43,7 +43,9 @@ func (n *node) convert(ctx context.Context, image *replica.Image, spool *rewrite
 	}
 	err := w.Convert(steps...)
 	for _, finding := range w.Findings {
-		fmt.Println(finding)
+		if _, unsaid := fmt.Println(finding); unsaid != nil {
+			return errors.Join(err, fmt.Errorf("printing what could not be put right: %w", unsaid))
+		}
 	}
 	return errors.Join(err, ctx.Err())
 }
@@ -79,6 +81,6 @@ func (c *spoolCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Converted the spool in %s from level %d to %d. Start the nodes once all are converted.\n", cfg.Dir, image.Level, replica.SpoolFormat.Newest)
-	fmt.Println("The original is there too, in a folder whose name begins with set-aside. Once you know that nothing is missing, add .erase to its name.")
+	fmt.Printf("The original is in %s. Once you know that nothing is missing, add .erase to that name.\n", image.Original)
 	return nil
 }

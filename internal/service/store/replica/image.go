@@ -45,6 +45,8 @@ type Image struct {
 	Level int
 	// Era is zero for a backup, whose restore begins another.
 	Era uint64
+	// Original is the folder in which [Image.ReplaceDisk] has set the disk aside.
+	Original string
 
 	cfg    Config
 	values cipher.AEAD
@@ -236,7 +238,8 @@ func (im *Image) ReplaceDisk(entries iter.Seq[Entry]) error {
 	if err := durable.Rename(fresh, convertedPath(cfg.Dir)); err != nil {
 		return err
 	}
-	if err := setAside(cfg); err != nil {
+	im.Original, err = setAside(cfg)
+	if err != nil {
 		return err
 	}
 	return finishReplacing(cfg)
