@@ -690,6 +690,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [1980 and 1981](bug-1980-aid-dropped-in-a-handover.md): first aid was dropped when a shard changed its owner.
 - [2001](bug-2001-a-replaced-desk-served-again.md): a replaced desk served again whenever its successor was down.
 - [2002](../refusing-old-disks.md#the-outside-test): old disks that are refused late get the later disks refused too.
+- [2011 to 2014](bug-2011-a-converted-disk-passes-for-a-fork.md): a converted disk that comes late passes for another history, and three smaller faults of the converter.
 - [2021](../second-reading-level-7.md#2021-a-view-that-still-showed-an-outage-stalled-replies): a view that still showed an outage stalled replies.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
