@@ -14,4 +14,4 @@
 
 **What lost.** Believing the audience entry itself: an editor who is shut out can sign a rival with the same serial.
 
-**Ended** by [one signed record](../one-signed-record.md).
+**Ended** by [one signed record](../one-signed-record.md), but for [entries from before it](bug-2031-what-an-upgrade-left-to-editors.md).
