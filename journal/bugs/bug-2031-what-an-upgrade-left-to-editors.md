@@ -1,4 +1,4 @@
-# 2031 to 2033: what an upgrade left to the editors' program
+# 2031 to 2034: what an upgrade left to the editors' program
 
 An outside test on the real programs found these. Each began with the programs of 5bf3af76, and then ran `wick-convert`. The same steps on fresh data hold for 2031.
 
@@ -10,7 +10,7 @@ It is open, and is what is left of [1024](bug-1024-the-safe-withheld-an-editors-
 2. The source writes for the first time since the restriction. It seals to the safe alone.
 3. omar is enrolled again, the newsroom is upgraded, and he asks the safe.
 
-The safe says that the tip was "sealed to others", and it stays `no_key`. `--hand-over` gives it, along with whatever else the request has.
+The safe says that the tip was "sealed to others", and it stays `no_key`. `--hand-over` gives it, along with whatever else the request has. So does a later request, once the source has written again.
 
 **Cause.** Such an entry has no digest of its audience. The safe then trusts its serial only if the source has also sealed to that editor under it, or has named a reply that was.
 
@@ -39,3 +39,10 @@ It is ended. Until the key list was renewed, a laptop that had yet to be upgrade
 - It called a new tip in a restricted conversation damaged or forged, and marked it as read.
 
 **The mend.** The calls to a desk have edition 2, so the earlier program is told to upgrade. `TestAProgramOfTheFirstEditionIsToldToUpgrade` failed before that.
+
+## 2034: two devices differed in order
+
+It is open, and was seen once, in a sealed conversation after the upgrade. A device queued a document of 1.5 MB and then a message, and was killed. Another device returned meanwhile.
+At the first one's return both went, and the newsroom filed the message first. The other two devices then showed that order, and the sender still showed the document first.
+
+**Cause,** by reading. A device takes the newsroom's order only at a return, as [was decided](../told.md#decisions), so what it sends afterwards keeps its own. Three short scripts on fresh data did not reproduce it.
