@@ -212,6 +212,7 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     await robin.goto(conversation);
     await assign(ines, "ines");
     await until(t, async () => (await robin.getByLabel("Assigned to").inputValue()) === "ines");
+    await ines.locator('#assigning[data-live] option[value="ines"][selected]').waitFor({ state: "attached" });
     assert.equal(await robin.locator("#offline").textContent(), "");
 
     await robin.getByLabel("Assigned to").selectOption("robin");
@@ -219,6 +220,13 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     await until(t, async () => (await robin.locator("#version7").inputValue()) === (await ines.locator("#version7").inputValue()));
     const [refusal] = await Promise.all([robin.waitForResponse("**/file"), press(robin, "Assign")]);
     assert.equal(refusal.status(), 409);
+
+    // A second choice does not clash with the editor's own first, though the page has yet to be drawn again.
+    const redrawing = (address) => address.searchParams.has("shown");
+    await ines.route(redrawing, (route) => route.abort());
+    await assign(ines, "ines");
+    await assign(ines, "Nobody");
+    await ines.unroute(redrawing);
   });
 
   await scene("deleting takes an administrator, and a document can go alone", async () => {

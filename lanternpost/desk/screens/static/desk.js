@@ -197,6 +197,7 @@ function file(event) {
   filing = filing.then(async () => {
     try {
       await ask(form.getAttribute("action"), { method: "POST", body });
+      if (field?.id === "assignee") form.elements.was.value = body.get("argument"); // or the editor's next choice would clash with this one
       if (field?.id === "label" && field.value === body.get("argument")) keepLabel((field.value = ""));
     } catch (error) {
       tell($("#unfiled"), error.message);
