@@ -36,6 +36,8 @@ RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
 # Every test runs under the race detector but these. Simulations share nothing between goroutines, and are many times slower there.
 PURE         := ./internal/protocol/session ./lanternpost/internal/device ./model
 PURE_ATTACKS := TestShortForms/(outage|hoard|watcher|layers|phase|lossy|readers)|TestAServiceAndALastLayerRelay|TestTheServiceStillReads
+# These attacks measure a network under load, which the detector would slow until its nodes shed packets.
+LOADED_ATTACKS := TestShortForms/(alone|steady|half-hour|crowding|swamp|herd)
 # These build the programs and run them, so the detector would watch only the test itself.
 PROGRAMS := TestATheft|TestALeak|TestASealedNewsroom|TestTheGuide|TestTheGuideFromThePackage|TestUpgrade.*|TestWhatEarlierCommitsStoredOpens|TestARetiredSourceIsToldPlainly|TestAnotherModuleFollowsTheReadme
 
@@ -103,5 +105,5 @@ test-others:
 	$(RACE) $(FEW) -skip '^($(PROGRAMS))$$' $(filter-out $(VIRTUAL_PACKAGES),$(OTHER_PACKAGES))
 
 test-attacks-alone:
-	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/alone'
-	$(RACE) ./internal/lab/attack -skip 'TestShortForms/alone|$(PURE_ATTACKS)'
+	$(GOTEST) ./internal/lab/attack -run '$(LOADED_ATTACKS)'
+	$(RACE) ./internal/lab/attack -skip '$(LOADED_ATTACKS)|$(PURE_ATTACKS)'
