@@ -157,6 +157,7 @@ func testALaterCopyOfAnotherHistoryKeepsNoBlock(t *testing.T) {
 	c.stopAll()
 	putBackLater := c.copyDisks()
 	putBackEarlier()
+	restartFirstLayer(t, c.Service) // which may remember the last start, and so refuse the earlier copy
 	c.Start()
 	dialAll(t, c.Service, c.Source())
 	c.stopAll()
