@@ -34,7 +34,8 @@ GOTEST := $(GO) test -count 1 -vet=off -timeout 3h
 RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
 
 # Every test runs under the race detector but these. Simulations share nothing between goroutines, and are many times slower there.
-PURE         := ./internal/protocol/session ./lanternpost/internal/device ./model
+# The storm in ./record has one thread, and would alone take as long there as all the rest.
+PURE         := ./record ./internal/protocol/session ./lanternpost/internal/device ./model
 PURE_ATTACKS := TestShortForms/(outage|hoard|watcher|layers|phase|lossy|readers)|TestAServiceAndALastLayerRelay|TestTheServiceStillReads
 # These attacks measure a network under load, which the detector would slow until its nodes shed packets.
 LOADED_ATTACKS := TestShortForms/(alone|steady|half-hour|crowding|swamp|herd)
@@ -76,9 +77,8 @@ test-attacks:
 test-lab:
 	$(call lane,14,16,env $(RACE) ./internal/lab)
 
-# The storm in ./record is the longest single test, so it starts first.
 test-cells:
-	$(RACE) -p $(PARTS) -run "$(VIRTUAL)" ./record $(filter-out ./record,$(VIRTUAL_PACKAGES))
+	$(RACE) -p $(PARTS) -run "$(VIRTUAL)" $(filter-out $(PURE),$(VIRTUAL_PACKAGES))
 
 test-pure:
 	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
