@@ -49,7 +49,7 @@ Tests of the kernel's own behaviour (the poller, backlogs, resets, terminals, fi
 | single runs | 56, 48, 43, 60, 47 | 67, 57, 45, 60, 60 |
 | medians of five, on four cores | 56, 56, 56, 51, 54, 58 | 55, 53, 41, 46, 51, 57 |
 
-The first row looked like a cost, so it was measured again with 30 runs a side. The difference then had the other sign. Both are noise.
+The first row looked like a cost, so it was measured again with 30 runs a side. The difference then had the other sign. Both are noise. That bench has no desk in it: see [the full-size runs](full-size-level-7.md).
 
 ## Wrong guesses
 
@@ -60,3 +60,22 @@ The first row looked like a cost, so it was measured again with 30 runs a side. 
 
 `TestALoneDiskThatGoesBad` failed once under load: a flipped bit in etcd's version was "harmless". By reading, etcd can miss the signal to store its version, and then does so four seconds later, and the test flipped a bit at offset 15 of a file that lacked the text.
 It now waits for the version, and fails if it cannot find what it means to spoil. The failure was not reproduced.
+
+## The lanes
+
+`tests.mk` gives half the cores to virtual time, a quarter to browsers and programs, and an eighth each to the attacks and the lab. Every full run so far was on a virtual machine
+whose host took 20 to 40% of its processor time, so the split has not been tuned on a quiet one.
+
+| run | took | what failed, and why |
+| --- | --- | --- |
+| 33e59bd4, beside other work | 31 min | Six regressions of that hour's changes, all mended. Three simulated attacks ran under the race detector by mistake, and made their lane take 23 minutes |
+| 31e05cb7, beside other work | stopped | Two browser tests waited for things that had changed. `siege` and three of the lab's runs were starved, on cores that they shared. Each lane's `make` took itself for a small machine |
+| e976af70 | over 20 min | The three below |
+
+- **`crowding` gave no verdict under the race detector.** It waited for a reply that never reached its gateway, most likely shed. It and the four other attacks that load a network run without the detector again.
+- **A real bug.** An editor's second assignment was refused if the page had not been drawn again since the first. It is mended, and its test failed first.
+- **`TestALaterCopyOfAnotherHistoryKeepsNoBlock`** goes back to an earlier copy as a step, and the relays sometimes remembered enough to refuse that. They are now restarted first.
+
+Two things lost the detector. The session's simulations have no goroutine, took 16 minutes under it, and every test of a cell runs the same code under it. The storm in `record` has one thread, and took 12.
+
+**Next, if it is still too slow:** the guide's tests run one after another (736 s on the busy host), and Argon2 is half of the storm and most of the terminal's tests.

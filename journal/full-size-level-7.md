@@ -1,0 +1,31 @@
+# Full size, after the step to level 7
+
+Reply wait and desk wait at p99, in seconds, on 32 threads. "Host" is how long the machine's processors waited for its host's, in all. Nothing was undelivered in any run.
+
+| scenario | commit | exit | reply | desk | starved | host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `newsday` | 5bf3af76 | 0 | 1.90 | 0.15 | 0.1% | 164 |
+| `newsday` | 0da22744 | 3 | **2.00** | **0.46** | 0.1% | 12 |
+| `site-lost` | 5bf3af76 | 1, promise 6 | 3.92 | 0.41 | 12.3% | 51 |
+| `site-lost` | 0da22744 | 0 | **4.34** | **0.84** | 3.8% | 16 |
+| `newsday` | 5bf3af76 | 0 | 1.93 | 0.20 | 0.1% | 21 |
+| `newsday` | 0da22744 | 3 | **2.12** | **0.67** | 0.0% | 334 |
+
+Those six ran in that order on one machine. These ran earlier, on a busier host, with no old run beside them:
+
+| scenario | commit | exit | reply | desk | starved | host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `site-lost` | 5d974170 | 3 | 14.1 | 8.6 | 1.2% | 1,165 |
+| `newsday` | 5d974170 | 3 | 3.36 | 2.06 | 0.1% | 309 |
+| `no-quorum` | 5d974170 | 0 | 24.4, with the outage | 0.09 | 2.6% | 2 |
+
+**Promise 6 holds again,** and a third as many replies starve when a site is lost ([recovery](recovery.md)).
+
+**The desks' wait is two to three times longer in all three pairs, and the cause is not known** (1990). Their CPU is the same, so it is more likely a wait than work.
+We first blamed the host, but the run with the quietest host shows it too. Reading the changes found nothing on a reply's path. The suspects, none of them tested:
+
+- the locks that became `when.Mutex` and `when.RWMutex` (c2ceeec5), which hand over in order, and so may form a convoy in the surge;
+- the desk's new reads: the calendar each second, and a quorum read every two seconds for the relays' watermarks;
+- the changes to sealing and to a reply's delivery, in the editors' program and the handler.
+
+Bisect with `newsday` at full size, by `desk_wait_s.p99`.
