@@ -73,9 +73,9 @@ whose host took 20 to 40% of its processor time, so the split has not been tuned
 | e976af70 | over 20 min | The three below |
 
 - **`crowding` gave no verdict under the race detector.** It waited for a reply that never reached its gateway, most likely shed. It and the four other attacks that load a network run without the detector again.
-- **A real bug.** An editor's second assignment was refused if the page had not been drawn again since the first. It is mended, and its test failed first.
+- **A real bug.** An editor's second assignment was refused if the page had not been drawn again since the first. It is mended, and its test failed first. A second press while the first is still on its way is refused as before, in words.
 - **`TestALaterCopyOfAnotherHistoryKeepsNoBlock`** goes back to an earlier copy as a step, and the relays sometimes remembered enough to refuse that. They are now restarted first.
 
-Two things lost the detector. The session's simulations have no goroutine, took 16 minutes under it, and every test of a cell runs the same code under it. The storm in `record` has one thread, and took 12.
+Two things lost the detector. The session's simulations have no goroutine, took 16 minutes under it, and every test of a cell runs the same code under it. The storm in `record` passed under it twice, but took 12 minutes. Its goroutines do share state, so run `go test -race ./record -timeout 0` after a change to what they share.
 
 **Next, if it is still too slow:** the guide's tests run one after another (736 s on the busy host), and Argon2 is half of the storm and most of the terminal's tests.
