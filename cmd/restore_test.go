@@ -35,25 +35,6 @@ func TestANamesNextHolderInheritsNothingAfterARevocationAndARestore(t *testing.T
 	w.hire(d, "bo").want(conversation, 404, 200, "the second bo reads the first one's conversation")
 }
 
-func TestASignOutHoldsAfterARestoreToABucketThatAMoveHadBegunToFill(t *testing.T) {
-	t.Parallel()
-	w := openSite(t, 1)
-	d := w.desks[0]
-	ada := w.hire(d, "ada")
-	w.backUp()
-	w.write("old.toml", w.read(d.file))
-	moved := w.layDesk(0, 0, "spare")
-	if said, _ := w.command("lanternpost-desk", "move", "old.toml", moved.file).CombinedOutput(); !strings.Contains(string(said), "run this again") {
-		t.Fatalf("the move says %s", said)
-	}
-	ada.do("POST", "/api/logout", nil)
-
-	w.loseSpool()
-	w.run("lanternpost-desk", "restore", "--take-over", moved.file, "backup")
-	w.start(moved)
-	ada.want("/api/conversations", 401, 200, "the ended sign-in works again")
-}
-
 func TestADeskThatKnowsItsKeysAreRevokedAdmitsNobodyByThem(t *testing.T) {
 	t.Parallel()
 	w := openSite(t, 2)

@@ -18,7 +18,6 @@ import (
 	"testing/fstest"
 	"time"
 
-	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/spoolconfig"
@@ -124,39 +123,29 @@ func backUp(t *testing.T, spool []byte, script string) error {
 	return backupCmd{configArg{"old.toml"}, "backup"}.Run(t.Context())
 }
 
-func TestMovingAndRestoringAFolder(t *testing.T) {
-	virtual.Test(t, testMovingAndRestoringAFolder)
+func TestRestoringToAnotherFolder(t *testing.T) {
+	virtual.Test(t, testRestoringToAnotherFolder)
 }
 
-func testMovingAndRestoringAFolder(t *testing.T) {
+func testRestoringToAnotherFolder(t *testing.T) {
 	ctx := t.Context()
 	desk := layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
 	const user = 4242
 	asRoot := os.Chown("spool", user, user) == nil
-	checkFile := func(file string) error {
-		_, err := must.Get(loadConfig(file))(t).checkArchive(ctx)
+	check := func() error {
+		_, err := must.Get(loadConfig("new.toml"))(t).checkArchive(ctx)
 		return err
 	}
-	check := func() error { return checkFile("new.toml") }
 
-	move := moveCmd{Old: "old.toml", New: "new.toml"}
-	if err := move.Run(ctx); err == nil || !errors.Is(check(), newsroom.ErrOtherArchive) {
-		t.Errorf("a move was finished while the desk ran: %v", err)
+	if err := check(); !errors.Is(err, newsroom.ErrOtherArchive) {
+		t.Errorf("checking the wrong folder: %v", err)
 	}
 	if err := (backupCmd{configArg{"new.toml"}, "second"}).Run(ctx); !errors.Is(err, newsroom.ErrOtherArchive) {
 		t.Errorf("backing up the wrong folder: %v", err)
 	}
 	desk.Close()
-	if (moveCmd{Old: "old.toml", New: "old.toml"}).Run(ctx) == nil || checkFile("old.toml") != nil {
-		t.Error("a folder was moved to itself, and is now to be emptied")
-	}
-	must.Succeed(t, move.Run(ctx))
-	must.Succeed(t, check())
-	if checkFile("old.toml") == nil {
-		t.Error("a desk that still has the old file could add to the folder that is to be emptied")
-	}
-	if err := (backupCmd{configArg{"new.toml"}, "spool"}).Run(ctx); err == nil || !strings.Contains(err.Error(), "not a backup") {
+	if err := (backupCmd{configArg{"old.toml"}, "spool"}).Run(ctx); err == nil || !strings.Contains(err.Error(), "not a backup") {
 		t.Errorf("backing up into a folder of other files: %v", err)
 	}
 
@@ -244,18 +233,6 @@ func testARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
 	}
 }
 
-func TestAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
-	virtual.Test(t, testAMoveThatLeavesDamageSaysToKeepTheOldArchive)
-}
-
-func testAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
-	layFolders(t, "old").Close()
-	must.Succeed(t, os.WriteFile("old/mi/minutes/7", []byte("rotten"), 0o600))
-	if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
-		t.Errorf("it gives %v", err)
-	}
-}
-
 // A backup could not reach it.
 func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
 	virtual.Test(t, testAFurtherCellMayHaveNoFolder)
@@ -267,18 +244,6 @@ func testAFurtherCellMayHaveNoFolder(t *testing.T) {
 	if _, err := loadConfig("old.toml"); err == nil || !strings.Contains(err.Error(), "use a [bucket]") {
 		t.Errorf("its file gives %v", err)
 	}
-}
-
-func TestAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
-	virtual.Test(t, testAMoveReplacesWhatAnEarlierRunCopiedBadly)
-}
-
-func testAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
-	layFolders(t, "old").Close()
-	standIn(t, left.empty, "")
-	must.Succeed(t, errors.Join(os.MkdirAll("new/mi/minutes", 0o700), os.WriteFile("new/mi/minutes/7", []byte{2}, 0o600)))
-	must.Succeed(t, moveCmd{Old: "old.toml", New: "new.toml"}.Run(t.Context()))
-	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
 }
 
 // What was folded into the lost part may be in the earlier spool alone.
@@ -466,89 +431,6 @@ func TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds(t *testing.T) {
 	}
 }
 
-// Only the folder `member` was taken out of the spool's, which so still names the earlier cluster.
-func TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
-	virtual.Test(t, testARestoredDeskDoesNotPassForTheOneThatHadItsFolder)
-}
-
-func testARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
-	ctx := t.Context()
-	layFolders(t, "old").Close()
-	must.Succeed(t, backUp(t, left.empty, ""))
-	must.Succeed(t, archive.Reserve(ctx, newsroom.Folder("old"), []wick.Cell{0}))
-	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
-	must.Succeed(t, os.WriteFile("spool/archive-is-marked", tenancy, 0o600))
-	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(ctx))
-	if (moveCmd{Old: "old.toml", New: "new.toml"}).Run(ctx) == nil {
-		t.Error("the live archive is closed, and is to be emptied")
-	}
-}
-
-func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
-	virtual.Test(t, testARehearsalCannotMoveTheLiveArchive)
-}
-
-func testARehearsalCannotMoveTheLiveArchive(t *testing.T) {
-	ctx := t.Context()
-	layFolders(t, "old").Close()
-	must.Succeed(t, backUp(t, left.empty, ""))
-	must.Succeed(t, os.Remove("spool/archive-is-marked")) // the spool is a new one
-	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(ctx))
-	move := moveCmd{Old: "old.toml", New: "new.toml"}
-	if move.Run(ctx) == nil {
-		t.Fatal("before the rehearsal has started, the live archive is closed, and is to be emptied")
-	}
-	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
-	started := bytes.Replace(tenancy, []byte(`"Era":`), []byte(`"Era":7`), 1) // as the restored desk writes it
-	must.Succeed(t, os.WriteFile("spool/archive-is-marked", started, 0o600))
-	must.Succeed(t, os.MkdirAll("spool/member/wal", 0o700))
-	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", ArchiveOnly: true}.Run(ctx))
-	if move.Run(ctx) == nil {
-		t.Fatal("the live archive is closed, and is to be emptied")
-	}
-	must.Succeed(t, takeOverCmd{configArg{"old.toml"}}.Run(ctx))
-	must.Succeed(t, move.Run(ctx))
-}
-
-func TestAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
-	virtual.Test(t, testAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns)
-}
-
-func testAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
-	desk := layFolders(t, "old")
-	must.Succeed(t, os.CopyFS("old", left.archive))
-	standIn(t, left.full, "")
-	move := moveCmd{Old: "old.toml", New: "new.toml"}
-	if move.Run(t.Context()) == nil {
-		t.Fatal("a move was finished while the desk ran")
-	}
-	for path := range left.archive {
-		must.Succeed(t, os.Remove("old/"+path))
-	}
-	desk.Close()
-	must.Succeed(t, move.Run(t.Context()))
-	for path := range left.archive {
-		if !exists("new/" + path) {
-			t.Errorf("the only copy of %s is gone", path)
-		}
-	}
-}
-
-func TestAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
-	virtual.Test(t, testAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas)
-}
-
-func testAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
-	desk := layFolders(t, "old")
-	standIn(t, left.full, "")
-	for _, run := range []string{"first", "last"} {
-		if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
-			t.Errorf("the %s run gives %v", run, err)
-		}
-		desk.Close()
-	}
-}
-
 func TestACheckByRootLeavesNothingThatTheDeskCannotUse(t *testing.T) {
 	virtual.Test(t, testACheckByRootLeavesNothingThatTheDeskCannotUse)
 }
@@ -732,25 +614,6 @@ func testARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
 		t.Error("it takes the live one")
 	}
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", Rehearse: true}.Run(t.Context()))
-}
-
-func TestAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
-	virtual.Test(t, testAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop)
-}
-
-func testAMoveFromAReadOnlyArchiveWaitsForTheDesksToStop(t *testing.T) {
-	desk := layFolders(t, "old")
-	standIn(t, left.empty, "")
-	move := moveCmd{Old: "old.toml", New: "new.toml", ReadOnly: true}
-	if move.Run(t.Context()) == nil {
-		t.Error("it ends while a desk runs")
-	}
-	desk.Close()
-	must.Succeed(t, move.Run(t.Context()))
-	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
-	if gaps := must.Get(newsroom.Folder("old").Numbers(t.Context(), "gaps-memo"))(t); len(gaps) == 0 {
-		t.Error("a restore would take the old one for whole")
-	}
 }
 
 // The second would write its spool under the name that the first is about to put in place, without the parts that it needs.

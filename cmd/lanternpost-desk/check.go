@@ -203,7 +203,7 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	if store == nil {
 		return "they stay in the spool, and count against its cap", archive.CheckMark(ctx, nil, c.node.Dir)
 	}
-	err = errors.Join(archive.Check(ctx, store), c.giveToDesk(probes))
+	err = errors.Join(archive.Check(ctx, store), c.giveToDesk(probes), c.giveToDesk("log"))
 	if errors.Is(err, archive.ErrKeepsVersions) {
 		return "", err
 	}

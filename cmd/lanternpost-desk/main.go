@@ -35,8 +35,7 @@ type commands struct {
 	Backup      backupCmd      `cmd:"" help:"Save the whole newsroom, while it runs: every cell's spool, and the documents and history in its folder or bucket."`
 	Restore     restoreCmd     `cmd:"" help:"Bring all that back."`
 	TakeOver    takeOverCmd    `cmd:"" help:"After a restore, say that this cell's earlier desks are gone for good, so that these may delete from its folder or bucket. Never in a rehearsal."`
-	Move        moveCmd        `cmd:"" help:"Copy the documents and history to another folder or bucket."`
-	Sweep       sweepCmd       `cmd:"" help:"Make a backup, and then remove from the folder or bucket whatever no cell knows of. Run it after a restore, or a move back."`
+	Sweep       sweepCmd       `cmd:"" help:"Make a backup, and then remove from the folder or bucket whatever no cell knows of. Run it after a restore, or after one was put back."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
 	Purge       purgeCmd       `cmd:"" help:"Clear away those of one stretch of time, after an attack."`
 	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`

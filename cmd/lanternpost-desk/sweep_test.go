@@ -32,20 +32,13 @@ func held(folder string) (count int) {
 	return count
 }
 
-func TestASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
-	virtual.Test(t, testASweepRemovesWhatAMoveBackOrARestoreHasLeft)
+func TestASweepRemovesWhatWasPutBackOrRestored(t *testing.T) {
+	virtual.Test(t, testASweepRemovesWhatWasPutBackOrRestored)
 }
 
-func testASweepRemovesWhatAMoveBackOrARestoreHasLeft(t *testing.T) {
+func testASweepRemovesWhatWasPutBackOrRestored(t *testing.T) {
 	for name, leave := range map[string]func() (folder string){
-		"moved back to": func() string {
-			must.Get(archive.Move(t.Context(), archive.Folder("new"), archive.Folder("old")))(t)
-			for path := range left.archive {
-				must.Succeed(t, os.Remove("new/"+path))
-			}
-			must.Get(archive.Move(t.Context(), archive.Folder("old"), archive.Folder("new")))(t)
-			return "old"
-		},
+		"put back": func() string { return "old" },
 		"restored to": func() string {
 			must.Get(archive.Copy(t.Context(), archive.Folder("new"), archive.Folder("old"), true))(t)
 			return "new"

@@ -93,19 +93,6 @@ func testARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
 	}
 }
 
-func TestAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive(t *testing.T) {
-	virtual.Test(t, testAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive)
-}
-
-func testAMoveThatCannotReadTheSpoolSaysToKeepTheOldArchive(t *testing.T) {
-	layFolders(t, "old").Close()
-	standIn(t, left.empty, "exit 1")
-	if err := (moveCmd{Old: "old.toml", New: "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
-		t.Errorf("it gives %v", err)
-	}
-	must.Get(archive.Folder("new").Get(t.Context(), "minutes", 7))(t)
-}
-
 func TestSealingFailsWhileAnythingWaitsInTheClear(t *testing.T) {
 	var said strings.Builder
 	if err := printStored(&said, newsroom.Stored{Sealed: 1, Waiting: 1}); err == nil || strings.Contains(said.String(), "destroy") {

@@ -1,13 +1,13 @@
 // Package archive keeps a newsroom's documents and old history outside its spool, in a folder or a bucket, and copies
-// those for a backup, a restore or a move.
+// those for a backup or a restore.
 //
 // It promises that a part counts as stored only once the newsroom's own archive has given it back; that a part is called
 // lost only on that archive's own word; and that no cluster removes a part which another may still need.
 //
-//	archive.go   what an archive is; folder.go and bucket.go are the two kinds
+//	archive.go   what an archive is; folder.go and bucket.go are the two kinds, and mirror.go makes one of several
 //	client.go    how a node uses one; memo.go, for what a restore must not undo; health.go, whether it works
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
-//	copy.go      backing up and restoring; move.go, moving; needed.go, what a spool refers to; sweep.go, removing the rest
+//	copy.go      backing up and restoring; needed.go, what a spool refers to; sweep.go, removing the rest
 package archive
 
 import (
@@ -20,10 +20,11 @@ import (
 	"strconv"
 	"strings"
 
+	"example.org/wick/intake"
 	"example.org/wick/lanternpost/internal/conversation"
 )
 
-// An Archive keeps the parts of documents, and segments of history, outside the spool. It sees only
+// An Archive keeps the parts of documents, segments of history, and the log of each cell, outside the spool. It sees only
 // ciphertext and random names. Every node must be given the same one.
 type Archive interface {
 	// Put stores a part, replacing any earlier copy. A name's numbers have gaps. It returns nil only once
@@ -37,6 +38,10 @@ type Archive interface {
 	Numbers(ctx context.Context, name string) ([]int, error)
 	// Parts yields every part's name and number, in no order.
 	Parts(ctx context.Context) iter.Seq2[Part, error]
+	// Logs returns the same place, or places, for [intake.Config.Archives]. What is kept there is no part.
+	Logs() []intake.Archive
+	// String names it for its operator, with no secret.
+	String() string
 }
 
 // A Part is one thing in an archive.

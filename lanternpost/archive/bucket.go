@@ -64,14 +64,21 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 	return &Bucket{client, strings.Trim(u.Path, "/"), versions}, nil
 }
 
+// String implements Archive.
+func (b *Bucket) String() string { return b.client.EndpointURL().JoinPath(b.name).String() }
+
 // Put implements Archive.
 func (b *Bucket) Put(ctx context.Context, name string, n int, part []byte) error {
 	stored := withSum(part)
 	if int64(len(stored)) > maxStored(name) {
 		return fmt.Errorf("%s/%d has %d bytes, which is more than would be read back", name, n, len(stored))
 	}
+	return b.put(ctx, name+"/"+strconv.Itoa(n), stored)
+}
+
+func (b *Bucket) put(ctx context.Context, key string, stored []byte) error {
 	// One request takes 5 GiB, and unlike an upload in parts it leaves nothing behind if it fails.
-	_, err := b.client.PutObject(ctx, b.name, name+"/"+strconv.Itoa(n), bytes.NewReader(stored), int64(len(stored)),
+	_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(stored), int64(len(stored)),
 		minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true})
 	return err
 }
@@ -88,12 +95,16 @@ func (b *Bucket) Get(ctx context.Context, name string, n int) ([]byte, error) {
 
 // Object returns a part as it is stored, with no check.
 func (b *Bucket) Object(ctx context.Context, name string, n int) ([]byte, error) {
-	object, err := b.client.GetObject(ctx, b.name, name+"/"+strconv.Itoa(n), minio.GetObjectOptions{})
+	return b.get(ctx, name+"/"+strconv.Itoa(n), maxStored(name))
+}
+
+func (b *Bucket) get(ctx context.Context, key string, limit int64) ([]byte, error) {
+	object, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
 	if err != nil {
 		return nil, err
 	}
 	defer object.Close()
-	stored, err := io.ReadAll(io.LimitReader(object, maxStored(name)))
+	stored, err := io.ReadAll(io.LimitReader(object, limit))
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
@@ -124,7 +135,7 @@ func (b *Bucket) Delete(ctx context.Context, name string) error {
 		}
 	}
 	if b.versions.suspended.Load() {
-		return b.deleteVersions(ctx, name)
+		return b.deleteVersions(ctx, name+"/")
 	}
 	return ctx.Err()
 }

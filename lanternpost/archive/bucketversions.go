@@ -11,7 +11,7 @@ import (
 
 // ErrKeepsVersions means that a bucket only hides what it is told to delete.
 var ErrKeepsVersions = errors.New("the bucket keeps old versions, and so the size and the time of every deleted document: " +
-	"suspend its versioning, remove the old versions, and let the desk's key list and delete versions; or move to a bucket that has none")
+	"suspend its versioning, remove the old versions, and let the desk's key list and delete versions; or use a bucket that has none")
 
 // A versionWatch reads in the answer to each deletion whether that deleted anything. To ask
 // the bucket for its settings would take a right that a desk's key need not have.
@@ -37,8 +37,8 @@ func (w *versionWatch) RoundTrip(request *http.Request) (*http.Response, error) 
 }
 
 // deleteVersions removes what a deletion has only hidden. If the key may not, the checks say so, and deletions go on.
-func (b *Bucket) deleteVersions(ctx context.Context, name string) (err error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/", WithVersions: true}) {
+func (b *Bucket) deleteVersions(ctx context.Context, prefix string) (err error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, WithVersions: true}) {
 		err = object.Err
 		if err == nil && !object.IsDeleteMarker { // without its marker, an older version would show again
 			err = b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{VersionID: object.VersionID})
@@ -57,8 +57,10 @@ func (b *Bucket) deleteVersions(ctx context.Context, name string) (err error) {
 
 // checkDeletes fails if the last thing that was deleted from an archive is still there, as an old version.
 func checkDeletes(a Archive) error {
-	if bucket, is := a.(*Bucket); is && (bucket.versions.kept.Load() || bucket.versions.denied.Load()) {
-		return ErrKeepsVersions
-	}
-	return nil
+	return inEach(a, func(one Archive) error {
+		if bucket, is := one.(*Bucket); is && (bucket.versions.kept.Load() || bucket.versions.denied.Load()) {
+			return ErrKeepsVersions
+		}
+		return nil
+	})
 }

@@ -39,7 +39,7 @@ func (c *Client) checkMark(ctx context.Context) (s standing, err error) {
 }
 
 func notOurs(err error) bool {
-	return errors.Is(err, ErrOtherArchive) || err == errOtherCluster || err == errLeaving || version.Foreign(err)
+	return errors.Is(err, ErrOtherArchive) || err == errOtherCluster || version.Foreign(err)
 }
 
 // Claim fails unless the archive is this cluster's to use, and then makes whatever is lacking of the mark, the tenancy and their note.

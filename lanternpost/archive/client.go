@@ -72,7 +72,7 @@ func (c *Client) use(ctx context.Context, fn func(context.Context, Archive) erro
 	return nil
 }
 
-// Put stores a part, and returns nil once the right archive has given it back.
+// Put stores a part, and returns nil once every copy of the right archive has given it back.
 func (c *Client) Put(ctx context.Context, name string, number int, sealed []byte) error {
 	return c.PutLike(ctx, name, number, sealed, bytes.Equal)
 }
@@ -81,7 +81,7 @@ func (c *Client) Put(ctx context.Context, name string, number int, sealed []byte
 func (c *Client) PutLike(ctx context.Context, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
 	err := c.use(ctx, func(ctx context.Context, a Archive) error {
 		err := putAndCompare(ctx, a, name, number, sealed, same)
-		if err == nil { // a folder's disk may have been unmounted, or a move may have begun its last copy
+		if err == nil { // a folder's disk may have been unmounted
 			_, err = c.checkMark(ctx)
 		}
 		return err
@@ -114,14 +114,16 @@ func putAndReadBack(ctx context.Context, a Archive, name string, number int, sea
 }
 
 func putAndCompare(ctx context.Context, a Archive, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
-	if err := a.Put(ctx, name, number, sealed); err != nil {
+	return inEach(a, func(a Archive) error {
+		if err := a.Put(ctx, name, number, sealed); err != nil {
+			return err
+		}
+		back, err := a.Get(ctx, name, number)
+		if errors.Is(err, ErrLost) || err == nil && !same(back, sealed) {
+			return errForgetful
+		}
 		return err
-	}
-	back, err := a.Get(ctx, name, number)
-	if errors.Is(err, ErrLost) || err == nil && !same(back, sealed) {
-		return errForgetful
-	}
-	return err
+	})
 }
 
 // Get returns a part, or [ErrLost] or [ErrFailed].
@@ -160,9 +162,6 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 			return errNotTenant
 		}
 		if err := a.Delete(ctx, name); err != nil {
-			return err
-		}
-		if err := noteDeleted(ctx, a, name); err != nil {
 			return err
 		}
 		_, err = c.checkMark(ctx) // or the parts are elsewhere, and still to be removed

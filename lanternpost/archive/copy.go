@@ -1,6 +1,6 @@
 package archive
 
-// This file copies an archive, for a backup, a restore or a move. None of it needs a node.
+// This file copies an archive, for a backup or a restore. None of it needs a node.
 
 import (
 	"cmp"
@@ -31,12 +31,8 @@ const (
 // A copying is one pass over an archive.
 type copying struct {
 	to, from Archive
-	// last says that from is then to be emptied. So every part is read in its new place, and none is passed over that may be sound.
-	last bool
 	// partial says that it is not to count as whole, and so gets no cell's signature.
 	partial bool
-	// renews says that no desk can have used to, so that from has the later of any two memos.
-	renews bool
 	// noteLoss, if set, is called before to is given a memo or a mark that it lacks: see gap.go.
 	noteLoss      func() error
 	count, unread atomic.Int64
@@ -157,13 +153,13 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 		if err != nil {
 			return err
 		}
-		seen[part] = !c.last
+		seen[part] = true
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxCopying)
 	for _, part := range needed {
 		seen[Part{Name: part.Name, Number: part.Number}] = true
-		g.Go(func() error { return c.mend(ctx, part, true) })
+		g.Go(func() error { return c.mend(ctx, part) })
 	}
 	for part, err := range c.from.Parts(ctx) {
 		if err != nil {
@@ -172,36 +168,20 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 		if c.partial && isSignature(part) {
 			continue
 		}
-		if done, there := seen[part]; !done && !isMark(part) {
-			g.Go(func() error {
-				if there && c.renews && strings.HasSuffix(part.Name, conversation.MemoSuffix) {
-					return c.renew(ctx, part)
-				}
-				if there {
-					return c.mend(ctx, part, false)
-				}
-				return c.one(ctx, part, false)
-			})
+		if !seen[part] && !isMark(part) {
+			g.Go(func() error { return c.one(ctx, part, false) })
 		}
 	}
 	return g.Wait()
 }
 
-// renew copies a memo again, since that alone is written over.
-func (c *copying) renew(ctx context.Context, memo Part) error {
-	if _, err := c.from.Get(ctx, memo.Name, memo.Number); errors.Is(err, ErrLost) {
-		return c.mend(ctx, memo, false)
-	}
-	return c.one(ctx, memo, false)
-}
-
-// mend copies a part unless it can be read in its new place.
-func (c *copying) mend(ctx context.Context, part Part, needed bool) error {
+// mend copies a needed part unless it can be read in its new place.
+func (c *copying) mend(ctx context.Context, part Part) error {
 	if sealed, err := c.to.Get(ctx, part.Name, part.Number); err == nil {
 		c.checkKey(part, sealed)
 		return nil
 	}
-	return c.one(ctx, part, needed)
+	return c.one(ctx, part, true)
 }
 
 // checkKey names a part that the spool could not open. After a revocation each copy of a spool draws its own
@@ -227,7 +207,7 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 		return nil
 	case err != nil:
 		unread := c.unread.Add(1)
-		if c.last || unread > maxUnread || ctx.Err() != nil {
+		if unread > maxUnread || ctx.Err() != nil {
 			return err
 		}
 		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))

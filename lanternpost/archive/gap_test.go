@@ -19,10 +19,7 @@ func TestACopyLeavesAGapJustIfTheArchiveMayHaveLostMemos(t *testing.T) {
 		for range 2 {
 			must.Get(Copy(ctx, live, kept, true))(t)
 		}
-		moved := Folder(t.TempDir())
-		must.Get(BeginMove(ctx, moved, live))(t)
-		must.Get(Move(ctx, moved, live))(t)
-		if gaps := must.Get(moved.Numbers(ctx, gapsName))(t); len(gaps) != want {
+		if gaps := must.Get(live.Numbers(ctx, gapsName))(t); len(gaps) != want {
 			t.Errorf("an archive that had lost %s has %d gaps, want %d", lost, len(gaps), want)
 		}
 	}

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -27,10 +26,7 @@ const (
 	readEvery = 5 * time.Second
 )
 
-var (
-	errForgetful = errors.New("it gave back other bytes than it was given")
-	errNotShared = errors.New("has another archive, so each cell takes the other's history for lost, and a backup has only one's: give all cells one bucket, and bring there what this one has with `lanternpost-desk move`")
-)
+var errNotShared = errors.New("has another archive, so each cell takes the other's history for lost, and a backup has only one's: give all cells the same buckets, and keep this one's as a [[mirror]] until they are filled")
 
 // health is what a node has seen of the archive.
 type health struct {
@@ -141,35 +137,6 @@ func (c *Client) heedTakeOver(ctx context.Context) {
 	} else if err == errOtherCluster && s.tenancy.Era != someEra {
 		c.node.Supersede(err.Error())
 	}
-}
-
-// Check writes a few bytes, reads them back, deletes them, and sees that they are gone. It needs no node.
-func Check(ctx context.Context, a Archive) error {
-	if err := tryArchive(ctx, a); err != nil {
-		return err
-	}
-	return checkDeletes(a)
-}
-
-func tryArchive(ctx context.Context, a Archive) error {
-	name := "probe-" + rand.Text()
-	if err := a.Put(ctx, name, 0, []byte(name)); err != nil {
-		return fmt.Errorf("writing failed: %w", err)
-	}
-	got, readErr := a.Get(ctx, name, 0)
-	deleteErr := a.Delete(ctx, name)
-	switch {
-	case readErr != nil:
-		return fmt.Errorf("reading failed: %w", readErr)
-	case !bytes.Equal(got, []byte(name)):
-		return errForgetful
-	case deleteErr != nil:
-		return fmt.Errorf("listing or deleting failed: %w", deleteErr)
-	}
-	if _, err := a.Get(ctx, name, 0); err == nil {
-		return errors.New("what it had deleted could still be read")
-	}
-	return nil
 }
 
 func (c *Client) probe(ctx context.Context) error {

@@ -52,14 +52,12 @@ var markFormat = version.Format{Name: "archive mark", Oldest: 2, Newest: 2}
 var (
 	// ErrOtherArchive means that an archive is not the one that has the newsroom's documents and history.
 	ErrOtherArchive = errors.New("the newsroom's documents and history are in another folder or bucket: " +
-		"go back to that, or bring them here with `lanternpost-desk move` or `lanternpost-desk restore --archive-only`")
+		"go back to that, and add this one as a [[mirror]] until it is filled; or bring them here with `lanternpost-desk restore --archive-only`")
 
 	errOtherNewsroom = errors.New("the folder or bucket is another newsroom's")
 	errOtherCluster  = errors.New("another copy of this newsroom uses the folder or bucket, as when a restore is rehearsed: " +
 		"give each its own, or if the other has stopped for good, run `lanternpost-desk take-over`")
 	errOtherCell = errors.New("the folder or bucket has nothing of this cell's, and only to go on without that, run `lanternpost-desk take-over`")
-	errLeaving   = errors.New("the folder or bucket is being moved from: run `lanternpost-desk move` until it ends. " +
-		"To give it up, if no desk has been started with the new one, put any other file at mark/0 in the old bucket, or ma/mark/0 in the old folder")
 	errNotTenant = errors.New("this cell or its folder or bucket was restored, or a lost cell had its number, so it deletes nothing there that earlier desks may need: " +
 		"if there are none, or they are gone for good, run `lanternpost-desk take-over`")
 
@@ -70,7 +68,6 @@ var (
 // A mark says whose an archive is. Any file will do for one, and then names nobody.
 type mark struct {
 	Address string `json:",omitempty"`
-	Leaving bool   `json:",omitempty"` // a move is making its last copy
 	Backup  bool   `json:",omitempty"` // it is a backup's copy, from which no desk may delete
 }
 
@@ -185,8 +182,6 @@ func (u user) check(ctx context.Context, a Archive, marked bool) (s standing, er
 		return s, ErrOtherArchive
 	case !s.found:
 		return s, nil
-	case s.mark.Leaving:
-		return s, errLeaving
 	case s.mark.Backup:
 		return s, errors.Join(errors.New("the folder or bucket is a backup's copy"), ErrOtherArchive)
 	}

@@ -37,7 +37,7 @@ func (c *Client) AddToMemo(ctx context.Context, name string, sealed []byte) erro
 	sum := sha256.Sum256(sealed)
 	return c.use(ctx, func(ctx context.Context, a Archive) error {
 		err := putAndReadBack(ctx, a, name, int(binary.BigEndian.Uint64(sum[:])>>1), sealed)
-		if err == nil { // a folder's disk may have been unmounted, or a move may have begun its last copy
+		if err == nil { // a folder's disk may have been unmounted
 			_, err = c.checkMark(ctx)
 		}
 		return err

@@ -1,12 +1,13 @@
 package archive
 
-// Parts whose keys are gone can stay in an archive that was moved back to, or restored to, and no desk would remove them.
+// Parts whose keys are gone can stay in an archive that was put back, or restored to, and no desk would remove them.
 // A sweep removes whatever no spool names. A name is in the spool before its first part is put, but for what
 // [Client.Keep] stores, which is named a moment after. So the archive must be listed first, and the spools read later.
 
 import (
 	"context"
 	"errors"
+	"regexp"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,9 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/internal/conversation"
 )
+
+// ownName matches the names of documents and segments, and nothing else that a bucket is likely to have.
+var ownName = regexp.MustCompile(`^[A-Z2-7]{24,26}$`)
 
 // Unnamed returns those of an archive's names that a backup of every cell's spool knows nothing of. It passes over
 // marks, memos, and whatever no desk has put there. kept is as for [Needed].
@@ -51,12 +55,7 @@ func Sweep(ctx context.Context, a Archive, names []string) error {
 	g, removing := errgroup.WithContext(ctx)
 	g.SetLimit(maxCopying)
 	for _, name := range names {
-		g.Go(func() error {
-			if err := (timed{a}).Delete(removing, name); err != nil {
-				return err
-			}
-			return noteDeleted(removing, timed{a}, name)
-		})
+		g.Go(func() error { return timed{a}.Delete(removing, name) })
 	}
 	if err := g.Wait(); err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"os"
@@ -350,35 +349,6 @@ func testAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
 	download(t, room, c.ID, 0, content)
 }
 
-func TestADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
-	virtual.Test(t, testADeskThatStillRunsReliesOnNothingThatAMoveMisses)
-}
-
-func testADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
-	ctx := t.Context()
-	old := newsroom.Folder(t.TempDir())
-	successor := newsroom.Folder(t.TempDir())
-	room := startMarked(t, struct{ newsroom.Archive }{old}) // as a bucket is no folder
-	var kept []newsroom.Key
-	keep := func(context.Context, string) error {
-		if key, err := room.Archive().Keep(ctx, []byte("history")); err == nil {
-			kept = append(kept, key)
-		}
-		return nil
-	}
-	keep(ctx, "")
-	must.Get(archive.Move(ctx, successor, hookedFolder{old, func(ctx context.Context, request string) error {
-		if request == "get mark" {
-			return keep(ctx, request)
-		}
-		return nil
-	}}))(t)
-	keep(ctx, "")
-	for _, key := range kept {
-		must.Get(successor.Get(ctx, key.Name(), 0))(t)
-	}
-}
-
 func TestARemovalFromAFolderThatIsNotMountedIsNotDone(t *testing.T) {
 	virtual.Test(t, testARemovalFromAFolderThatIsNotMountedIsNotDone)
 }
@@ -424,80 +394,8 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 				if err == nil || finished != (c.request != "list") {
 					t.Errorf("a backup gives %v", err)
 				}
-				if _, err := archive.Move(ctx, to, from); err == nil || errors.Is(err, newsroom.ErrLost) {
-					t.Errorf("a move ends without what may be sound: %v", err)
-				}
 			})
 		})
-	}
-}
-
-func TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
-	virtual.Test(t, testAMoveLeavesBehindWhatWasDeletedBetweenItsRuns)
-}
-
-func testAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
-	ctx := t.Context()
-	old := newsroom.Folder(t.TempDir())
-	successor := newsroom.Folder(t.TempDir())
-	room := startMarked(t, old)
-	deleted := newsroom.Key{1}.Name()
-	kept := newsroom.Key{2}.Name()
-	must.Succeed(t, errors.Join(old.Put(ctx, deleted, 1, nil), old.Put(ctx, kept, 1, nil), successor.Put(ctx, "photos", 1, nil)))
-	must.Get(archive.BeginMove(ctx, successor, old))(t)
-	must.Succeed(t, room.Archive().Remove(ctx, deleted))
-	must.Get(archive.Move(ctx, successor, old))(t)
-	names := must.Get(archive.ListNames(ctx, successor))(t)
-	if strings.Contains(fmt.Sprint(names), deleted) || !names[kept] || !names["photos"] {
-		t.Errorf("the new archive has %v", names)
-	}
-}
-
-func TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost(t *testing.T) {
-	ctx := t.Context()
-	first := newsroom.Folder(t.TempDir())
-	second := newsroom.Folder(t.TempDir())
-	name := newsroom.Key{1}.Name()
-	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
-	must.Get(archive.Move(ctx, second, first))(t)
-	must.Succeed(t, second.Delete(ctx, name))
-	must.Get(archive.BeginMove(ctx, first, second))(t)
-	must.Get(archive.Move(ctx, first, second))(t)
-	must.Get(first.Get(ctx, name, 1))(t)
-}
-
-func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {
-	ctx := t.Context()
-	name := newsroom.Key{1}.Name()
-	for steps := int64(0); ; steps++ {
-		old := newsroom.Folder(t.TempDir())
-		successor := newsroom.Folder(t.TempDir())
-		must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), old.Put(ctx, name, 1, nil)))
-		var done atomic.Int64
-		dying := func(context.Context, string) error {
-			if done.Add(1) > steps {
-				return errors.New("it is killed")
-			}
-			return nil
-		}
-		archive.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
-		desk := t.TempDir()
-		must.Succeed(t, os.WriteFile(desk+"/archive-is-marked", nil, 0o600))
-		open := func(a newsroom.Archive) bool { return archive.CheckMark(ctx, a, desk) == nil }
-		if open(old) && open(successor) {
-			t.Errorf("after %d steps, desks may use both", steps)
-		}
-		killed := done.Load() > steps
-		if killed {
-			must.Get(archive.Move(ctx, successor, old))(t)
-		}
-		must.Get(successor.Get(ctx, name, 1))(t)
-		if open(old) || !open(successor) {
-			t.Errorf("after %d steps and a second run, desks may use the old one, or not the new", steps)
-		}
-		if !killed {
-			return
-		}
 	}
 }
 
@@ -565,98 +463,4 @@ func testARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) 
 	if archive.CheckMark(ctx, folder, live) == nil {
 		t.Error("desks whose archive was taken over are let back in")
 	}
-}
-
-func TestAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
-	virtual.Test(t, testAMoveTakesAMemoThatChangedBetweenItsRuns)
-}
-
-func testAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
-	ctx := t.Context()
-	old := newsroom.Folder(t.TempDir())
-	successor := newsroom.Folder(t.TempDir())
-	room := startMarked(t, old)
-	key := newsroom.Key{1}
-	memoIn := func(a newsroom.Archive) []byte { return must.Get(a.Get(ctx, key.Name()+"-memo", 0))(t) }
-	must.Succeed(t, room.Archive().WriteMemo(ctx, key, []byte("nobody is removed")))
-	must.Get(archive.BeginMove(ctx, successor, old))(t)
-	must.Succeed(t, room.Archive().WriteMemo(ctx, key, []byte("an editor is removed")))
-	must.Get(archive.Move(ctx, successor, old))(t)
-	if !bytes.Equal(memoIn(successor), memoIn(old)) {
-		t.Error("the new archive has the earlier memo")
-	}
-
-	// One that has its mark may have been in use since, as when a move was killed at its very end.
-	must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), successor.Put(ctx, key.Name()+"-memo", 0, []byte("later"))))
-	must.Get(archive.Move(ctx, successor, old))(t)
-	if string(memoIn(successor)) != "later" {
-		t.Error("a later memo is replaced")
-	}
-}
-
-// startReadOnly returns a marked archive that has a part, and takes no more writes.
-func startReadOnly(t *testing.T) newsroom.Archive {
-	old := newsroom.Folder(t.TempDir())
-	must.Get(startMarked(t, old).Archive().Keep(t.Context(), []byte("history")))(t)
-	return hookedFolder{old, func(_ context.Context, request string) error {
-		if strings.HasPrefix(request, "put ") || strings.HasPrefix(request, "delete ") {
-			return errors.New("access is denied")
-		}
-		return nil
-	}}
-}
-
-func TestAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
-	virtual.Test(t, testAMoveEndsThoughTheOldArchiveTakesNoWrites)
-}
-
-func testAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
-	successor := newsroom.Folder(t.TempDir())
-	old := startReadOnly(t)
-	if copied := must.Get(archive.MoveFromReadOnly(t.Context(), successor, old))(t); copied != 1 {
-		t.Errorf("%d parts are copied", copied)
-	}
-	if _, err := archive.MoveFromReadOnly(t.Context(), successor, old); err == nil {
-		t.Error("a move that has ended can be repeated")
-	}
-}
-
-func TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
-	virtual.Test(t, testAMoveThatCannotCloseTheOldArchiveSaysWhatToDo)
-}
-
-func testAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
-	_, err := archive.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t))
-	if !strings.Contains(fmt.Sprint(err), "move --read-only") {
-		t.Errorf("the operator is told: %v", err)
-	}
-}
-
-func TestAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
-	virtual.Test(t, testAMoveThatWasKilledSaysHowToGiveItUp)
-}
-
-func testAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
-	ctx := t.Context()
-	old := newsroom.Folder(t.TempDir())
-	successor := newsroom.Folder(t.TempDir())
-	room := startMarked(t, old)
-	var killed atomic.Bool
-	dying := func(_ context.Context, request string) error {
-		if killed.Load() || strings.HasPrefix(request, "put probe") {
-			killed.Store(true)
-			return errors.New("it is gone")
-		}
-		return nil
-	}
-	archive.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
-	_, again := archive.Move(ctx, hookedFolder{successor, dying}, old)
-	_, refusal := room.Archive().Keep(ctx, []byte("history"))
-	for _, err := range []error{again, refusal} {
-		if !strings.Contains(fmt.Sprint(err), "give it up") {
-			t.Errorf("the operator is told: %v", err)
-		}
-	}
-	must.Succeed(t, old.Put(ctx, "mark", 0, nil))
-	must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
 }

@@ -19,11 +19,11 @@ func openMarked(t *testing.T, cfg intake.Config, a Archive) *Newsroom {
 	return room
 }
 
-func TestACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
-	virtual.Test(t, testACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere)
+func TestACellRefusesAnotherCellsArchiveUntilItsOwnIsCopiedThere(t *testing.T) {
+	virtual.Test(t, testACellRefusesAnotherCellsArchiveUntilItsOwnIsCopiedThere)
 }
 
-func testACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
+func testACellRefusesAnotherCellsArchiveUntilItsOwnIsCopiedThere(t *testing.T) {
 	ctx := t.Context()
 	service := testservice.New(t, testnet.Options{Cells: 2}, intake.Config{})
 	shared := Folder(t.TempDir())
@@ -39,13 +39,13 @@ func testACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
 	refused("at first", shared)
 	must.Succeed(t, shared.Delete(ctx, "marked-by"))
 	refused("had it first been marked by hand", shared)
-	must.Get(archive.BeginMove(ctx, shared, own))(t)
-	refused("before the move's last run", shared)
+	must.Get(archive.Copy(ctx, shared, own, false))(t)
+	refused("after a copy that is not whole", shared)
 
 	moved := Folder(t.TempDir())
-	must.Get(archive.Move(ctx, moved, shared))(t)
-	refused("after the other cell's move", moved)
-	must.Get(archive.Move(ctx, moved, own))(t)
+	must.Get(archive.Copy(ctx, moved, shared, true))(t)
+	refused("after the other cell's copy", moved)
+	must.Get(archive.Copy(ctx, moved, own, true))(t)
 
 	backup := Folder(t.TempDir())
 	restored := Folder(t.TempDir())

@@ -116,7 +116,7 @@ func newArchive(t testnet.T, desks int) map[string]any {
 	if desks == 1 {
 		return map[string]any{"documents": t.TempDir()}
 	}
-	bucket := httptest.NewServer(lab.ServeBucket("tips", newsroom.Folder(t.TempDir())))
+	bucket := httptest.NewServer(lab.ServeBuckets(t.TempDir(), "tips", "mirror"))
 	t.Cleanup(bucket.Close)
 	credentials := filepath.Join(t.TempDir(), "credentials")
 	must.Succeed(t, os.WriteFile(credentials, []byte("any\nkey\n"), 0o600))

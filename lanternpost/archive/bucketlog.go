@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"context"
+
+	"github.com/minio/minio-go/v7"
+
+	"example.org/wick/intake"
+)
+
+// maxLogObject is more than [intake.Archive] is ever given.
+const maxLogObject = 18 << 20
+
+// A bucketLog keeps the log's objects in a bucket, under their own names.
+type bucketLog struct{ bucket *Bucket }
+
+// Logs implements Archive.
+func (b *Bucket) Logs() []intake.Archive { return []intake.Archive{bucketLog{b}} }
+
+func (l bucketLog) Put(ctx context.Context, name string, body []byte) error {
+	return l.bucket.put(ctx, name, body)
+}
+
+func (l bucketLog) Get(ctx context.Context, name string) ([]byte, error) {
+	return l.bucket.get(ctx, name, maxLogObject)
+}
+
+func (l bucketLog) List(ctx context.Context, folder, after string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: folder, StartAfter: after, Recursive: true}
+	for object := range l.bucket.client.ListObjectsIter(ctx, l.bucket.name, options) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, object.Key)
+	}
+	return names, ctx.Err()
+}
+
+func (l bucketLog) Delete(ctx context.Context, name string) error {
+	err := l.bucket.client.RemoveObject(ctx, l.bucket.name, name, minio.RemoveObjectOptions{})
+	if err != nil || !l.bucket.versions.suspended.Load() {
+		return err
+	}
+	return l.bucket.deleteVersions(ctx, name)
+}
+
+func (bucketLog) Local() bool { return false }
+
+func (l bucketLog) String() string { return l.bucket.String() }
