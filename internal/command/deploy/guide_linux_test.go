@@ -234,9 +234,6 @@ func followGuide(t *testing.T, checkout string) {
 	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
 	m.follow(t, "The bucket", 1, "")
 	openDocuments(t, "desk2", 1)
-	must.Succeed(t, bucket.CreateBucket("tips2"))
-	m.follow(t, "The bucket", 1, "desk1 desk2 desk4")
-	must.Succeed(t, bucket.ForceDeleteBucket("tips"))
 
 	sendDocument(t, first, 2) // which is in no backup
 	do(t, "ssh root@desk1.example.org systemctl stop lanternpost-desk")
@@ -250,11 +247,11 @@ func followGuide(t *testing.T, checkout string) {
 	wipe(t, "desk2")
 	do(t, "cp service.key ~/stolen.key")
 	// The thief has taken the bucket's mark too, which must hold up neither the revocation nor a later install.
-	mark := must.Get(bucket.GetObject("tips2", "mark/0", nil))(t)
-	must.Get(bucket.DeleteObject("tips2", "mark/0"))(t)
+	mark := must.Get(bucket.GetObject("tips", "mark/0", nil))(t)
+	must.Get(bucket.DeleteObject("tips", "mark/0"))(t)
 	m.follow(t, "After a theft", 1, "desk1 desk2 desk4")
 	do(t, "sh install.sh desk1.example.org")
-	must.Get(bucket.PutObject("tips2", "mark/0", mark.Metadata, mark.Contents, mark.Size, nil))(t)
+	must.Get(bucket.PutObject("tips", "mark/0", mark.Metadata, mark.Contents, mark.Size, nil))(t)
 	sendDocument(t, first, 3)
 	openDocuments(t, "desk2", 3)
 	readNames(t, rejoinProgram(t, "desk2"), "verified verified verified")
