@@ -84,7 +84,10 @@ func serveBucket(mux *http.ServeMux, bucket string, folder newsroom.Folder) {
 		var body []byte
 		if name == logFolder {
 			body, err = log.Get(r.Context(), keyOf(r))
-		} else if body, err = folder.Get(r.Context(), name, n); errors.Is(err, fs.ErrNotExist) {
+		} else {
+			body, err = folder.Get(r.Context(), name, n)
+		}
+		if name != logFolder && errors.Is(err, fs.ErrNotExist) {
 			body, err = oldSegment(name)
 		}
 		if err == nil {

@@ -84,7 +84,7 @@ func (l folderLog) read(folder, after string) (names []string, err error) {
 
 func (l folderLog) Delete(_ context.Context, name string) error {
 	err := durable.Remove(l.path(name))
-	os.Remove(filepath.Dir(l.path(name))) // if it is empty
+	durable.RemoveEmpty(filepath.Dir(l.path(name))) // one that stays holds nothing
 	return unlessMissing(err)
 }
 

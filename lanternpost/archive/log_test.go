@@ -79,7 +79,8 @@ func keepsALog(t *testing.T, a archive.Archive, objects int) {
 
 func TestTheCheckFailsOnAStoreThatListsLate(t *testing.T) {
 	t.Parallel()
-	store, stale := fakeStore(t), fakeStore(t)
+	store := fakeStore(t)
+	stale := fakeStore(t)
 	bucket := bucketAt(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Query().Has("start-after") {
 			stale.ServeHTTP(w, r)
@@ -94,7 +95,8 @@ func TestTheCheckFailsOnAStoreThatListsLate(t *testing.T) {
 
 func TestTheCheckFailsOnOnePlaceUnderTwoNames(t *testing.T) {
 	t.Parallel()
-	folder, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	folder := t.TempDir()
+	link := filepath.Join(t.TempDir(), "link")
 	must.Succeed(t, os.Symlink(folder, link))
 	must.Succeed(t, archive.Check(t.Context(), archive.Mirror(archive.Folder(folder), archive.Folder(t.TempDir()))))
 	err := archive.Check(t.Context(), archive.Mirror(archive.Folder(folder), archive.Folder(link)))

@@ -97,7 +97,8 @@ func fromAny(ctx context.Context, a Archive, get func(context.Context, Archive) 
 	answers := make(chan answer, len(m.copies))
 	first := int(m.preferred.Load())
 	var failure, damage error
-	for asked, answered := 0, 0; answered < len(m.copies); {
+	var asked, answered int
+	for answered < len(m.copies) {
 		var hedge <-chan time.Time
 		if asked < len(m.copies) {
 			from := (first + asked) % len(m.copies)
