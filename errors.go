@@ -54,9 +54,15 @@ var (
 // These are the values of [Status.Trouble]. Each says what to do next. The source
 // keeps trying whichever it is, and a [Dial] that runs out of time wraps the last.
 var (
-	// ErrProxy means that the proxy is not there, is of another kind, or refuses the password.
+	// ErrProxy means that the proxy is not there, or is of another kind.
 	ErrProxy = errors.New("the proxy cannot be used, so nothing is being sent: " +
-		"check that it is running, and that --proxy or ALL_PROXY has its address and any password")
+		"check that it is running, and that --proxy or ALL_PROXY has its kind and its address")
+	// ErrProxyPassword means that the proxy wants a name and password, or refuses those given. It is also an [ErrProxy].
+	ErrProxyPassword error = &narrowed{ErrProxy, "the proxy wants a name and password, or refuses those given, so nothing is being sent: " +
+		"put the right ones in --proxy or ALL_PROXY, as NAME:PASSWORD@HOST:PORT"}
+	// ErrProxyForbids means that the proxy's own rules forbid connections to the gateways. It is also an [ErrProxyBlocked].
+	ErrProxyForbids error = &narrowed{ErrProxyBlocked, "the proxy's rules forbid connections to the gateways: " +
+		"ask whoever runs it, try --web, or use another proxy"}
 	// ErrProxyBlocked means that the proxy answers, but connects to no gateway.
 	ErrProxyBlocked = errors.New("the proxy answers, but does not get through to the network: " +
 		"check that it is connected (Tor can take a minute), and that the network file is the latest")
@@ -102,6 +108,15 @@ var (
 		"leave this running, or try later")
 )
 
+// A narrowed error is one case of a wider one, with advice of its own.
+type narrowed struct {
+	wider error
+	text  string
+}
+
+func (n *narrowed) Error() string { return n.text }
+func (n *narrowed) Unwrap() error { return n.wider }
+
 // diagnoseLink names the trouble behind the failure of a link to a gateway.
 func diagnoseLink(err error) error {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
@@ -109,6 +124,10 @@ func diagnoseLink(err error) error {
 	switch {
 	case err == nil, errors.Is(err, context.Canceled):
 		return nil
+	case errors.Is(err, link.ErrProxyPassword):
+		return ErrProxyPassword
+	case errors.Is(err, link.ErrProxyForbids):
+		return ErrProxyForbids
 	case errors.Is(err, link.ErrProxyUnusable):
 		return ErrProxy
 	case errors.Is(err, link.ErrProxyNoPassage):

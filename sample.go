@@ -8,9 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"slices"
 	"sync"
 
 	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/client/plainfile"
 	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -25,13 +28,16 @@ const (
 	replacementsKey = "replacements"
 )
 
-// inherit gives a new folder its address, and what [Config.Earlier] holds that is not of one session alone.
-func (s *source) inherit(cfg Config) error {
+// inherit gives a new folder its address, and what [Config.Earlier] or [Config.GatewayDir] holds that is not of one session alone.
+func (s *source) inherit(network *directory.Network, cfg Config) error {
 	s.lessons.unsaved = map[string][]byte{}
 	if s.folder.Get(addressKey) != nil {
 		return nil
 	}
 	s.lessons.put(addressKey, s.address[:])
+	if cfg.GatewayDir != "" {
+		return s.lessons.share(cfg.GatewayDir, network)
+	}
 	if cfg.Earlier == "" {
 		return nil
 	}
@@ -64,6 +70,23 @@ func (s *source) learned(key string) []byte {
 type lessons struct {
 	mu      sync.Mutex
 	unsaved map[string][]byte
+	file    *plainfile.File // of [Config.GatewayDir], or nil
+}
+
+// sharedKeys are those that say nothing of any service.
+var sharedKeys = []string{gatewaysKey, absencesKey, replacementsKey}
+
+// share starts from the network's file in dir, and has that kept up to date.
+func (l *lessons) share(dir string, network *directory.Network) (err error) {
+	name := network.Founding().History()
+	l.file, err = plainfile.Open(filepath.Join(dir, fmt.Sprintf("gateways-%x.json", name[:8])))
+	if err != nil {
+		return fmt.Errorf("the gateways cannot be kept: %w", err)
+	}
+	for _, key := range sharedKeys {
+		l.unsaved[key] = l.file.Get(key)
+	}
+	return nil
 }
 
 func (l *lessons) put(key string, value []byte) {
@@ -75,6 +98,9 @@ func (l *lessons) put(key string, value []byte) {
 func (l *lessons) putJSON(key string, value any) {
 	text, _ := json.Marshal(value) // addresses, keys and counts always marshal
 	l.put(key, text)
+	if l.file != nil && slices.Contains(sharedKeys, key) {
+		l.file.Put(key, text) // if this fails, its secret still draws the same gateways
+	}
 }
 
 func (l *lessons) take() (changes []folder.Change) {
@@ -90,6 +116,9 @@ func (l *lessons) take() (changes []folder.Change) {
 // keepSample has the port start from the folder's sample of gateways, and save any change to it.
 func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
 	draw := restoreSample(s.learned, s.address, cfg, config)
+	if s.lessons.file != nil {
+		config.Seed = [32]byte(s.lessons.file.Secret)
+	}
 	config.OnGateways = func(gateways []directory.Peer, absences map[link.Key]port.Absence) {
 		s.lessons.putJSON(absencesKey, absences)
 		s.lessons.putJSON(gatewaysKey, gateways)

@@ -37,6 +37,9 @@ var _ net.Conn = (*Stream)(nil)
 // ID returns the stream's name within its session.
 func (s *Stream) ID() StreamID { return StreamID(s.state.ID()) }
 
+// Port returns what the source gave [Session.OpenPort], or zero.
+func (s *Stream) Port() uint16 { return s.state.Port() }
+
 // Resumed reports that this stream was read or written before, by a process or a node that has since
 // stopped. It goes on from its first unreleased byte. Only a service that sets ResumeStreams is given one.
 func (s *Stream) Resumed() bool { return s.resumed }

@@ -49,7 +49,9 @@ func (r *resident) BulkRoom() int64 { return r.shard.node.pressure.AnswersRoom()
 // Begin tells the streams what they may take of this pass's packets.
 func (r *resident) Begin(time.Time) {
 	if !r.isTomb() {
-		r.machine.Streams.SetRoom(r.shard.node.pressure.Room(&r.account))
+		room := r.shard.node.pressure.Room(&r.account)
+		room.Streams = r.shard.node.cfg.Streams
+		r.machine.Streams.SetRoom(room)
 	}
 }
 

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"errors"
 	"time"
 
 	"example.org/wick"
@@ -88,6 +89,11 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 
 // troubled describes a value of [wick.Status.Trouble].
 func troubled(l *words.Language, trouble error) Connection {
+	if trouble == wick.ErrProxyPassword || trouble == wick.ErrProxyForbids {
+		c := troubled(l, errors.Unwrap(trouble))
+		c.Details = trouble.Error()
+		return c
+	}
 	said, known := troubles[trouble]
 	if !known {
 		return Connection{Tone: Waiting, Title: l.Say("Not connected"), Advice: l.Say("Lanternpost keeps trying."), Details: trouble.Error()}

@@ -98,3 +98,45 @@ func TestEachFailureIsNamedAndNoneConnectsDirectly(t *testing.T) {
 		t.Error("the gateway was dialled directly")
 	}
 }
+
+// checking returns a SOCKS5 proxy that refuses every name and password. It answers a request with reply, unless it insists on one.
+func checking(t *testing.T, insists bool, reply byte) string {
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { ln.Close() })
+	go func() {
+		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
+			said := make([]byte, 600)
+			conn.Read(said)
+			answers := [][]byte{{5, 0}, {5, reply, 0, 1, 0, 0, 0, 0, 0, 0}}
+			if offersPassword := said[1] == 2; offersPassword {
+				answers = [][]byte{{5, 2}, {1, 1}}
+			} else if insists {
+				answers = [][]byte{{5, 0xff}, nil}
+			}
+			conn.Write(answers[0])
+			conn.Read(said)
+			conn.Write(answers[1])
+			conn.Close()
+		}
+	}()
+	return ln.Addr().String()
+}
+
+func TestAPasswordIsBlamedOnlyIfOneIsNeededOrWasGiven(t *testing.T) {
+	for proxy, want := range map[string]error{
+		checking(t, false, 0):                      nil,
+		checking(t, true, 0):                       link.ErrProxyPassword,
+		"name:wrong@" + checking(t, false, 0):      link.ErrProxyPassword,
+		checking(t, false, 2):                      link.ErrProxyForbids,
+		answering(t, http.StatusProxyAuthRequired): link.ErrProxyPassword,
+		answering(t, http.StatusForbidden):         link.ErrProxyForbids,
+	} {
+		conn, err := must.Get(Choose(proxy))(t).Dialer(nil)(t.Context(), "tcp", "gateway.example:443")
+		if !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", proxy, err, want)
+		}
+		if err == nil {
+			conn.Close()
+		}
+	}
+}

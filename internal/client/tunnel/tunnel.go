@@ -39,7 +39,9 @@ func HTTP(ctx context.Context, conn net.Conn, user *url.Userinfo, gateway string
 	case err != nil:
 		return fmt.Errorf("%w: %w", link.ErrProxyUnusable, err)
 	case status == 407:
-		return fmt.Errorf("%w: it wants a name and password", link.ErrProxyUnusable)
+		return link.ErrProxyPassword
+	case status == 403:
+		return link.ErrProxyForbids
 	case status/100 != 2:
 		return fmt.Errorf("%w: it answered %d", link.ErrProxyNoPassage, status)
 	}
@@ -78,6 +80,12 @@ func SOCKS(ctx context.Context, conn net.Conn, auth *netproxy.Auth, network, gat
 		return nil
 	}
 	// The library has no type for a refusal in a SOCKS reply, only these words.
+	switch said := err.Error(); {
+	case strings.Contains(said, "authentication"):
+		return fmt.Errorf("%w: %w", link.ErrProxyPassword, err)
+	case strings.Contains(said, "not allowed by ruleset"):
+		return link.ErrProxyForbids
+	}
 	refused := strings.Contains(err.Error(), "unknown error ")
 	// Tor keeps a request waiting for as long as it has no circuit.
 	waiting := ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded)

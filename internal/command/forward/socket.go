@@ -17,13 +17,18 @@ const (
 	lingerFinish = -1 // that all has been said
 )
 
-// A tcpConn is a [net.TCPConn].
+// A tcpConn is a [net.TCPConn], or a unixConn.
 type tcpConn interface {
 	net.Conn
 	syscall.Conn
 	CloseWrite() error
 	SetLinger(int) error
 }
+
+// A unixConn has no reset: its other end reads a clean end, however it is closed.
+type unixConn struct{ *net.UnixConn }
+
+func (unixConn) SetLinger(int) error { return nil }
 
 // ResetUnlessFinished makes a cut the default. If this process is killed, the kernel closes its
 // sockets, and would otherwise report a clean end.

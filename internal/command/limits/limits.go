@@ -25,11 +25,17 @@ const (
 	// LastWord is how much longer it waits if its exit code hangs on the service's word that all has been read.
 	// That takes a round trip at least, and lost packets can make it many. A reset waits as long for what was said before it.
 	LastWord = time.Minute
-	// LongestQueue is how long a connection waits for one of a session's 32 streams to finish.
+	// LongestQueue is how long a connection waits for one of a session's streams to finish.
 	LongestQueue = 30 * time.Second
 	// MaxIgnored is how much one side may go on saying after the other has stopped listening. Clients of
 	// HTTP/2, SSH and TLS say a little for as long as they read, and must still get all of an answer.
 	MaxIgnored = 1 << 20
 	// Parting is how long a connection is kept once one side has gone, and all that it said has been passed on.
 	Parting = 10 * time.Second
+	// Greeting is how long a SOCKS5 client has to say what it wants, and Opening how long it then waits for a session.
+	Greeting = 10 * time.Second
+	Opening  = 2 * time.Minute
+	// MostServices have a session with one SOCKS5 proxy, and each keeps it for IdleSession after its last connection. Each sends cover.
+	MostServices = 16
+	IdleSession  = 5 * time.Minute
 )

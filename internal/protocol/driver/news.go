@@ -14,6 +14,8 @@ type digest struct {
 	Condition
 	cause           session.Cause
 	closing, agreed bool
+	takesPort       bool
+	allowed         uint16 // streams of a class
 	streams         uint64 // a hash, and never zero
 }
 
@@ -34,7 +36,7 @@ func (s *Session) digest(now time.Time) digest {
 			hash ^= hash >> 32
 		}
 	}
-	return digest{s.condition(now), s.cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
+	return digest{s.condition(now), s.cause(), s.machine.Closing(), s.machine.Agreed(), s.streams.TakesPort(), uint16(s.streams.Allowed()), hash | 1<<63}
 }
 
 // condition sets SpoolFull and Cramped only for a session with a bulk stream. Such a session checks for room every second,

@@ -129,12 +129,15 @@ func (tx *Tx) ownRoom() int64 {
 	if tx.bulkRoom == 0 { // asked once, so that all of a step rests on one answer
 		tx.bulkRoom = max(tx.s.end.BulkRoom(), 1)
 	}
-	return tx.bulkRoom / 4 / (2 * limits.MaxStreams)
+	return tx.bulkRoom / 4 / tx.mostBulk()
 }
+
+// mostBulk returns how many bulk streams the two ends may have together.
+func (tx *Tx) mostBulk() int64 { return int64(tx.s.streams.Allowed() + limits.MaxStreams) }
 
 // sharedRoom returns what the session's bulk streams may still be written of the rest, all together.
 func (tx *Tx) sharedRoom() int64 {
-	setAside := 2 * limits.MaxStreams * tx.ownRoom()
+	setAside := tx.mostBulk() * tx.ownRoom()
 	room := tx.bulkRoom - setAside - int64(tx.size)
 	for _, st := range tx.s.streams.Streams() {
 		if status := st.Status(); st.ID().Bulk() && !status.Refused && !status.Reset {

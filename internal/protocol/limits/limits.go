@@ -90,6 +90,8 @@ const (
 const (
 	// MaxStreams bounds the unfinished streams of one class that one end has opened.
 	MaxStreams = 32
+	// MostStreams is how many a service may allow its sources instead.
+	MostStreams = 256
 	// InteractiveWindow bounds the bytes of an interactive stream that wait at either end.
 	InteractiveWindow = 256 << 10
 	// BulkWindow is ten seconds of an upload at the fastest pace. It must cover the six or seven that pass

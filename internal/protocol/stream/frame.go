@@ -13,6 +13,8 @@ const (
 	frameData = iota
 	frameReport
 	frameForgotten
+	framePort
+	frameAllowance
 )
 
 // maxTallies bounds what one report says of pieces that are not yet in order. A bulk window holds
@@ -131,6 +133,10 @@ func (g forgotten) append(b []byte) []byte {
 	return wire.AppendUints(b, frameForgotten, uint64(g.kind), uint64(g.from), uint64(g.to))
 }
 
+func parseRun(r *wire.Reader) forgotten {
+	return forgotten{ID(r.Int(kinds - 1)), r.Uint32(), r.Uint32()}
+}
+
 func (g forgotten) has(id ID) bool {
 	return id%kinds == g.kind && g.from <= id.number() && id.number() < g.to
 }
@@ -140,12 +146,14 @@ type Frames struct {
 	data      []data
 	reports   []report
 	forgotten []forgotten
+	ports     []portRun
+	allowance int
 }
 
 // Parse reads frames to the end of r's input. They point into it.
 func (f *Frames) Parse(r *wire.Reader) {
 	for r.More() {
-		switch r.Int(frameForgotten) {
+		switch r.Int(frameAllowance) {
 		case frameData:
 			f.data = append(f.data, data{})
 			f.data[len(f.data)-1].parse(r)
@@ -153,7 +161,12 @@ func (f *Frames) Parse(r *wire.Reader) {
 			f.reports = append(f.reports, report{})
 			f.reports[len(f.reports)-1].parse(r)
 		case frameForgotten:
-			f.forgotten = append(f.forgotten, forgotten{ID(r.Int(kinds - 1)), r.Uint32(), r.Uint32()})
+			f.forgotten = append(f.forgotten, parseRun(r))
+		case framePort:
+			f.ports = append(f.ports, parsePortRun(r))
+			r.Require(len(f.ports) <= maxPortRuns)
+		case frameAllowance:
+			f.allowance = r.Int(limits.MostStreams)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	fewStreams = 4
 	// streamSize is about the memory of a stream that holds nothing.
 	streamSize = 512
+	// connectionSize is that of the buffers and stacks which copy one, in a service that allows many.
+	connectionSize = 96 << 10
 )
 
 // An Admission says which bytes of bulk streams an end takes. Each is stricter than the last.
@@ -49,6 +51,8 @@ type Room struct {
 	SavedOnly bool
 	// Few says that the other end's further streams wait while it has fewStreams of their class.
 	Few bool
+	// Streams, if it is over [limits.MaxStreams], is how many of each class the source may have. Only the intake sets it.
+	Streams int
 }
 
 // SetRoom says what to take from now on. A new Mux takes all that fits its windows.
@@ -111,12 +115,18 @@ func (s *Stream) admits() bool {
 }
 
 // Overhead returns the memory that the streams themselves take, beyond the first few.
-func (m *Mux) Overhead() int { return max(len(m.streams)-2*fewStreams, 0) * streamSize }
+func (m *Mux) Overhead() int {
+	each := streamSize
+	if m.Allowed() > limits.MaxStreams {
+		each = connectionSize
+	}
+	return max(len(m.streams)-2*fewStreams, 0) * each
+}
 
 // admitsStreams returns how many more of a kind the other end may open now.
 func (m *Mux) admitsStreams(kind ID) int {
 	if m.room.Few {
-		return m.vacancies(kind) - (limits.MaxStreams - fewStreams)
+		return m.vacancies(kind) - (m.most(kind) - fewStreams)
 	}
 	return m.vacancies(kind)
 }

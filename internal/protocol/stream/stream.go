@@ -85,11 +85,13 @@ type Stream struct {
 	out sender
 	in  receiver
 
-	known       bool // the other end has mentioned it
-	reset       bool // abandoned, by either end
-	peerReset   bool // and the other end knows
-	peerSettled bool // the other end needs nothing more from us
-	accepted    bool // it has been handed to the application, in this run or an earlier one
+	known       bool   // the other end has mentioned it
+	reset       bool   // abandoned, by either end
+	peerReset   bool   // and the other end knows
+	peerSettled bool   // the other end needs nothing more from us
+	accepted    bool   // it has been handed to the application, in this run or an earlier one
+	port        uint16 // see port.go
+	aired       airing // see crowd.go
 	note        note
 }
 

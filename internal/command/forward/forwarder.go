@@ -1,0 +1,222 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/command/limits"
+	"example.org/wick/internal/protocol/driver"
+)
+
+// A forwarder gives each connection a stream.
+type forwarder struct {
+	session  *wick.Session
+	class    wick.Class
+	port     uint16        // for the connections that name none
+	overtime time.Duration // for an end that lacks only the service's word
+	warned   bool          // see warnOfLoss
+	queued   atomic.Int64  // connections that wait for a stream
+	carried  atomic.Int64  // and those that have had their turn, until they are over both ways
+	cut      atomic.Int64  // by either side, or for want of a stream. Their programs may have left, and never have known.
+
+	carriers sync.WaitGroup // each lasts until it is known whether its connection was cut
+}
+
+// listen carries the connections that come. Once stop has returned, each that was made before it was called is counted.
+func (f *forwarder) listen(ln *net.TCPListener) (stop func()) {
+	var accepting sync.WaitGroup
+	accepting.Go(func() { f.accept(ln) })
+	return func() {
+		defer ln.Close()
+		ln.SetDeadline(time.Unix(1, 0))
+		accepting.Wait()
+		err := f.drain(ln)
+		if err != nil {
+			f.noteCut(fmt.Sprint("it could not be taken, if any was waiting: ", err))
+		}
+	}
+}
+
+// drain takes the connections that wait in the kernel, whose clients may have said all and left. They come
+// in order, so one of its own marks the last from before the interrupt. Others may follow that until the door is shut.
+func (f *forwarder) drain(ln *net.TCPListener) error {
+	mark, err := net.DialTimeout("tcp", ln.Addr().String(), limits.Goodbye)
+	if err != nil {
+		return err
+	}
+	defer mark.Close()
+	ln.SetDeadline(time.Now().Add(limits.Goodbye))
+	shut := shutDoor(ln)
+	for marked := false; !marked || shut && mayHaveMore(ln); {
+		conn, err := ln.Accept()
+		if err != nil {
+			return err
+		}
+		if conn.RemoteAddr().String() == mark.LocalAddr().String() {
+			marked = true
+			conn.Close()
+		} else {
+			f.take(conn)
+		}
+	}
+	return nil
+}
+
+func (f *forwarder) accept(ln net.Listener) { acceptEach(ln, f.take) }
+
+func acceptEach(ln net.Listener, take func(net.Conn)) {
+	for {
+		conn, err := ln.Accept()
+		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		if err != nil { // such as a shortage of descriptors
+			printTrouble(err)
+			time.Sleep(time.Second)
+			continue
+		}
+		take(conn)
+	}
+}
+
+func (f *forwarder) take(conn net.Conn) {
+	f.queued.Add(1)
+	tcp := ResetUnlessFinished(conn)
+	f.carriers.Go(func() { f.carry(tcp) })
+}
+
+func (f *forwarder) carry(tcp tcpConn) { f.carryTo(tcp, f.port) }
+
+func (f *forwarder) carryTo(tcp tcpConn, port uint16) {
+	ctx, cancel := context.WithTimeout(context.Background(), limits.LongestQueue)
+	defer cancel()
+	(*driver.Session)(f.session).WatchForLoss() // see warnOfLoss
+	stream, err := f.session.OpenPort(ctx, f.class, port)
+	f.carried.Add(1)
+	f.queued.Add(-1)
+	finishing := false
+	if err == nil {
+		finishing, err = splice(context.Background(), stream, tcp, limits.Parting)
+	}
+	tcp.Close()
+	f.carried.Add(-1)
+	if err == nil && finishing {
+		err = awaitFinish(context.Background(), stream)
+	}
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		f.noteCut("as many others are open as the service allows: close some")
+	case errors.Is(err, wick.ErrReset):
+		f.noteCut("the service reset it: its server may have done so, or be down, or it may have none on that port")
+	case err != nil && f.session.Err() == nil: // its stream has been reset, with whatever the service had yet to read
+		f.noteCut(fmt.Sprint("it failed: ", err))
+	}
+}
+
+func (f *forwarder) noteCut(why string) {
+	f.cut.Add(1)
+	fmt.Fprintln(os.Stderr, "A connection is cut, since", why)
+}
+
+// watch returns once the session is over, or ctx is.
+func (f *forwarder) watch(ctx context.Context) {
+	for changed := f.session.Changed(); f.session.Err() == nil; changed = f.session.Changed() {
+		f.warnOfLoss()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// warnOfLoss says, once, that the end will fail. The connection whose bytes were dropped may be over, and not known to be cut.
+func (f *forwarder) warnOfLoss() {
+	var status driver.Status
+	(*driver.Session)(f.session).Try(func(tx *driver.Tx) error {
+		status = tx.Status()
+		return nil
+	})
+	if status.Unsaid && !status.Exposed && !f.warned {
+		f.warned = true
+		fmt.Fprintln(os.Stderr, "The service has dropped some of what was sent, perhaps by connections that had ended. New ones still work.")
+	}
+}
+
+// end returns nil only if every connection has said all that it had to, the service has read that, and each has its whole answer.
+func (f *forwarder) end(patience time.Duration) error {
+	fmt.Println("Ending the session...")
+	err := f.awaitDelivery(patience)
+	if err == nil {
+		err = f.awaitAnswers(patience)
+	}
+	ended := f.endWithin(patience)
+	if err == nil && f.cut.Load() == 0 && f.session.Err() == nil {
+		fmt.Println("Still waiting for the service to say that it has read everything; interrupt again to give up.")
+		ended = f.endWithin(f.overtime)
+	}
+	if errors.Is(ended, wick.ErrFailed) {
+		return ended
+	}
+	// Once the service has read all, it does not matter whether it hears of the end.
+	if err == nil && !errors.Is(f.session.Err(), wick.ErrEnded) {
+		err = errors.New("the service has not said that it has read all that was sent, so some of that may never arrive")
+	}
+	if err == nil {
+		f.carriers.Wait() // the session has ended, so none waits for the network
+	}
+	if cut := f.cut.Load(); cut > 0 {
+		return fmt.Errorf("%d connections were cut, and what they sent may not all have arrived", cut)
+	}
+	return err
+}
+
+func (f *forwarder) endWithin(patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return f.session.End(ctx)
+}
+
+// sending reports whether a connection is open, or has bytes on their way. The wait for the service to read them is End's.
+func (f *forwarder) sending() (sending bool) {
+	(*driver.Session)(f.session).Try(func(tx *driver.Tx) error {
+		for _, id := range tx.Streams() {
+			s, _ := tx.Stream(id)
+			sending = sending || !s.Reset && !s.Refused && (!s.Closed || tx.Stored(id) < s.Written)
+		}
+		return nil
+	})
+	return sending
+}
+
+func (f *forwarder) awaitDelivery(patience time.Duration) error {
+	late := time.After(patience)
+	for {
+		changed := f.session.Changed()
+		if f.queued.Load() == 0 && !f.sending() {
+			return f.session.Err()
+		}
+		select {
+		case <-changed:
+		case <-late:
+			return errors.New("interrupted while connections were open, or their bytes on the way: those are cut, and may not all have arrived")
+		}
+	}
+}
+
+// awaitAnswers waits for the connections whose clients have said all, and may still be listening.
+func (f *forwarder) awaitAnswers(patience time.Duration) error {
+	for late := time.Now().Add(patience); f.carried.Load() > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(late) {
+			return errors.New("interrupted before the service had finished answering: those connections are cut")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package forward
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	netproxy "golang.org/x/net/proxy"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+func socksRequest(verb byte, name string) []byte {
+	return append(append([]byte{5, 1, 0, 5, verb, 0, byName, byte(len(name))}, name...), 0, 80)
+}
+
+func TestOnlyAConnectionToAWickNameIsTaken(t *testing.T) {
+	address := wick.Address{1}
+	name := address.String()
+	for _, c := range []struct {
+		said []byte
+		want string // in the error
+	}{
+		{socksRequest(1, name), ""},
+		{socksRequest(1, strings.ToUpper(name)+"."), ""},
+		{socksRequest(1, "server.example"), "no wick1 address"},
+		{socksRequest(1, ""), "no wick1 address"},
+		{socksRequest(1, name+".example"), "names no service"},
+		{socksRequest(1, name[:60]), "cut short"},
+		{socksRequest(2, name), "only outgoing TCP"},
+		{socksRequest(1, name)[:20], "left before"},
+		{nil, "left before"},
+		{[]byte{5, 1, 0, 5, 1, 0, byIPv4, 127, 0, 0, 1, 0, 80}, "socks5h"},
+		{[]byte{5, 1, 0, 5, 1, 0, 9}, "does not speak"},
+		{[]byte{5, 1, 2}, "password"},
+		{[]byte("GET / HTTP/1.1\r\n"), "does not speak"},
+	} {
+		var answered bytes.Buffer
+		said := bytes.NewBuffer(c.said)
+		if c.want == "" {
+			said.WriteString("early")
+		}
+		got, err := readRequest(struct {
+			io.Reader
+			io.Writer
+		}{said, &answered})
+		if c.want == "" && (got != request{address, 80} || err != nil || said.String() != "early") {
+			t.Errorf("%q gave %v and %v, and left %q", c.said, got, err, said)
+		}
+		if c.want != "" && (err == nil || !strings.Contains(err.Error(), c.want) || answered.Len() > 2 && answer(answered.Bytes()[3]) == granted) {
+			t.Errorf("%q gave %v, and the answer %v", c.said, err, answered.Bytes())
+		}
+	}
+}
+
+func TestTheProxyListensOnLoopbackAlone(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{}, intake.Config{})
+	for _, listen := range []string{":0", "0.0.0.0:0", "192.0.2.1:0"} {
+		err := (&Connect{Network: s.Net.NetworkFile, Listen: listen, Dir: "none"}).Run(t.Context())
+		if err == nil || !strings.Contains(err.Error(), "loopback") {
+			t.Errorf("at %s it gave %v", listen, err)
+		}
+	}
+}
+
+func TestTheProxyKeepsASessionWhileItIsUsed(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	go func() {
+		for conn, err := s.Nodes[0].Accept(); err == nil; conn, err = s.Nodes[0].Accept() {
+			stream := conn.(*wick.Stream)
+			fmt.Fprint(stream, stream.Port(), " ", stream.Session().ID())
+			stream.CloseWrite()
+			go io.Copy(io.Discard, stream)
+		}
+	}()
+	command := &Connect{Network: s.Net.NetworkFile, Dir: t.TempDir(), Fast: true}
+	b := newSwitchboard(command, must.Get(command.config())(t))
+	b.most = 1
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- b.run(ctx, ln) }()
+	client := must.Get(netproxy.SOCKS5("tcp", ln.Addr().String(), nil, nil))(t)
+	ask := func(port string) (conn net.Conn, session string) {
+		conn = must.Get(client.Dial("tcp", s.Address.String()+":"+port))(t)
+		heard, session, _ := strings.Cut(string(must.Get(io.ReadAll(conn))(t)), " ")
+		if heard != port {
+			t.Errorf("the service heard of port %s, for %s", heard, port)
+		}
+		return conn, session
+	}
+	unknown := wick.Address{1}.String() + ":80"
+
+	web, first := ask("80")
+	shell, second := ask("22")
+	if _, err := client.Dial("tcp", unknown); err == nil || !strings.Contains(err.Error(), "general SOCKS server failure") || first != second {
+		t.Errorf("two connections had the sessions %s and %s, and one to a service too many gave %v", first, second, err)
+	}
+	web.Close()
+	shell.Close()
+	testnet.Eventually(t, "an unknown service to take the idle one's place, and be refused", func() bool {
+		_, err := client.Dial("tcp", unknown)
+		return err != nil && strings.Contains(err.Error(), "host unreachable")
+	})
+	again, third := ask("80")
+	again.Close()
+	if third == first {
+		t.Error("a session that was ended is used again")
+	}
+	interrupt()
+	must.Succeed(t, <-ended)
+
+	files := must.Get(filepath.Glob(filepath.Join(command.Dir, "*")))(t)
+	if len(files) != 1 || bytes.Contains(must.Get(os.ReadFile(files[0]))(t), []byte("wick1")) {
+		t.Errorf("it has left %v", files)
+	}
+}
+
+func TestStrangersReachALocalServerOnlyIfTheOperatorSaysSo(t *testing.T) {
+	for _, server := range []string{"127.0.0.1:1", "127.9.9.9:1", "[::1]:1", "[::ffff:127.0.0.1]:1", "localhost:1", ":1", "0.0.0.0:1", "[::]:1", "unix:app.sock", "80=unix:a=b"} {
+		_, err := ParseServers(t.Context(), []string{"9=192.0.2.1:80", server}, false)
+		if err == nil || !strings.Contains(err.Error(), "--local-is-untrusted") {
+			t.Errorf("%s gives %v", server, err)
+		}
+		must.Get(ParseServers(t.Context(), []string{server}, true))(t)
+	}
+
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer ln.Close()
+	moved := &Servers{byPort: map[uint16]string{0: ln.Addr().String()}} // as a name that has come to mean this machine
+	if _, err := moved.Dial(t.Context(), 0); err == nil {
+		t.Error("it was dialled")
+	}
+}
+
+func TestEachPortLeadsToItsOwnServer(t *testing.T) {
+	for _, values := range [][]string{{""}, {"8080"}, {"unix:"}, {"0=a:1"}, {"65536=a:1"}, {"http=a:1"}, {"80="}, {"a:1", "b:1"}, {"80=a:1", "80=b:1"}} {
+		if _, err := ParseServers(t.Context(), values, true); err == nil {
+			t.Errorf("%q is taken", values)
+		}
+	}
+	t.Chdir(t.TempDir()) // a socket's path must be short
+	tcp := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer tcp.Close()
+	unix := must.Get(net.Listen("unix", "app.sock"))(t)
+	defer unix.Close()
+	values := []string{"22=" + tcp.Addr().String(), "80=unix:app.sock"}
+	mapped := must.Get(ParseServers(t.Context(), values, true))(t)
+	if _, err := mapped.Dial(t.Context(), 0); !errors.Is(err, ErrNoServer) {
+		t.Errorf("a port that is not mapped gives %v", err)
+	}
+	all := must.Get(ParseServers(t.Context(), append(values, tcp.Addr().String()), true))(t)
+	for port, want := range map[uint16]net.Listener{22: tcp, 80: unix, 443: tcp} {
+		conn := must.Get(all.Dial(t.Context(), port))(t)
+		if conn.RemoteAddr().String() != want.Addr().String() {
+			t.Errorf("port %d leads to %s", port, conn.RemoteAddr())
+		}
+		conn.Close()
+	}
+}
