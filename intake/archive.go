@@ -3,6 +3,10 @@ package intake
 import (
 	"context"
 	"errors"
+	"fmt"
+
+	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/archiver"
 )
 
 // An Archive is a store of objects, such as a bucket or a folder, in which a cell keeps a log of its writes: see [Config.Archives].
@@ -27,17 +31,37 @@ type Archive interface {
 
 var (
 	// ErrArchiveDown means that some archive has not confirmed the cell's writes. They stand, but a recovery may lack them.
-	ErrArchiveDown = errors.New("an archive does not have the latest writes")
+	ErrArchiveDown = archiver.ErrDown
 	// ErrSuperseded means that a recovery has put another cluster in the place of this node's. The node stops, and will not start again.
-	ErrSuperseded = errors.New("a later restore has claimed this cell's archive")
+	ErrSuperseded = archivelog.ErrSuperseded
 )
 
 // Archived waits until every archive has all that the cell had saved before the call, and shows that no recovery has
-// replaced the cell. That takes about a second. It fails with [ErrArchiveDown] at once if an archive is known not to work, and
-// otherwise within some seconds. Without [Config.Archives] it returns nil at once.
+// replaced the cell. That takes about a second. It fails with [ErrArchiveDown] at once if an archive has failed for
+// 3 s, and otherwise within 15 s. Without [Config.Archives] it returns nil at once.
 func (n *Node) Archived(ctx context.Context) error {
-	if len(n.cfg.Archives) > 0 {
-		return ErrArchiveDown
+	return n.explainRefusal(n.store.Log().Archived(ctx))
+}
+
+// heedArchives stops the node once an archive shows that its spool is not the cell's latest.
+func (n *Node) heedArchives() {
+	select {
+	case <-n.store.Log().Done():
+		if err := n.store.Log().Refusal(); err != nil {
+			n.stop(n.explainRefusal(err))
+		}
+	case <-n.ctx.Done():
 	}
-	return nil
+}
+
+// explainRefusal adds what the operator should do, and leaves other errors as they are.
+func (n *Node) explainRefusal(err error) error {
+	switch {
+	case errors.Is(err, archivelog.ErrSuperseded):
+		return fmt.Errorf("%w, so %s will not serve again. To join the restored cell, move that folder away and start the node", err, n.cfg.Dir)
+	case errors.Is(err, archivelog.ErrBehind):
+		return fmt.Errorf("%w (%s): %w, as when all the cell's disks are put back to a copy or made anew, so it will not serve. "+
+			"Stop every node of the cell. If you have the later disks, put them all back. If not, move the folders away and restore from the archive", ErrWentBack, n.cfg.Dir, err)
+	}
+	return err
 }

@@ -75,10 +75,11 @@ func (n *Node) timeCommit() {
 		some = sh
 		settling = settling || !sh.loaded()
 	}
-	began := time.Now()
-	if some != nil && some.commit(n.ctx, nil) == nil {
-		wait = time.Since(began)
-		n.readers.saveTime.Store(int64(wait))
+	if some != nil {
+		wait, _ = some.Time(n.ctx)
+	}
+	if wait > 0 {
+		n.readers.saveTime.Store(int64(wait + n.store.Settling()))
 	}
 	n.pressure.Time(wait, settling)
 }

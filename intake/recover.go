@@ -1,12 +1,18 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/archiver"
+	"example.org/wick/internal/service/store/replica"
 )
 
 // The refusals of [Recover]. They change nothing.
@@ -33,6 +39,8 @@ type Recovery struct {
 	Copy io.Reader
 	// GoBack accepts a Copy that lacks writes which the log has.
 	GoBack bool
+	// Whole vouches that Copy lacks nothing, so that the result is not stale. It is refused if an archive has a log of the cell.
+	Whole bool
 	// Remote sends the spool to the cell's nodes, which must all be running with empty folders. Otherwise it is made in [Config.Dir].
 	Remote bool
 	// Progress, if set, is told how much of the work is done. The total may grow.
@@ -54,8 +62,67 @@ type Recovered struct {
 // Recover rebuilds the cell of a node from cfg's archives, as a new cluster. It reads the whole log before it changes anything,
 // and then stops the earlier cluster for good. If it is interrupted, run it again. Peers join when started with empty folders.
 func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
-	return Recovered{}, errors.ErrUnsupported
+	order := archiver.Order{Mode: r.mode(), Died: r.Died, Copy: r.Copy, GoBack: r.GoBack, Whole: r.Whole, Progress: r.Progress}
+	if r.Copy == nil && (r.Whole || len(cfg.Archives) == 0) {
+		return Recovered{}, errors.New("a recovery needs archives with a log, or else a copy")
+	}
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return Recovered{}, err
+	}
+	spool := cfg.storeUnder(keys)
+	spool.KeyFile = cfg.Key
+	if len(cfg.Archives) > 0 && (r.Copy == nil || !r.Rehearse) {
+		if order.Secret, err = logSecret(cmp.Or(r.Root, cfg.Key), spool); err != nil {
+			return Recovered{}, err
+		}
+	}
+	order.Restore = func(ctx context.Context, stream io.Reader) error { return r.restore(ctx, spool, stream) }
+	origin, err := archiver.Recover(ctx, spool, order)
+	return recovered(origin), err
+}
+
+func (r Recovery) mode() archivelog.Mode {
+	switch {
+	case r.Rehearse:
+		return archivelog.Rehearse
+	case r.Force:
+		return archivelog.Force
+	}
+	return archivelog.Restore
+}
+
+func logSecret(path string, spool store.Config) (archivelog.Secret, error) {
+	root, err := keyfile.LoadRoot(path)
+	if err != nil {
+		return archivelog.Secret{}, fmt.Errorf("only the root opens the log and claims an archive: %w", err)
+	}
+	if root.Charter.Address != spool.Service {
+		return archivelog.Secret{}, fmt.Errorf("%s is the root of another service: give this one's", path)
+	}
+	return archivelog.NewSecret(root.Seed(), spool.Cell), nil
+}
+
+func (r Recovery) restore(ctx context.Context, spool store.Config, stream io.Reader) error {
+	if r.Remote {
+		admin, err := replica.NewAdmin(spool)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		return admin.Restore(ctx, stream)
+	}
+	if !r.Rehearse && !r.Force {
+		if err := replica.CheckPeersEmpty(ctx, spool); err != nil {
+			return err
+		}
+	}
+	return replica.Restore(ctx, spool, stream)
+}
+
+func recovered(o archiver.Origin) Recovered {
+	return Recovered{Time: o.Time, Stale: !o.Current, From: o.From, Rehearsal: o.Rehearsal}
 }
 
 // Recovered repeats what [Recover] returned when it made this node's cluster. A cluster that was made in any other way is Stale.
-func (n *Node) Recovered() Recovered { return Recovered{Stale: true} }
+func (n *Node) Recovered() Recovered { return recovered(n.store.Log().Origin()) }

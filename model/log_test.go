@@ -119,7 +119,7 @@ var logPlants = map[string]struct {
 	"a beat goes by its number":     {"history.go", "h.beat(b.Number) == b", "h.beat(b.Number) == b || b.Number < h.Last", copiedSpool, neverHad},
 	"runs are forgotten at once":    {"history.go", "h.firstOfRun(1).Number <= needed", "true", copiedSpool.with(logCounts{beats: 3, leaders: 3, copies: 1}), undone},
 	"any part may be the head":      {"listing.go", "!o.Last", "false", overlapping, refusedInVain},
-	"segments must meet exactly":    {"listing.go", "!o.Snapshot()", "!o.Snapshot() && o.From == reached", overlapping, refusedInVain},
+	"segments must meet exactly":    {"listing.go", "i == 0 || useful[i-1].From > reached", "o.From == reached", overlapping, refusedInVain},
 	"segments may leave a gap":      {"listing.go", "o.From <= reached && reached < o.Beat.Number", "reached < o.Beat.Number", oneArchive.with(logCounts{beats: 3, leaders: 1, faults: 1}), neverHad},
 	"beats count before keys":       {"listing.go", "cmp.Compare(o.Keys, p.Keys)", "0", theft, refusedInVain},
 	"a break goes unnoticed":        {"writer.go", "w.head < oldest", "false", pruning, neverHad},

@@ -38,7 +38,12 @@ func LoadRoot(path string) (*Root, error) {
 	return &Root{*k}, nil
 }
 
-func (k *Keys) signer() rootkey.Key { return rootkey.New(k.root.derive("root")) }
+func (k *Keys) signer() rootkey.Key { return rootkey.New(k.seed()) }
+
+func (k *Keys) seed() [32]byte { return k.root.derive("root") }
+
+// Seed returns the root key's, which also opens the cells' logs.
+func (k *Root) Seed() [32]byte { return k.seed() }
 
 // deriveAll works out the nodes' secrets from the root's.
 func (k *Keys) deriveAll() {

@@ -63,6 +63,9 @@ func (s *Store) troubles() (troubles []health.Trouble) {
 	if err := s.replica.Trouble(); err != nil {
 		troubles = append(troubles, health.Trouble{Kind: health.Shared, Why: err.Error()})
 	}
+	if why := s.log.Trouble(); why != "" {
+		troubles = append(troubles, health.Trouble{Kind: health.Shared, Why: why})
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.room = roomOnDisk(c.room, s.replica.DiskFree())

@@ -18,7 +18,7 @@ const (
 	// beatEvery is how often an idle node commits anyway, to show that it lives.
 	beatEvery = 200 * time.Millisecond
 	// maxUnreported is how many saved groups may wait for their callbacks.
-	maxUnreported = 64
+	maxUnreported = 128
 )
 
 // A tenure is one unbroken stretch in which a node may own shards.
@@ -55,6 +55,7 @@ type commit struct {
 	size    int
 	done    func(error)
 	asked   time.Time
+	timed   func(time.Duration) // see Time
 }
 
 func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
@@ -77,7 +78,7 @@ func (t *tenure) fence() []byte { return []byte(fenceSpace + t.name) }
 // If Commit itself fails, nothing is saved and done is not called. After ErrFull or ErrTooLarge the shard goes on.
 //
 // Given nil, done learns that a majority has synced the changes, and that this node owned the shard when they were
-// saved. Its only other outcome is ErrLost, and then no later commit is saved unless this one was.
+// saved. On a lone node the archives have them too, unless they are down. Its only other outcome is ErrLost, and then no later commit is saved unless this one was.
 // Calls of done share one goroutine, so they must be brief.
 func (sh *Shard) Commit(changes []Change, done func(error)) error {
 	s := sh.tenure.store
@@ -124,13 +125,13 @@ func (t *tenure) do(ops ...replica.Op) error {
 // run saves groups until one fails. It then calls lost, and fails every commit that is left.
 func (t *tenure) run(ctx context.Context, lost func()) error {
 	// Callers are told on another goroutine, so that the next group need not wait for them.
-	saved := make(chan []commit, maxUnreported)
+	saved := make(chan *group, maxUnreported)
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
-		for commits := range saved {
-			for _, c := range commits {
-				t.store.commitWait.Observe(time.Since(c.asked).Seconds())
-				c.done(nil)
+		for g := range saved {
+			err := t.store.settle(g)
+			for _, c := range g.commits {
+				c.done(err)
 			}
 		}
 	})
@@ -168,7 +169,9 @@ type group struct {
 	posted   []*Shard
 	progress *Progress
 	formed   time.Time
-	full     bool // it has left commits in the queue
+	savedAt  time.Time
+	revision int64 // that has it, once it is saved
+	full     bool  // it has left commits in the queue
 }
 
 func (t *tenure) hasCommits() bool {
@@ -236,9 +239,14 @@ func (t *tenure) noteSaved(g *group, revision int64) {
 	if g.progress != nil {
 		t.store.progress.Store(g.progress)
 	}
+	g.savedAt, g.revision = time.Now(), revision
 	for _, c := range g.commits {
+		t.store.commitWait.Observe(g.savedAt.Sub(c.asked).Seconds())
 		if c.shard != nil {
 			c.shard.ownedAt(revision)
+		}
+		if c.timed != nil {
+			c.timed(g.savedAt.Sub(c.asked))
 		}
 	}
 	t.took.Store(int64(time.Since(g.formed)))

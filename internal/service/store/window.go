@@ -38,7 +38,7 @@ var (
 // that followed it, so the whole window is sent again.
 type window struct {
 	tenure *tenure
-	saved  chan<- []commit
+	saved  chan<- *group
 
 	groups   []*group        // the oldest first
 	answers  []<-chan answer // to as many of them as are in flight
@@ -153,7 +153,7 @@ func (w *window) settle(a answer) error {
 		w.tenure.noteSaved(g, a.fence.Revision)
 		w.groups = slices.Delete(w.groups, 0, 1)
 		w.answers = w.answers[1:]
-		w.saved <- g.commits
+		w.saved <- g
 	case time.Since(g.formed) > giveUpAfter && !w.tenure.store.Behind() && !w.tenure.store.applying():
 		return errNoMajority
 	default:

@@ -22,7 +22,7 @@ type byHand struct {
 func newByHand(t *testing.T) byHand {
 	s := must.Get(Open(patient(t), lone(t)))(t)
 	t.Cleanup(func() { s.Close() })
-	return byHand{&window{tenure: must.Get(s.beginTenure(patient(t)))(t), saved: make(chan []commit, maxUnreported)}, t}
+	return byHand{&window{tenure: must.Get(s.beginTenure(patient(t)))(t), saved: make(chan *group, maxUnreported)}, t}
 }
 
 func (w byHand) form(value string) *group {

@@ -12,11 +12,11 @@ import (
 )
 
 var (
-	testSecret = NewSecret([32]byte{1})
+	testSecret = NewSecret([32]byte{1}, 0)
 	founding   = time.Unix(1_800_000_000, 0)
 )
 
-func testKeys(t testing.TB) Keys { return must.Get(NewKeys(testSecret.Public(), [32]byte{2}))(t) }
+func testKeys(t testing.TB) Keys { return must.Get(NewKeys(testSecret.Address(), 0, [32]byte{2}))(t) }
 
 type archive map[string][]byte
 

@@ -21,6 +21,7 @@ package archivelog
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -126,4 +127,15 @@ func ReadHistory(r *wire.Reader) (h History) {
 	h.runs = string(r.Blob())
 	r.Require(len(h.runs)%beatSize == 0)
 	return h
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (h History) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h.Append(nil)), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (h *History) UnmarshalText(text []byte) error {
+	saved, err := hex.AppendDecode(nil, text)
+	r := wire.NewReader(saved)
+	*h = ReadHistory(r)
+	return errors.Join(err, r.Err())
 }

@@ -81,6 +81,15 @@ func (l Listing) ends() []Object {
 	return ends
 }
 
+// last returns the latest thing that was finished, or the zero Object.
+func (l Listing) last() Object {
+	ends := l.ends()
+	if len(ends) == 0 {
+		return Object{}
+	}
+	return ends[len(ends)-1]
+}
+
 // newest returns those of the ends that are of an era, and under the newest keys that it has used.
 func newest(ends []Object, era Era) []Object {
 	for _, last := range slices.Backward(ends) {
@@ -117,20 +126,22 @@ func chain(whole []Object) []Object {
 // follow returns start, and the segments that lead furthest from it. A segment may begin before the beat that has been
 // reached, as when two leaders overlap: a change sets or deletes its key outright, so it does no harm to repeat it.
 func follow(whole []Object, start Object) []Object {
-	links := []Object{start}
-	for {
-		reached := links[len(links)-1].Beat.Number
-		next := Object{}
-		for _, o := range whole {
-			if !o.Snapshot() && o.From <= reached && reached < o.Beat.Number {
-				next = o
-			}
+	// Only a segment that begins before all that sort later can be the one that leads furthest.
+	var useful []Object
+	for _, o := range slices.Backward(whole) {
+		if !o.Snapshot() && (len(useful) == 0 || o.From < useful[len(useful)-1].From) {
+			useful = append(useful, o)
 		}
-		if next == (Object{}) {
-			return links
-		}
-		links = append(links, next)
 	}
+	links := []Object{start}
+	for i, o := range slices.Backward(useful) {
+		reached := reach(links)
+		furthest := i == 0 || useful[i-1].From > reached
+		if furthest && o.From <= reached && reached < o.Beat.Number {
+			links = append(links, o)
+		}
+	}
+	return links
 }
 
 // reach returns the number of the beat at which a chain ends, or zero.
@@ -146,4 +157,12 @@ func gapBefore(head Object, links []Object) error {
 		return fmt.Errorf("%w: no whole snapshot leads to %v", ErrMissing, head)
 	}
 	return fmt.Errorf("%w: nothing whole follows %v, though the log goes on to %v", ErrMissing, links[len(links)-1], head)
+}
+
+// Whole returns every part of all that is listed whole.
+func (l Listing) Whole() (parts []Object) {
+	for _, last := range l.whole(func(Object) bool { return true }) {
+		parts = append(parts, last.Parts()...)
+	}
+	return parts
 }

@@ -6,11 +6,13 @@ import (
 	"crypto/hmac"
 	"crypto/hpke"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
+
+	"filippo.io/edwards25519"
 )
 
 // Names sort by era, keys and beat, so one short listing shows a writer all that could overtake it. Each ends in a dot and
@@ -22,50 +24,68 @@ const (
 	objectLayout = placeLayout + "-%016x-from-%x-at-%x-%x-part-%x-%t"
 
 	nameTagSize = 16
-	// PublicSize is that of an X25519 key and an Ed25519 key.
-	PublicSize = 32 + ed25519.PublicKeySize
 )
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-// A Secret opens a cell's log and signs its claims. It stays off the servers.
+// A Secret opens a cell's log and signs its claims. It is the service's root key, and stays off the servers.
+//
+// The log is encrypted to the X25519 form of that key, as age encrypts to an SSH key. So the service's address is all
+// that a node needs, and there is no new key to hand out or to lose.
 type Secret struct {
 	opener hpke.PrivateKey
 	signer ed25519.PrivateKey
+	cell   uint8
 }
 
-// NewSecret takes a seed that is derived from the root, for one cell.
-func NewSecret(seed [32]byte) Secret {
-	opener, _ := kem.DeriveKeyPair(mac(seed, "opener")) // X25519 takes any seed
-	return Secret{opener, ed25519.NewKeyFromSeed(mac(seed, "signer"))}
+// NewSecret takes the seed of the root key.
+func NewSecret(seed [ed25519.SeedSize]byte, cell uint8) Secret {
+	scalar := sha512.Sum512(seed[:])
+	exchange, _ := ecdh.X25519().NewPrivateKey(scalar[:32]) // X25519 takes any scalar
+	opener, _ := hpke.NewDHKEMPrivateKey(exchange)          // and HPKE knows that curve
+	return Secret{opener, ed25519.NewKeyFromSeed(seed[:]), cell}
 }
 
-// Public returns what the servers are given.
-func (s Secret) Public() [PublicSize]byte {
-	return [PublicSize]byte(slices.Concat(s.opener.PublicKey().Bytes(), s.signer.Public().(ed25519.PublicKey)))
-}
+// Address returns the service's, which is the public half.
+func (s Secret) Address() [32]byte { return [32]byte(s.signer[ed25519.SeedSize:]) }
 
 // Claim returns the name of an era's claim, which is an empty object. The restored spool keeps it, to put it again.
 func (s Secret) Claim(era Era) string {
 	stem := fmt.Sprintf(claimLayout, era.Number, era.Draw)
-	return stem + "." + hex.EncodeToString(ed25519.Sign(s.signer, []byte(stem)))
+	return stem + "." + hex.EncodeToString(ed25519.Sign(s.signer, claimed(s.cell, stem)))
+}
+
+// claimed returns what a claim's signature covers. Its label sets it apart from all else that the root signs.
+func claimed(cell uint8, stem string) []byte {
+	return append(append([]byte("wick log claim\x00"), cell), stem...)
 }
 
 // Keys write and verify a cell's log, and cannot open it.
 type Keys struct {
 	recipient hpke.PublicKey
-	claimant  ed25519.PublicKey
+	address   [32]byte
+	cell      uint8
 	writers   [][32]byte
 }
 
-// NewKeys takes [Secret.Public], and a key for this cell from each of the nodes' shared secrets, the revoked ones first.
-func NewKeys(public [PublicSize]byte, writers ...[32]byte) (Keys, error) {
+// NewKeys takes the service's address, and a key for this cell from each of the nodes' shared secrets, the revoked ones first.
+func NewKeys(address [32]byte, cell uint8, writers ...[32]byte) (Keys, error) {
 	if len(writers) == 0 {
 		return Keys{}, errors.New("the log needs a key for its writers")
 	}
-	recipient, err := kem.NewPublicKey(public[:32])
-	return Keys{recipient, public[32:], writers}, err
+	point, err := new(edwards25519.Point).SetBytes(address[:])
+	if err != nil {
+		return Keys{}, fmt.Errorf("the service's address is no key: %w", err)
+	}
+	recipient, err := kem.NewPublicKey(point.BytesMontgomery())
+	return Keys{recipient, address, cell, writers}, err
 }
+
+// Revocations returns how many came before the present key.
+func (k Keys) Revocations() uint64 { return uint64(len(k.writers) - 1) }
+
+// Folder returns where in an archive the cell's log is.
+func (k Keys) Folder() string { return fmt.Sprintf("log/%d/", k.cell) }
 
 // mac takes a purpose or a name, which has no zero byte.
 func mac(key [32]byte, context string, data ...byte) []byte {
@@ -101,7 +121,7 @@ func (k Keys) Listing(names []string) (l Listing) {
 		era, isClaim := parseClaim(stem)
 		o, isObject := parseObject(stem)
 		switch {
-		case isClaim && ed25519.Verify(k.claimant, []byte(stem), signature):
+		case isClaim && ed25519.Verify(k.address[:], claimed(k.cell, stem), signature):
 			l.Claims = append(l.Claims, era)
 		case isObject && o.Keys < uint64(len(k.writers)) && hmac.Equal([]byte(k.Name(o)), []byte(name)):
 			l.Objects = append(l.Objects, o)

@@ -69,7 +69,7 @@ func TestWhatCannotBeSealedHasNoLastPart(t *testing.T) {
 
 func TestOnlyTheSecretOpensAPart(t *testing.T) {
 	t.Parallel()
-	_, _, err := NewSecret([32]byte{3}).Open(testKeys(t), sealed(t)[0])
+	_, _, err := NewSecret([32]byte{3}, 0).Open(testKeys(t), sealed(t)[0])
 	expectError(t, err, ErrForged)
 }
 
@@ -97,7 +97,7 @@ func TestALaterReleasesPartIsNotCalledDamaged(t *testing.T) {
 
 func TestNamesSortAsObjectsDo(t *testing.T) {
 	t.Parallel()
-	k := must.Get(NewKeys(testSecret.Public(), [32]byte{2}, [32]byte{3}))(t)
+	k := must.Get(NewKeys(testSecret.Address(), 0, [32]byte{2}, [32]byte{3}))(t)
 	objects := []Object{{Beat: Beat{9, 1 << 63}}, {Beat: Beat{16, 1}, Time: -1}, {Keys: 1}, {Era: Era{1, 1 << 63}}, {Era: Era{16, 0}, Last: true}}
 	var names []string
 	for _, o := range objects {

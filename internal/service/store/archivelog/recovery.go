@@ -37,6 +37,9 @@ type Recovery struct {
 	goal    Object  // where the latest plan ends
 	at      Object  // the latest part that was applied
 	history History // which came with that
+	copied  bool    // the spool comes from a copy, and goal is the head that was first seen
+	goBack  bool
+	lacking bool // that copy lacks the head
 }
 
 // NewRecovery takes a random number, for its era.
@@ -55,6 +58,9 @@ func (s Step) Done() bool { return len(s.Read) == 0 && s.Claim == Era{} }
 // For [Restore] to notice a running cell, several beats must pass between the first listings and the second.
 func (r *Recovery) Next(unreadable []Object, listings ...Listing) (Step, error) {
 	l := merge(listings)
+	if r.copied {
+		return r.nextForCopy(l, listings)
+	}
 	head, err := r.head(l)
 	if err != nil {
 		return Step{}, err
@@ -69,13 +75,18 @@ func (r *Recovery) Next(unreadable []Object, listings ...Listing) (Step, error) 
 			return Step{}, fork(o, r.at)
 		}
 	}
+	return r.conclude(l, listings, moved)
+}
+
+// conclude claims the archives, once the spool is whole.
+func (r *Recovery) conclude(l Listing, listings []Listing, moved bool) (Step, error) {
 	switch {
 	case r.mode == Rehearse:
 		return Step{}, nil
 	case r.mode == Restore && moved:
 		return Step{}, ErrAlive
-	case !claimed:
-		r.claim = Era{max(l.latestClaim().Number, r.at.Era.Number) + 1, r.draw}
+	case r.claim == Era{}:
+		r.claim = Era{max(l.latestClaim().Number, r.at.Era.Number, r.history.Era.Number) + 1, r.draw}
 	}
 	if slices.ContainsFunc(listings, func(l Listing) bool { return !l.claims(r.claim) }) {
 		return Step{Claim: r.claim}, nil
@@ -83,18 +94,40 @@ func (r *Recovery) Next(unreadable []Object, listings ...Listing) (Step, error) 
 	return Step{}, nil
 }
 
+// Supply says that a copy of the spool stands in for the log. It takes that copy's record and the time of its last beat,
+// and the first listings. The recovery then only claims. Unless it may go back, it refuses a copy that lacks the log's head.
+func (r *Recovery) Supply(h History, at time.Time, keys uint64, goBack bool, listings ...Listing) {
+	r.copied, r.goBack, r.history = true, goBack, h
+	r.at = Object{Keys: keys, Time: at.Unix()}
+	r.goal = merge(listings).last()
+}
+
+func (r *Recovery) nextForCopy(l Listing, listings []Listing) (Step, error) {
+	head := l.last()
+	order := r.history.Era.compare(head.Era)
+	r.lacking = head != Object{} && (order < 0 || order == 0 && !r.history.has(head.Beat)) || len(l.Forged) > 0
+	claimed := r.claim != Era{}
+	switch {
+	case claimed && l.latestClaim().compare(r.claim) > 0:
+		return Step{}, ErrSuperseded
+	case r.lacking && !r.goBack && !claimed && r.mode != Rehearse:
+		return Step{}, ErrBehind
+	}
+	r.at.Era = head.Era
+	return r.conclude(l, listings, !claimed && head != r.goal)
+}
+
 // head returns the latest thing that was finished. A recovery reaches that or fails, and never settles for less.
 func (r *Recovery) head(l Listing) (Object, error) {
-	ends := l.ends()
+	head := l.last()
 	switch {
 	case len(l.Forged) > 0:
 		return Object{}, fmt.Errorf("%w: %q", ErrForged, l.Forged[0])
 	case r.claim != Era{} && l.latestClaim().compare(r.claim) > 0:
 		return Object{}, ErrSuperseded
-	case len(ends) == 0:
+	case head == Object{}:
 		return Object{}, ErrEmpty
 	}
-	head := ends[len(ends)-1]
 	if !l.claims(head.Era) {
 		return Object{}, fmt.Errorf("%w: no claim begins the era of %v", ErrMissing, head)
 	}
@@ -141,5 +174,5 @@ func (r *Recovery) Time() time.Time { return time.Unix(r.at.Time, 0) }
 // Stale reports whether confirmed acts may be missing, since no chain shows that its own end is gone. It takes the time at
 // which the cell died, zero if unknown, and the count of revocations, since a thief can write under revoked keys.
 func (r *Recovery) Stale(died time.Time, keys uint64) bool {
-	return died.IsZero() || died.Truncate(time.Second).Sub(r.Time()).Abs() > mostLag || r.at.Keys != keys
+	return r.lacking || died.IsZero() || died.Truncate(time.Second).Sub(r.Time()).Abs() > mostLag || r.at.Keys != keys
 }

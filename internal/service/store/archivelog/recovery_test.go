@@ -78,10 +78,10 @@ func TestARefusalChangesNothing(t *testing.T) {
 			c.archive[c.keys.Name(ends[0])] = nil
 		}, ErrMissing},
 		"forged segment": {func(c *cell, ends []Object) {
-			forger := must.Get(NewKeys(testSecret.Public(), [32]byte{3}))(c.t)
+			forger := must.Get(NewKeys(testSecret.Address(), 0, [32]byte{3}))(c.t)
 			c.archive[forger.Name(ends[2])] = nil
 		}, ErrForged},
-		"forged claim": {func(c *cell, _ []Object) { c.archive[NewSecret([32]byte{3}).Claim(Era{1, 1})] = nil }, ErrForged},
+		"forged claim": {func(c *cell, _ []Object) { c.archive[NewSecret([32]byte{3}, 0).Claim(Era{1, 1})] = nil }, ErrForged},
 		"forked":       {func(c *cell, _ []Object) { forkLog(c) }, ErrForked},
 	} {
 		t.Run(name, func(t *testing.T) {

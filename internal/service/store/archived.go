@@ -1,0 +1,61 @@
+package store
+
+// One fault may not lose a confirmed write. In a cell a second node has it. A lone node waits for its archives instead.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/service/store/archiver"
+)
+
+// Log returns the node's part in its cell's log.
+func (s *Store) Log() *archiver.Archiver { return s.log }
+
+// settle waits until a saved group may be confirmed, and returns the outcome of its commits.
+func (s *Store) settle(g *group) error {
+	if !slices.ContainsFunc(g.commits, func(c commit) bool { return c.shard != nil && c.timed == nil }) {
+		return nil
+	}
+	if s.log.Settle(s.ctx, g.revision) != nil {
+		return ErrLost
+	}
+	s.settling.Store(int64(time.Since(g.savedAt)))
+	return nil
+}
+
+// Settling returns how long the latest commit waited to be confirmed, once it was saved. Only a lone node's wait for long.
+func (s *Store) Settling() time.Duration { return time.Duration(s.settling.Load()) }
+
+// Time returns how long an empty commit takes to be saved. It leaves out any wait for an archive, which says nothing of the load.
+func (sh *Shard) Time(ctx context.Context) (time.Duration, error) {
+	took, ended := make(chan time.Duration, 1), make(chan error, 1)
+	c := commit{done: func(err error) { ended <- err }, timed: func(d time.Duration) { took <- d }}
+	if err := sh.tenure.enqueue(sh, c); err != nil {
+		return 0, err
+	}
+	select {
+	case d := <-took:
+		return d, nil
+	case err := <-ended:
+		if err != nil {
+			return 0, err
+		}
+		return <-took, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// Swap is that of [Spool], and waits as a commit does.
+func (s *Store) Swap(ctx context.Context, c Change, revision int64, instead ...Entry) error {
+	if err := s.Spool.Swap(ctx, c, revision, instead...); err != nil {
+		return err
+	}
+	if err := s.log.Settle(ctx, s.replica.Revision()); err != nil {
+		return errors.Join(ErrUnknown, err)
+	}
+	return nil
+}

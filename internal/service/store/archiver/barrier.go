@@ -1,0 +1,134 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
+)
+
+// barrierPatience is how long a barrier waits for an archive that is slow, or for a leader.
+const barrierPatience = 15 * time.Second
+
+// ErrDown means that some archive has not confirmed.
+var ErrDown = errors.New("an archive does not have the latest writes")
+
+// barrierMethod is answered by the leader, with why the barrier failed, or nothing.
+const barrierMethod peer.Method[peer.None, string] = "wick.archived/1"
+
+// Archived waits until every archive has confirmed a beat that was committed after the call began (rule 11).
+func (a *Archiver) Archived(ctx context.Context) error {
+	switch {
+	case a.origin.Rehearsal:
+		return fmt.Errorf("%w: this spool is a rehearsal's, and writes to none", ErrDown)
+	case len(a.archives) == 0:
+		return nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, barrierPatience)
+	defer cancel()
+	for {
+		why, err := a.askLeader(waiting)
+		switch {
+		case a.ctx.Err() != nil:
+			return cmp.Or(a.Refusal(), replica.ErrStopped)
+		case err == nil && why == "":
+			return nil
+		case err == nil:
+			return fmt.Errorf("%w: %s", ErrDown, why)
+		case !sleep(waiting, pollEvery):
+			return cmp.Or(ctx.Err(), fmt.Errorf("%w: %s", ErrDown, cmp.Or(a.Trouble(), "no leader has confirmed them in time")))
+		}
+	}
+}
+
+// askLeader gives up when the leader changes, since one that is paused would never answer.
+func (a *Archiver) askLeader(ctx context.Context) (why string, err error) {
+	address, changed := a.replica.Leader()
+	if a.replica.Leading() || address == "" {
+		return a.serveBarrier(ctx, peer.None{})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-changed:
+		case <-a.ctx.Done():
+		case <-ctx.Done():
+		}
+		cancel()
+	}()
+	return barrierMethod.Ask(ctx, a.replica.Peers().Apart(address), peer.None{})
+}
+
+func (a *Archiver) serveBarrier(ctx context.Context, _ peer.None) (why string, err error) {
+	r := a.run.Load()
+	if r == nil {
+		return "", peer.ErrNotReady
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	if _, err := a.replica.AsOfNow(ctx); err != nil {
+		return "", err
+	}
+	err = r.await(ctx, a.replica.Revision(), func(l *lane) bool {
+		if l.trails() && l.failure != nil {
+			why = l.trouble()
+		}
+		return why != ""
+	})
+	return why, err
+}
+
+// Alone reports whether this node's disk would be the only one to have a write, and there is an archive to be the second.
+func (a *Archiver) Alone() bool { return len(a.archives) > 0 && a.replica.Lone() }
+
+// Settle returns once a write that was saved at a revision may be confirmed. A lone node waits for each
+// archive until that has the write, or trails so far that the alarm is raised (rule 12).
+func (a *Archiver) Settle(ctx context.Context, revision int64) error {
+	for a.Alone() && a.ctx.Err() == nil {
+		if r := a.run.Load(); r != nil && r.await(ctx, revision, (*lane).trails) == nil {
+			return nil
+		}
+		if !sleep(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
+	if a.Alone() {
+		return cmp.Or(a.Refusal(), replica.ErrStopped)
+	}
+	return a.Refusal()
+}
+
+// await returns nil once each lane has confirmed a beat after a revision, or is excused. That is asked under the lock.
+func (r *run) await(ctx context.Context, revision int64, excused func(*lane) bool) error {
+	for r.ctx.Err() == nil {
+		r.mu.Lock()
+		waits := false
+		for _, l := range r.lanes {
+			if l.confirmed.revision <= revision && !excused(l) {
+				waits = true
+			}
+		}
+		r.wanted = max(r.wanted, revision)
+		changed := r.changed
+		r.mu.Unlock()
+		if !waits {
+			return nil
+		}
+		if r.local {
+			signal(r.hurry)
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return peer.ErrNotReady
+}

@@ -1,0 +1,210 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/replica"
+)
+
+// listenFor is how long the log must stand still before the cell counts as stopped (rule 17).
+const listenFor = 3*archivelog.BeatEvery + archivelog.BeatEvery/2
+
+var errHasLog = errors.New("the archives have a log of this cell, so the copy cannot be vouched for")
+
+// An Order says how to rebuild a spool. Package intake describes the fields that it shares.
+type Order struct {
+	Secret   archivelog.Secret
+	Mode     archivelog.Mode
+	Died     time.Time
+	Copy     io.Reader
+	GoBack   bool
+	Whole    bool
+	Progress func(done, total int)
+	// Restore makes a spool from a stream, as [replica.Restore] does. It is called again if the log is pruned under the recovery.
+	Restore func(context.Context, io.Reader) error
+}
+
+// A recovery is the caller's side of an [archivelog.Recovery] (rules 16 to 19).
+type recovery struct {
+	Order
+	cfg      replica.Config
+	keys     archivelog.Keys
+	archives []archive
+	rules    archivelog.Recovery
+	spool    *draft // nil until there is something to put in it
+
+	claimed     archivelog.Era
+	unreadable  []archivelog.Object
+	done, total int
+}
+
+// Recover rebuilds a spool from cfg's archives. The spool takes the whole log before any archive is claimed,
+// and is installed only after that. So whatever fails before the claim has changed nothing.
+func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, err error) {
+	r := &recovery{Order: o, cfg: cfg, rules: archivelog.NewRecovery(o.Mode, rand.Uint64())}
+	if r.keys, err = cfg.LogKeys(); err != nil {
+		return origin, err
+	}
+	if r.archives, err = archivesOf(cfg, new(newMetrics())); err != nil {
+		return origin, err
+	}
+	defer func() { r.spool.abandon() }()
+	if err := r.run(ctx); err != nil {
+		return origin, err
+	}
+	was, err := parseRecord(r.spool.Record())
+	if err != nil {
+		return origin, err
+	}
+	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || !r.rules.Stale(o.Died, r.keys.Revocations())}
+	if o.Copy == nil || !was.Time.IsZero() {
+		origin.Time = r.rules.Time()
+	}
+	first := record{Origin: origin}
+	if r.claimed != (archivelog.Era{}) {
+		first.History, first.Claim = r.rules.History(), o.Secret.Claim(r.claimed)
+	}
+	if err := r.spool.install(first); err != nil {
+		return Origin{}, err
+	}
+	r.advance(r.total - r.done + 1)
+	return origin, nil
+}
+
+func (r *recovery) run(ctx context.Context) error {
+	listings, err := listAll(ctx, r.archives)
+	if err != nil {
+		return err
+	}
+	listened := time.Now().Add(listenFor)
+	if r.Copy != nil {
+		if err := r.takeCopy(ctx, listings); err != nil {
+			return err
+		}
+	}
+	for again := r.Copy != nil; ; again = true {
+		if again {
+			if r.Mode == archivelog.Restore && len(r.archives) > 0 {
+				sleep(ctx, time.Until(listened))
+			}
+			if listings, err = listAll(ctx, r.archives); err != nil {
+				return err
+			}
+		}
+		step, err := r.rules.Next(r.unreadable, listings...)
+		if err != nil || step.Done() {
+			return err
+		}
+		if err := cmp.Or(r.replay(ctx, step.Read), ctx.Err()); err != nil {
+			return err
+		}
+		if err := r.claim(ctx, step.Claim); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *recovery) takeCopy(ctx context.Context, listings []archivelog.Listing) error {
+	for _, l := range listings {
+		if r.Whole && len(l.Objects)+len(l.Forged) > 0 {
+			return errHasLog
+		}
+	}
+	r.spool = newDraft(ctx, r.cfg, r.Restore)
+	if err := r.spool.explain(r.spool.AddBackup(r.Copy)); err != nil {
+		return err
+	}
+	was, err := parseRecord(r.spool.Record())
+	if was.Origin.Rehearsal || was.History.Last == 0 {
+		was = record{} // it shows nothing of the log
+	}
+	r.rules.Supply(was.History, was.Time, r.keys.Revocations(), r.GoBack, listings...)
+	return cmp.Or(err, r.spool.flush())
+}
+
+func (r *recovery) claim(ctx context.Context, era archivelog.Era) error {
+	if era == (archivelog.Era{}) {
+		return nil
+	}
+	if era == r.claimed {
+		return errors.New("an archive does not list the claim that it has just taken, so it cannot fence a cell off: use another")
+	}
+	r.claimed = era
+	for _, a := range r.archives {
+		if err := a.put(ctx, r.Secret.Claim(era), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advance counts parts that are done with. Installing the spool counts as one more.
+func (r *recovery) advance(parts int) {
+	r.done += parts
+	if r.Progress != nil {
+		r.Progress(r.done, r.total+1)
+	}
+}
+
+// A draft is a spool that is being built aside, from a stream.
+type draft struct {
+	*replica.Draft
+	to       *io.PipeWriter
+	restored chan struct{} // closed once err is set
+	err      error
+	changes  *tail // of segments, which mostly replace each other, and have yet to be added
+}
+
+func newDraft(ctx context.Context, cfg replica.Config, restore func(context.Context, io.Reader) error) *draft {
+	from, to := io.Pipe()
+	d := &draft{to: to, restored: make(chan struct{}), changes: newTail(0)}
+	go func() {
+		d.err = restore(ctx, from)
+		close(d.restored)
+		from.Close()
+	}()
+	d.Draft = replica.NewDraft(cfg, to)
+	return d
+}
+
+// explain puts the reason why the spool takes no more in place of the error of a write.
+func (d *draft) explain(err error) error {
+	if errors.Is(err, io.ErrClosedPipe) {
+		<-d.restored
+		return cmp.Or(d.err, err)
+	}
+	return err
+}
+
+func (d *draft) flush() error {
+	for _, c := range d.changes.since(0) {
+		if err := d.Add(c); err != nil {
+			return d.explain(err)
+		}
+	}
+	d.changes = newTail(0)
+	return d.explain(d.Flush())
+}
+
+func (d *draft) install(first record) error {
+	if err := d.explain(d.End(first.encode(), first.Origin.From)); err != nil {
+		return err
+	}
+	d.to.Close()
+	<-d.restored
+	return d.err
+}
+
+// abandon leaves nothing behind, unless the spool has been installed.
+func (d *draft) abandon() {
+	if d != nil {
+		d.to.CloseWithError(context.Canceled)
+		<-d.restored
+	}
+}

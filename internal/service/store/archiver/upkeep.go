@@ -1,0 +1,109 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"example.org/wick/internal/service/store/archivelog"
+)
+
+// Each part is read back once. At each survey a few are also read again, in turn: at most rereadParts, or about rereadBytes.
+const (
+	rereadParts = 16
+	rereadBytes = 4 << 20
+)
+
+// An upkeep is what a lane remembers of its reading back.
+type upkeep struct {
+	*lane
+	readAt map[archivelog.Object]int // the turn at which each sound part was last read
+	turn   int
+}
+
+// keepUp reads back what each survey has listed, and then prunes (rules 5 and 14).
+func (l *lane) keepUp() {
+	u := upkeep{lane: l, readAt: map[archivelog.Object]int{}}
+	for ctx := l.run.ctx; ; {
+		select {
+		case listing := <-l.listings:
+			err := u.tend(ctx, listing)
+			l.with(func(beat) error {
+				l.unkempt = err
+				return nil
+			})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (u *upkeep) base() (base archivelog.Object) {
+	u.with(func(beat) error {
+		base = u.writer.Base()
+		return nil
+	})
+	return base
+}
+
+func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
+	base := u.base()
+	if !slices.Contains(listing.Objects, base) {
+		return nil
+	}
+	u.turn++
+	needless := map[archivelog.Object]bool{}
+	for _, o := range listing.Prunable(base) {
+		needless[o] = true
+		delete(u.readAt, o)
+	}
+	if len(needless) > 0 { // so all of the snapshot is read just before it becomes the only one
+		maps.DeleteFunc(u.readAt, func(o archivelog.Object, _ int) bool { return o.Snapshot() })
+	}
+	// A part of a try that failed is not needed, and its damage does not matter.
+	needed := slices.DeleteFunc(listing.Whole(), func(o archivelog.Object) bool { return needless[o] })
+	if err := u.readBack(ctx, needed); err != nil || u.base() != base {
+		return err
+	}
+	for _, o := range listing.Objects {
+		if needless[o] {
+			if err := u.in.delete(ctx, o); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readBack reads every part that is new, and then those that were read longest ago. It stops at the first that is damaged.
+func (u *upkeep) readBack(ctx context.Context, parts []archivelog.Object) error {
+	slices.SortStableFunc(parts, func(o, p archivelog.Object) int { return u.readAt[o] - u.readAt[p] })
+	count, size := 0, 0
+	for _, o := range parts {
+		again := u.readAt[o] != 0
+		if again && (count >= rereadParts || size >= rereadBytes) {
+			break
+		}
+		part, err := u.in.get(ctx, o)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if u.in.keys.Verify(part) != nil {
+			return u.with(func(beat) error {
+				u.writer.Damaged(o)
+				u.noteLoss()
+				return nil
+			})
+		}
+		u.readAt[o] = u.turn
+		if again {
+			count, size = count+1, size+len(part.Body)
+		}
+		if len(part.Body) >= rereadBytes { // like a snapshot's parts, and for the same reason
+			sleep(ctx, partGap/2)
+		}
+	}
+	return nil
+}
