@@ -28,15 +28,7 @@ func ReadBackupContext(ctx context.Context, cfg Config, path string, record func
 	if err != nil {
 		return err
 	}
-	tell := func(e store.Entry) error {
-		switch {
-		case strings.HasPrefix(e.Key, recordSpace):
-			asRecords(record)(e)
-		case strings.HasPrefix(e.Key, sharedSpace):
-			entry(shared(e))
-		}
-		return cmp.Or(ctx.Err(), unpackAll(e, "", record))
-	}
+	tell := teller(ctx, record, entry)
 	read := func(open func() (io.ReadCloser, error)) error {
 		backup, err := open()
 		if err != nil {
@@ -55,4 +47,31 @@ func ReadBackupContext(ctx context.Context, cfg Config, path string, record func
 		err = errors.Join(err, read(file.Open))
 	}
 	return err
+}
+
+// ReadSpool is ReadBackupContext, for the spool of a node that is stopped, such as one that [Recover] has made.
+func ReadSpool(ctx context.Context, cfg Config, record func(Record), entry func(Entry)) error {
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return err
+	}
+	spool := cfg.storeUnder(keys)
+	from, to := io.Pipe()
+	defer from.Close()
+	go func() {
+		to.CloseWithError(replica.Salvage(ctx, spool, to, func(what string) error { return errors.New(what) }))
+	}()
+	return replica.ReadBackup(spool, from, teller(ctx, record, entry))
+}
+
+func teller(ctx context.Context, record func(Record), entry func(Entry)) func(store.Entry) error {
+	return func(e store.Entry) error {
+		switch {
+		case strings.HasPrefix(e.Key, recordSpace):
+			asRecords(record)(e)
+		case strings.HasPrefix(e.Key, sharedSpace):
+			entry(shared(e))
+		}
+		return cmp.Or(ctx.Err(), unpackAll(e, "", record))
+	}
 }

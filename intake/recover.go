@@ -82,6 +82,15 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 	return recovered(origin), err
 }
 
+// LogHead returns the time of the last second in the cell's log, by cfg's archives. It reads only names, and needs no root.
+func LogHead(ctx context.Context, cfg Config) (time.Time, error) {
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return archiver.Head(ctx, cfg.storeUnder(keys))
+}
+
 func (r Recovery) mode() archivelog.Mode {
 	switch {
 	case r.Rehearse:

@@ -117,6 +117,15 @@ func (r *Recovery) nextForCopy(l Listing, listings []Listing) (Step, error) {
 	return r.conclude(l, listings, !claimed && head != r.goal)
 }
 
+// HeadTime returns that of the beat which a recovery would reach.
+func HeadTime(listings ...Listing) (time.Time, error) {
+	head, err := new(Recovery).head(merge(listings))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(head.Time, 0), nil
+}
+
 // head returns the latest thing that was finished. A recovery reaches that or fails, and never settles for less.
 func (r *Recovery) head(l Listing) (Object, error) {
 	head := l.last()

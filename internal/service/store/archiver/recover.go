@@ -77,6 +77,19 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	return origin, nil
 }
 
+// Head returns the time of the latest beat in cfg's archives, or [archivelog.ErrEmpty].
+func Head(ctx context.Context, cfg replica.Config) (time.Time, error) {
+	archives, err := archivesOf(cfg, new(newMetrics()))
+	if err != nil {
+		return time.Time{}, err
+	}
+	listings, err := listAll(ctx, archives)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return archivelog.HeadTime(listings...)
+}
+
 func (r *recovery) run(ctx context.Context) error {
 	listings, err := listAll(ctx, r.archives)
 	if err != nil {

@@ -1,0 +1,119 @@
+package intake_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/store/storetest"
+)
+
+func startArchived(t *testing.T, nodes int) (*testservice.Service, *storetest.Archive) {
+	a := &storetest.Archive{Name: "a"}
+	return testservice.StartQuickly(t, testnet.Options{Intakes: nodes}, intake.Config{Archives: []intake.Archive{a}}), a
+}
+
+func TestACellIsRecoveredFromItsArchive(t *testing.T) {
+	virtual.Test(t, testACellIsRecoveredFromItsArchive)
+}
+
+func testACellIsRecoveredFromItsArchive(t *testing.T) {
+	s, a := startArchived(t, 3)
+	ctx := testservice.Context(t)
+	era := s.Nodes[0].Era()
+	must.Succeed(t, s.Nodes[1].Swap(ctx, intake.Entry{Key: "secret-name", Value: []byte("secret-value")}))
+	for _, n := range s.Nodes {
+		must.Succeed(t, n.Archived(ctx))
+	}
+	if !s.Nodes[0].Recovered().Stale {
+		t.Error("a cell that no recovery made passes for a current one")
+	}
+	for name, body := range a.Objects() {
+		if bytes.Contains(body, []byte("secret-")) {
+			t.Errorf("%s is readable", name)
+		}
+	}
+	died := time.Now()
+	for i, cfg := range s.Configs {
+		s.Stop(i)
+		must.Succeed(t, os.RemoveAll(cfg.Dir))
+	}
+
+	other := t.TempDir() + "/other.key"
+	must.Get(intake.NewKey(other))(t)
+	if _, err := intake.Recover(ctx, s.Configs[0], intake.Recovery{Root: other}); err == nil || !strings.Contains(err.Error(), "another service") {
+		t.Errorf("another root gives %v", err)
+	}
+	var done, total int
+	got := must.Get(intake.Recover(ctx, s.Configs[0], intake.Recovery{Died: died, Progress: func(d, of int) { done, total = d, of }}))(t)
+	if got.Stale || got.From != era || done == 0 || done != total || !got.Time.Equal(must.Get(intake.LogHead(ctx, s.Configs[0]))(t)) {
+		t.Errorf("recovered %+v, with %d of %d done", got, done, total)
+	}
+	var keys []string
+	must.Succeed(t, intake.ReadSpool(ctx, s.Configs[0], func(intake.Record) {}, func(e intake.Entry) { keys = append(keys, e.Key) }))
+	s.Start()
+	e := must.Get(s.Nodes[2].Get(ctx, "secret-name"))(t)
+	if string(e.Value) != "secret-value" || !slices.Contains(keys, e.Key) || s.Nodes[2].Era() == era || s.Nodes[2].Recovered().Stale {
+		t.Errorf("the restored cell has %q, and says %+v", e.Value, s.Nodes[2].Recovered())
+	}
+}
+
+func TestANodeStopsOnceARecoveryHasReplacedIt(t *testing.T) {
+	virtual.Test(t, testANodeStopsOnceARecoveryHasReplacedIt)
+}
+
+func testANodeStopsOnceARecoveryHasReplacedIt(t *testing.T) {
+	s, _ := startArchived(t, 1)
+	ctx := testservice.Context(t)
+	n := s.Nodes[0]
+	must.Succeed(t, n.Archived(ctx))
+	elsewhere := s.Configs[0]
+	elsewhere.Dir = t.TempDir()
+	if _, err := intake.Recover(ctx, elsewhere, intake.Recovery{}); !errors.Is(err, intake.ErrAlive) {
+		t.Fatalf("a recovery beside a running cell gives %v", err)
+	}
+	must.Succeed(t, n.Archived(ctx))
+	must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Force: true}))(t)
+	s.Nodes[0] = nil
+	swapped, archived := n.Swap(ctx, intake.Entry{Key: "late", Value: []byte{1}}), n.Archived(ctx)
+	if swapped == nil || !errors.Is(archived, intake.ErrSuperseded) || !errors.Is(n.Wait(), intake.ErrSuperseded) {
+		t.Errorf("the replaced node gives %v, %v and %v", swapped, archived, n.Wait())
+	}
+	if _, err := intake.Listen(ctx, s.Configs[0]); !errors.Is(err, intake.ErrSuperseded) {
+		t.Errorf("it starts with %v", err)
+	}
+}
+
+func TestALoneNodeGoesOnWithAnAlarmWhileItsArchiveIsDown(t *testing.T) {
+	virtual.Test(t, testALoneNodeGoesOnWithAnAlarmWhileItsArchiveIsDown)
+}
+
+func testALoneNodeGoesOnWithAnAlarmWhileItsArchiveIsDown(t *testing.T) {
+	s, a := startArchived(t, 1)
+	ctx := testservice.Context(t)
+	n := s.Nodes[0]
+	alarmed := func() bool { return strings.Contains(strings.Join(n.Troubles(), ""), a.String()) }
+	must.Succeed(t, n.Archived(ctx))
+	a.Down.Store(true)
+	must.Succeed(t, n.Swap(ctx, intake.Entry{Key: "a", Value: []byte{1}}))
+	if !alarmed() {
+		t.Error("a write is confirmed with one copy, and no alarm")
+	}
+	began := time.Now()
+	must.Succeed(t, n.Swap(ctx, intake.Entry{Key: "b", Value: []byte{1}}))
+	if err := n.Archived(ctx); !errors.Is(err, intake.ErrArchiveDown) || time.Since(began) > time.Second/2 {
+		t.Errorf("the barrier gives %v, after %v", err, time.Since(began))
+	}
+	a.Down.Store(false)
+	testnet.Eventually(t, "the alarm to end", func() bool { return !alarmed() })
+	must.Succeed(t, n.Archived(ctx))
+}
