@@ -84,7 +84,8 @@ func testANodeStopsOnceARecoveryHasReplacedIt(t *testing.T) {
 	must.Succeed(t, n.Archived(ctx))
 	must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Force: true}))(t)
 	s.Nodes[0] = nil
-	swapped, archived := n.Swap(ctx, intake.Entry{Key: "late", Value: []byte{1}}), n.Archived(ctx)
+	swapped := n.Swap(ctx, intake.Entry{Key: "late", Value: []byte{1}})
+	archived := n.Archived(ctx)
 	if swapped == nil || !errors.Is(archived, intake.ErrSuperseded) || !errors.Is(n.Wait(), intake.ErrSuperseded) {
 		t.Errorf("the replaced node gives %v, %v and %v", swapped, archived, n.Wait())
 	}

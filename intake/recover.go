@@ -73,7 +73,8 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 	spool := cfg.storeUnder(keys)
 	spool.KeyFile = cfg.Key
 	if len(cfg.Archives) > 0 && (r.Copy == nil || !r.Rehearse) {
-		if order.Secret, err = logSecret(cmp.Or(r.Root, cfg.Key), spool); err != nil {
+		order.Secret, err = logSecret(cmp.Or(r.Root, cfg.Key), spool)
+		if err != nil {
 			return Recovered{}, err
 		}
 	}

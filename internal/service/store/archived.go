@@ -31,7 +31,8 @@ func (s *Store) Settling() time.Duration { return time.Duration(s.settling.Load(
 
 // Time returns how long an empty commit takes to be saved. It leaves out any wait for an archive, which says nothing of the load.
 func (sh *Shard) Time(ctx context.Context) (time.Duration, error) {
-	took, ended := make(chan time.Duration, 1), make(chan error, 1)
+	took := make(chan time.Duration, 1)
+	ended := make(chan error, 1)
 	c := commit{done: func(err error) { ended <- err }, timed: func(d time.Duration) { took <- d }}
 	if err := sh.tenure.enqueue(sh, c); err != nil {
 		return 0, err

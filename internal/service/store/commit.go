@@ -239,7 +239,8 @@ func (t *tenure) noteSaved(g *group, revision int64) {
 	if g.progress != nil {
 		t.store.progress.Store(g.progress)
 	}
-	g.savedAt, g.revision = time.Now(), revision
+	g.savedAt = time.Now()
+	g.revision = revision
 	for _, c := range g.commits {
 		t.store.commitWait.Observe(g.savedAt.Sub(c.asked).Seconds())
 		if c.shard != nil {

@@ -97,7 +97,9 @@ func (r *Recovery) conclude(l Listing, listings []Listing, moved bool) (Step, er
 // Supply says that a copy of the spool stands in for the log. It takes that copy's record and the time of its last beat,
 // and the first listings. The recovery then only claims. Unless it may go back, it refuses a copy that lacks the log's head.
 func (r *Recovery) Supply(h History, at time.Time, keys uint64, goBack bool, listings ...Listing) {
-	r.copied, r.goBack, r.history = true, goBack, h
+	r.copied = true
+	r.goBack = goBack
+	r.history = h
 	r.at = Object{Keys: keys, Time: at.Unix()}
 	r.goal = merge(listings).last()
 }

@@ -68,7 +68,8 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	}
 	a.origin = rec.Origin
 	if !a.origin.Rehearsal {
-		if a.archives, err = archivesOf(a.cfg, &a.metrics); err != nil {
+		a.archives, err = archivesOf(a.cfg, &a.metrics)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -205,8 +206,10 @@ func (a *Archiver) keepReading() {
 			}
 			a.refuse(err)
 		}
-		if still++; revision != last {
-			still, last = 0, revision
+		still++
+		if revision != last {
+			still = 0
+			last = revision
 		}
 		if time.Duration(still)*pollEvery*2 > barrierPatience {
 			rec.Trouble = "no node writes the cell's log: see that the cell has a leader, and that every node names the same archives"

@@ -233,7 +233,8 @@ func stateAt(counts barrier) map[string]string {
 	for writer, count := range counts {
 		for n := 1; n <= count; n++ {
 			for _, c := range changesOf(writer, n) {
-				if state[c.Key] = string(c.Value); c.Delete {
+				state[c.Key] = string(c.Value)
+				if c.Delete {
 					maps.DeleteFunc(state, func(key, _ string) bool { return key == c.Key || c.Prefix && strings.HasPrefix(key, c.Key) })
 				}
 			}
@@ -266,7 +267,8 @@ func (c *cell) write() {
 }
 
 func (c *cell) writeOnce(n *node, writer int) {
-	sh, s := n.shards[writer].Load(), n.store.Load()
+	sh := n.shards[writer].Load()
+	s := n.store.Load()
 	if sh == nil || s == nil {
 		return
 	}
@@ -289,7 +291,8 @@ func (c *cell) writeOnce(n *node, writer int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err == nil {
-			w.confirmed, w.alarmed = time.Now(), s.Log().Trouble() != ""
+			w.confirmed = time.Now()
+			w.alarmed = s.Log().Trouble() != ""
 		}
 		done <- err
 	}
@@ -391,7 +394,8 @@ func (c *cell) judge(recovered *cell, least barrier) (counts barrier) {
 	defer c.mu.Unlock()
 	for i, lacked := range counts {
 		for j, had := range counts {
-			first, second := c.writes[i][lacked+1], c.writes[j][had]
+			first := c.writes[i][lacked+1]
+			second := c.writes[j][had]
 			if first != nil && second != nil && !first.confirmed.IsZero() && first.confirmed.Before(second.began) {
 				c.t.Fatalf("%v is no state that the cell had: it lacks a write of %d's from before one of %d's", counts, i, j)
 			}
@@ -434,7 +438,8 @@ func (r readOnly) Delete(_ context.Context, name string) error {
 func (c *cell) copyDisks() *cell {
 	copied := c.successor(len(c.nodes), c.archives...)
 	for i, n := range copied.nodes {
-		n.cfg.Address, n.cfg.Peers = c.nodes[i].cfg.Address, c.nodes[i].cfg.Peers
+		n.cfg.Address = c.nodes[i].cfg.Address
+		n.cfg.Peers = c.nodes[i].cfg.Peers
 		must.Succeed(c.t, os.CopyFS(n.cfg.Dir, os.DirFS(c.nodes[i].cfg.Dir)))
 	}
 	return copied

@@ -62,7 +62,8 @@ func (s story) pause(most time.Duration) { time.Sleep(time.Duration(s.Int64N(int
 func (s story) spared() *storetest.Archive { return s.archives[1-slices.Index(s.archives, s.harmed)] }
 
 func (s story) fault() {
-	n, a := s.nodes[s.IntN(len(s.nodes))], s.archives[s.IntN(2)]
+	n := s.nodes[s.IntN(len(s.nodes))]
+	a := s.archives[s.IntN(2)]
 	during := func(what string, set func(on bool)) {
 		s.t.Log("fault:", what)
 		set(true)
@@ -75,7 +76,8 @@ func (s story) fault() {
 	switch s.IntN(10) {
 	case 0:
 		during("a node is down", func(on bool) {
-			if n.stop(); !on {
+			n.stop()
+			if !on {
 				n.launch()
 				eventually(s.t, "it to serve", func() bool { return n.store.Load() != nil })
 			}
@@ -128,7 +130,8 @@ func (s story) harm(how string, change func(map[string][]byte)) {
 	s.harmed.Change(change)
 	s.rehearse(s.vouched(), s.spared())
 	for waited := 0; s.trouble() == ""; waited++ {
-		if time.Sleep(time.Second); waited > 65 {
+		time.Sleep(time.Second)
+		if waited > 65 {
 			s.t.Fatalf("an archive is %s, and there is no alarm", how)
 		}
 	}
@@ -142,7 +145,8 @@ func (s story) loseEveryDisk() {
 	s.archives[1-works].Down.Store(s.IntN(2) == 0)
 	time.Sleep(time.Second)
 	s.pause(6 * time.Second)
-	died, since := time.Now(), time.Now().Add(-2*time.Second)
+	died := time.Now()
+	since := time.Now().Add(-2 * time.Second)
 	s.archives[0].Down.Store(true)
 	s.archives[1].Down.Store(true)
 	least := s.confirmed(func(w *write) bool { return len(s.nodes) == 1 || w.confirmed.Before(since) })

@@ -174,7 +174,8 @@ func (l *lane) store(ctx context.Context, o archivelog.Object, b beat, gap time.
 func (l *lane) confirmSnapshot(ctx context.Context, s stored) error {
 	err := l.confirm(ctx, s)
 	l.with(func(beat) error {
-		l.snapshot, l.unrenewed = 0, err
+		l.snapshot = 0
+		l.unrenewed = err
 		return nil
 	})
 	if err == nil {
@@ -210,7 +211,8 @@ func (l *lane) confirm(ctx context.Context, s stored) error {
 			return err
 		}
 		if s.beat.revision >= l.confirmed.revision {
-			l.confirmed, l.previous = s.beat, s.last
+			l.confirmed = s.beat
+			l.previous = s.last
 		}
 		l.failure = nil
 		l.run.announce()
@@ -222,7 +224,8 @@ func (l *lane) confirm(ctx context.Context, s stored) error {
 func (l *lane) survey(ctx context.Context) error {
 	claim, err := l.surveyOnce(ctx)
 	if errors.Is(err, archivelog.ErrUnclaimed) {
-		if err = l.in.put(ctx, claim, nil); err == nil {
+		err = l.in.put(ctx, claim, nil)
+		if err == nil {
 			_, err = l.surveyOnce(ctx)
 		}
 	}

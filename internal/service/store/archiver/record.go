@@ -94,7 +94,8 @@ func (a *Archiver) amend(ctx context.Context, change func(*record) bool) (rec re
 			refused = err
 			return nil
 		}
-		if err = errors.Join(stale, err); err == nil && change(&rec) {
+		err = errors.Join(stale, err)
+		if err == nil && change(&rec) {
 			_, err = a.replica.CommitBeat(ctx, rec.encode(), revision)
 		}
 		return err

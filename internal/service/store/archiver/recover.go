@@ -48,10 +48,12 @@ type recovery struct {
 // and is installed only after that. So whatever fails before the claim has changed nothing.
 func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, err error) {
 	r := &recovery{Order: o, cfg: cfg, rules: archivelog.NewRecovery(o.Mode, rand.Uint64())}
-	if r.keys, err = cfg.LogKeys(); err != nil {
+	r.keys, err = cfg.LogKeys()
+	if err != nil {
 		return origin, err
 	}
-	if r.archives, err = archivesOf(cfg, new(newMetrics())); err != nil {
+	r.archives, err = archivesOf(cfg, new(newMetrics()))
+	if err != nil {
 		return origin, err
 	}
 	defer func() { r.spool.abandon() }()
@@ -68,7 +70,8 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	}
 	first := record{Origin: origin}
 	if r.claimed != (archivelog.Era{}) {
-		first.History, first.Claim = r.rules.History(), o.Secret.Claim(r.claimed)
+		first.History = r.rules.History()
+		first.Claim = o.Secret.Claim(r.claimed)
 	}
 	if err := r.spool.install(first); err != nil {
 		return Origin{}, err
@@ -106,7 +109,8 @@ func (r *recovery) run(ctx context.Context) error {
 			if r.Mode == archivelog.Restore && len(r.archives) > 0 {
 				sleep(ctx, time.Until(listened))
 			}
-			if listings, err = listAll(ctx, r.archives); err != nil {
+			listings, err = listAll(ctx, r.archives)
+			if err != nil {
 				return err
 			}
 		}

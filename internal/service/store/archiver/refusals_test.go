@@ -62,14 +62,16 @@ func TestABadLogStopsTheRecoveryAndChangesNothing(t *testing.T) {
 func testABadLogStopsTheRecoveryAndChangesNothing(t *testing.T) {
 	c := newCell(t, 1, twoArchives()[:1])
 	c.runFor(3 * time.Second)
-	rival, early := c.copyDisks(), c.archives[0].Objects()
+	rival := c.copyDisks()
+	early := c.archives[0].Objects()
 	died := c.runFor(5 * time.Second)
 	elsewhere := archiveWith(early)
 	rival.nodes[0].cfg.Archives = []archivelog.Archive{elsewhere}
 	rival.runFor(2 * time.Second)
 
 	all := names(c.archives[0])
-	middle, last := all[len(all)-3], all[len(all)-1]
+	middle := all[len(all)-3]
+	last := all[len(all)-1]
 	for what, spoil := range map[string]struct {
 		do   func(objects map[string][]byte)
 		want error
@@ -114,7 +116,8 @@ func testDisksThatAreBehindTheLogNeverServe(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		c := newCell(t, size, twoArchives())
 		c.runFor(time.Second)
-		old, unwarned := c.copyDisks(), c.copyDisks()
+		old := c.copyDisks()
+		unwarned := c.copyDisks()
 		c.runFor(time.Second)
 		for _, n := range old.nodes {
 			n.launch()
@@ -223,10 +226,12 @@ func testACopyStandsInForTheLogOnlyIfItIsNoOlder(t *testing.T) {
 
 	c.successor(1, a).expectNoRecovery(archiver.Order{Mode: archivelog.Restore, Copy: early.export(), Died: diedEarly}, archivelog.ErrBehind)
 	c.successor(1, a).expectNoRecovery(archiver.Order{Mode: archivelog.Restore, Copy: early.export(), GoBack: true, Whole: true}, nil)
-	if _, origin = restore(archiver.Order{Copy: early.export(), Died: diedEarly, GoBack: true}, a.Objects()); origin.Current {
+	_, origin = restore(archiver.Order{Copy: early.export(), Died: diedEarly, GoBack: true}, a.Objects())
+	if origin.Current {
 		t.Error("a copy that lacks the log's head passes for current")
 	}
-	if _, origin = restore(archiver.Order{Copy: early.export(), Whole: true}, nil); !origin.Current {
+	_, origin = restore(archiver.Order{Copy: early.export(), Whole: true}, nil)
+	if !origin.Current {
 		t.Error("a copy that is vouched for is stale")
 	}
 

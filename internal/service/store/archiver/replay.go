@@ -69,7 +69,8 @@ func (r *recovery) apply(ctx context.Context, o archivelog.Object, f fetched) er
 	if !o.Snapshot() {
 		for i, c := range f.changes { // or one small value would keep its whole part in memory
 			both := append(append(make([]byte, 0, len(c.Key)+len(c.Value)), c.Key...), c.Value...)
-			f.changes[i].Key, f.changes[i].Value = both[:len(c.Key)], both[len(c.Key):]
+			f.changes[i].Key = both[:len(c.Key)]
+			f.changes[i].Value = both[len(c.Key):]
 		}
 		r.spool.changes.add(o.Beat.Number, f.changes)
 		if r.spool.changes.size > mostMerged {

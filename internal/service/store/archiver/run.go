@@ -77,9 +77,11 @@ func (r *run) keepBeating() error {
 	if err != nil {
 		return err
 	}
-	rec.Run, rec.Ticks = r.id, 0
+	rec.Run = r.id
+	rec.Ticks = 0
 	last := beat{rec, revision}
-	if last, err = r.commit(last, true); err != nil {
+	last, err = r.commit(last, true)
+	if err != nil {
 		return err
 	}
 	from := last.revision
@@ -105,7 +107,8 @@ func (r *run) keepBeating() error {
 		case <-r.ctx.Done():
 			return nil
 		}
-		early, began = nil, time.Now()
+		early = nil
+		began = time.Now()
 		last, err = r.commit(last, onTime)
 	}
 	return err
@@ -171,7 +174,8 @@ func (r *run) take(b beat, changes []archivelog.Change) {
 		return
 	}
 	r.latest = b
-	archived, held := uint64(math.MaxUint64), uint64(math.MaxUint64)
+	archived := uint64(math.MaxUint64)
+	held := uint64(math.MaxUint64)
 	for _, l := range r.lanes {
 		archived = min(archived, l.confirmed.History.Last)
 		if l.snapshot != 0 && l.snapshot >= l.confirmed.History.Last {

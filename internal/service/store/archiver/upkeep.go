@@ -80,7 +80,8 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 // readBack reads every part that is new, and then those that were read longest ago. It stops at the first that is damaged.
 func (u *upkeep) readBack(ctx context.Context, parts []archivelog.Object) error {
 	slices.SortStableFunc(parts, func(o, p archivelog.Object) int { return u.readAt[o] - u.readAt[p] })
-	count, size := 0, 0
+	count := 0
+	size := 0
 	for _, o := range parts {
 		again := u.readAt[o] != 0
 		if again && (count >= rereadParts || size >= rereadBytes) {
@@ -99,7 +100,8 @@ func (u *upkeep) readBack(ctx context.Context, parts []archivelog.Object) error 
 		}
 		u.readAt[o] = u.turn
 		if again {
-			count, size = count+1, size+len(part.Body)
+			count = count + 1
+			size = size + len(part.Body)
 		}
 		if len(part.Body) >= rereadBytes { // like a snapshot's parts, and for the same reason
 			sleep(ctx, partGap/2)

@@ -169,12 +169,14 @@ func (s *Replica) pagesBeside(ctx context.Context, r *replaced) iter.Seq2[[]*mvc
 	return func(yield func([]*mvccpb.KeyValue, error) bool) {
 		var read int64 // the revision of the latest page
 		for _, space := range append([]string{beatKey}, loggedSpaces...) {
-			for from, limit := []byte(space), leastPage; from != nil; {
+			limit := leastPage
+			for from := []byte(space); from != nil; {
 				page, revision, err := s.local(&pb.RangeRequest{Key: from, RangeEnd: prefixEnd(space), Limit: int64(limit)})
 				if err == nil {
 					err = context.Cause(ctx)
 				}
-				read, from = revision, nil
+				read = revision
+				from = nil
 				if len(page) == limit {
 					from = slices.Concat(page[limit-1].Key, []byte{0})
 				}
@@ -227,7 +229,8 @@ func (r *replaced) fetch(s *Replica, events []*mvccpb.Event) error {
 		// A deletion has no CreateRevision.
 		if ev.Kv.CreateRevision <= r.revision && (isLogged(ev.Kv) || string(ev.Kv.Key) == beatKey) {
 			var err error
-			if before, _, err = s.readLocal(&pb.RangeRequest{Key: ev.Kv.Key, Revision: ev.Kv.ModRevision - 1}); err != nil {
+			before, _, err = s.readLocal(&pb.RangeRequest{Key: ev.Kv.Key, Revision: ev.Kv.ModRevision - 1})
+			if err != nil {
 				return err
 			}
 		}
@@ -247,7 +250,8 @@ func (r *replaced) fetch(s *Replica, events []*mvccpb.Event) error {
 func (r *replaced) take() (kvs []*mvccpb.KeyValue, through int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	kvs, r.kvs = r.kvs, nil
+	kvs = r.kvs
+	r.kvs = nil
 	return kvs, r.through
 }
 
