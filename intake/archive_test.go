@@ -54,7 +54,11 @@ func testACellIsRecoveredFromItsArchive(t *testing.T) {
 		t.Errorf("another root gives %v", err)
 	}
 	var done, total int
-	got := must.Get(intake.Recover(ctx, s.Configs[0], intake.Recovery{Died: died, Progress: func(d, of int) { done, total = d, of }}))(t)
+	progress := func(d, of int) {
+		done = d
+		total = of
+	}
+	got := must.Get(intake.Recover(ctx, s.Configs[0], intake.Recovery{Died: died, Progress: progress}))(t)
 	if got.Stale || got.From != era || done == 0 || done != total || !got.Time.Equal(must.Get(intake.LogHead(ctx, s.Configs[0]))(t)) {
 		t.Errorf("recovered %+v, with %d of %d done", got, done, total)
 	}

@@ -64,15 +64,12 @@ func (d *Draft) Record() []byte { return d.record }
 
 // Flush returns once the reader has taken all that was added.
 func (d *Draft) Flush() error {
-	if len(d.b.ops) > 0 {
-		d.b.flush()
-	}
+	d.b.flush()
 	return d.b.err
 }
 
 // End gives the new spool its first record, and the name of the cluster that it comes from, unless that is zero.
 func (d *Draft) End(record []byte, from uint64) error {
-	d.Flush()
 	d.b.push(sealedOp(d.b.values, beatKey, string(record)))
 	if from != 0 {
 		d.b.push(sealedOp(d.b.values, ancestorSpace+clusterName(from), ""))
