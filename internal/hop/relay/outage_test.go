@@ -95,8 +95,11 @@ func testNoClockIsBlamedForAViewThatHasLapsed(t *testing.T) {
 	gateway.Stop()
 	must.Succeed(t, os.Remove(kept))
 	gateway.Start()
-	lapsed := gateway.Await(t, func(*directory.View) bool { return true }).Expiry()
-	time.Sleep(time.Until(lapsed))
+	// If the authorities stopped as an epoch began, the relay may yet give it a later view than its first.
+	expiry := func() time.Time { return gateway.Await(t, func(*directory.View) bool { return true }).Expiry() }
+	for time.Now().Before(expiry()) {
+		time.Sleep(time.Until(expiry()))
+	}
 
 	source := port.NewClient(port.ClientConfig{Network: net.Network})
 	defer source.Close()
