@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, truncateSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
-import { patience } from "./stage.js";
+import { patience, timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage } from "./web.js";
 
@@ -86,7 +86,7 @@ async function fromFirefox(stage, site) {
   assert.equal((await opened(stage, "two files"))("document-2.pdf"), content(names[1]));
 }
 
-test("bundles", { timeout: 480_000 }, async (t) => {
+test("bundles", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   for (const name of [...names, "leak/.DS_Store"]) {

@@ -4,13 +4,13 @@ import { execFile } from "node:child_process";
 import test from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { Stage, totp } from "./stage.js";
+import { Stage, timeout, totp } from "./stage.js";
 import { until } from "./web.js";
 
 const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
 const see = (page, text) => page.getByText(text).first().waitFor();
 
-test("a busy desk", { timeout: 480_000 }, async (t) => {
+test("a busy desk", { timeout }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
   await stage.open({ loss: "0", flags: ["--mix-delay=10ms"] });

@@ -8,7 +8,7 @@ import http from "node:http";
 import path from "node:path";
 import test from "node:test";
 import jsQR from "jsqr";
-import { Stage, stop } from "./stage.js";
+import { Stage, stop, timeout } from "./stage.js";
 
 const catalogue = readFileSync(new URL("../words/catalogues/ar.po", import.meta.url), "utf8");
 const translations = [...catalogue.matchAll(/^msgid "(.+)"\nmsgstr "(.+)"$/gm)];
@@ -31,7 +31,7 @@ async function runsLeftToRight(parts) {
   return first.y === second.y && first.x < second.x;
 }
 
-test("the front door, right to left", { timeout: 480_000 }, async (t) => {
+test("the front door, right to left", { timeout }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
   const file = (...names) => path.join(stage.dir, ...names);

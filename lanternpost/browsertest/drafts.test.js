@@ -1,10 +1,10 @@
 // An editor goes on typing while the desk is slow to answer. Every key must end in the box that it was meant for.
 import assert from "node:assert/strict";
 import test from "node:test";
-import { Stage, totp } from "./stage.js";
+import { Stage, timeout, totp } from "./stage.js";
 import { until } from "./web.js";
 
-test("typing during a slow send", { timeout: 480_000 }, async (t) => {
+test("typing during a slow send", { timeout }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
   await stage.open({ loss: "0" });

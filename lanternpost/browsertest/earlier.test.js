@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import test from "node:test";
 import { gunzipSync, gzipSync } from "node:zlib";
-import { stop } from "./stage.js";
+import { stop, timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage } from "./web.js";
 
@@ -80,7 +80,7 @@ async function openSample(browser, site) {
   }
 }
 
-test("the earlier page's conversation opens whole", { timeout: 480_000 }, async (t) => {
+test("the earlier page's conversation opens whole", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   await stage.open(["--relays=1", "--mix-delay=20ms"]);

@@ -8,7 +8,7 @@ import http from "node:http";
 import path from "node:path";
 import test from "node:test";
 import { SMTPServer } from "smtp-server";
-import { Stage, totp } from "./stage.js";
+import { Stage, timeout, totp } from "./stage.js";
 
 const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
 const follow = (page, name) => page.getByRole("link", { name }).first().click();
@@ -25,7 +25,7 @@ async function until(t, condition) {
 const tip = "Peña signed the invoices himself.";
 const ledger = "2026-11-03, 48,000, consulting\n";
 
-test("editors at work", { timeout: 480_000 }, async (t) => {
+test("editors at work", { timeout }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
   const file = (name) => path.join(stage.dir, name);

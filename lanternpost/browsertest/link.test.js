@@ -6,6 +6,7 @@ import { readFileSync, readdirSync, statSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, Wire, until } from "./web.js";
 
@@ -235,7 +236,7 @@ function assertOnlyFilesWereAsked(site) {
   for (const request of site.asked) assert.match(request, /^GET \/tips\/([0-9a-f]{16}\/[a-z_]+\.[a-z]+)?$/);
 }
 
-test("a source needs only a link", { timeout: 600_000, concurrency: true }, async (t) => {
+test("a source needs only a link", { timeout, concurrency: true }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   await stage.open(["--relays=3", "--loss=0.10", "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"]);

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { patience } from "./stage.js";
+import { patience, timeout } from "./stage.js";
 import { WebStage, until } from "./web.js";
 
 const button = (page, name) => page.getByRole("button", { name, exact: true });
@@ -321,7 +321,7 @@ async function aChoiceThatIsGivenUpIsShownAsPending(stage) {
   await see(page, "Your codename brings back no history");
 }
 
-test("what a source means", { timeout: 480_000, concurrency: 2 }, async (t) => {
+test("what a source means", { timeout, concurrency: 2 }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   await stage.open(["--relays=2", "--mix-delay=20ms"]);

@@ -6,7 +6,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { ownAddress } from "./loopback.js";
-import { Stage, stop, totp } from "./stage.js";
+import { Stage, stop, timeout, totp } from "./stage.js";
 import { until } from "./web.js";
 
 const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
@@ -68,7 +68,7 @@ async function join(page, link, digits = "0123456789") {
   return page;
 }
 
-test("three desks, over HTTPS, with a bucket", { timeout: 480_000 }, async (t) => {
+test("three desks, over HTTPS, with a bucket", { timeout }, async (t) => {
   const stage = new Newsroom();
   t.after(() => stage.close());
   await stage.open({ loss: "0" });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import test from "node:test";
-import { totp } from "./stage.js";
+import { timeout, totp } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
 
@@ -48,7 +48,7 @@ async function openSealed(stage) {
   return { robin, ines };
 }
 
-test("a source chooses who reads, and is told when they have left", { timeout: 480_000 }, async (t) => {
+test("a source chooses who reads, and is told when they have left", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   const { robin, ines } = await openSealed(stage);
@@ -94,7 +94,7 @@ test("a source chooses who reads, and is told when they have left", { timeout: 4
   assert.deepEqual(stage.complaints, []);
 });
 
-test("only sending chooses who reads", { timeout: 480_000 }, async (t) => {
+test("only sending chooses who reads", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   const { robin, ines } = await openSealed(stage);
@@ -148,7 +148,7 @@ test("only sending chooses who reads", { timeout: 480_000 }, async (t) => {
   assert.deepEqual(stage.complaints, []);
 });
 
-test("a source with no history is asked for the same readers as before", { timeout: 480_000 }, async (t) => {
+test("a source with no history is asked for the same readers as before", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   const { ines } = await openSealed(stage);

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { rmSync, writeFileSync } from "node:fs";
 import test from "node:test";
-import { stop, totp } from "./stage.js";
+import { stop, timeout, totp } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
 
@@ -163,6 +163,6 @@ async function play(t, kind) {
   assert.deepEqual(stage.complaints.filter((complaint) => !complaint.includes("Failed to load resource")), []);
 }
 
-test("editors are enrolled, recovered and removed", { timeout: 480_000, concurrency: true }, async (t) => {
+test("editors are enrolled, recovered and removed", { timeout, concurrency: true }, async (t) => {
   await Promise.all(["chromium", "firefox"].map((kind) => t.test(kind, (t) => play(t, kind))));
 });

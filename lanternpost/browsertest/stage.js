@@ -16,15 +16,19 @@ const bin = fileURLToPath(new URL("../../bin/", import.meta.url));
 
 // Only a hang should reach this: the network is lossy, and the machine may be slow.
 export const patience = 150_000;
+// The same for a whole test.
+export const timeout = 10 * patience;
 
 export class Stage {
   dir = mkdtempSync(path.join(tmpdir(), "lanternpost-"));
   children = [];
   browsers = [];
   complaints = []; // what no page should ever do
+  #isClosed = false;
 
   // start runs a program until its output matches ready.
   async start(program, args, ready) {
+    assert(!this.#isClosed, "the test is over");
     const child = spawn(path.join(bin, program), args, { cwd: this.dir, env: { ...process.env, LC_ALL: "C" } });
     this.children.push(child);
     child.output = "";
@@ -61,10 +65,22 @@ export class Stage {
     const executablePath = process.env.CHROMIUM ?? process.env.PATH.split(path.delimiter).map((dir) => path.join(dir, "chromium")).find(existsSync);
     assert(executablePath, "install chromium, or name a browser in CHROMIUM");
     this.browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--ignore-certificate-errors"] });
-    this.browsers.push(this.browser);
+    await this.adopt(this.browser);
+  }
+
+  /**
+   * A test that has run out of time goes on after its stage has closed. A browser that it starts then would keep Node running for ever.
+   * @param {{ close(): Promise<void> }} browser
+   */
+  async adopt(browser) {
+    this.browsers.push(browser);
+    if (!this.#isClosed) return;
+    await browser.close();
+    assert.fail("the test is over");
   }
 
   async close() {
+    this.#isClosed = true;
     for (const browser of this.browsers) await browser.close();
     for (const child of this.children.reverse()) await stop(child, "SIGTERM");
     rmSync(this.dir, { recursive: true, maxRetries: 10 }); // a browser that was killed may still be going

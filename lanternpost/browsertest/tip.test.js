@@ -5,7 +5,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { existsSync, readFileSync, readdirSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
-import { Stage, stop, totp } from "./stage.js";
+import { Stage, stop, timeout, totp } from "./stage.js";
 
 const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
 const follow = (page, name) => page.getByRole("link", { name }).first().click();
@@ -48,7 +48,7 @@ async function seeItKeepMoving(page) {
   }
 }
 
-test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) => {
+test("a tip, from the first word to the last", { timeout }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
   await stage.open();
