@@ -1,11 +1,12 @@
 # What `make test` runs, and where. It has four lanes, each of which is a target too.
 #
 #   test-virtual  the tests in virtual time, the simulations and the linters: a busy machine only slows these
-#   test-real     the tests that need real sockets, disks, programs or browsers
-#   test-attacks  the attacks, which must reach their full rate; and then the packages that start no cell in virtual time
+#   test-real     the tests in real time, with those that need real sockets, disks, programs or browsers
+#   test-attacks  the attacks, which must reach their full rate
 #   test-lab      the lab's own runs, whose sources yield to every other process
 #
-# In real time a starved node counts as dead. So a large machine gives each lane cores of its own, and a small one takes them in turn.
+# In real time a starved node counts as dead. So a large machine gives the last three lanes cores of their own,
+# and the first whatever time those leave. A small machine takes the lanes in turn.
 
 .PHONY: test test-compile test-virtual test-real test-attacks test-lab test-cells test-simulations test-pure test-programs test-beside-cells test-others test-browser test-attacks-alone
 
@@ -17,7 +18,12 @@ LANES := 4
 # $(call on,FROM,TO) runs a command on those sixteenths of the cores.
 on = taskset -c $(shell echo $(wordlist $(shell echo $$(($(CORES) * $(1) / 16 + 1))),$(shell echo $$(($(CORES) * $(2) / 16))),$(CPUS)) | tr ' ' ,)
 # How many of a lane's parts run at once.
-PARTS := 3
+PARTS := 4
+# These run a command on spare time. Work that has few threads comes first, or it would end last.
+FIRST := nice -n 19
+LAST  := chrt --idle 0
+# In virtual time a sync shows nothing, and thousands of them would slow the disk for the other lanes.
+IN_MEMORY := $(shell df -Pk /dev/shm | awk '$$4 + 0 > 32 * 2^20 { print "TMPDIR=/dev/shm" }')
 else
 LANES := 1
 PARTS := 1
@@ -26,12 +32,12 @@ endif
 # Watching these packages for races is dear, and shows nothing more: whatever they read of their
 # caller's, watched code reads too. That is not so of ML-KEM, which alone reads a hello's ciphertext.
 # SHA-256 reads all but the last few bytes in assembly, which is never watched.
-ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/field crypto/internal/fips140/sha256
+ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/field filippo.io/edwards25519/field crypto/internal/fips140/sha256
 RACEFLAGS  := -race $(foreach p,$(ARITHMETIC),-gcflags='$(p)=-dwarf=false -race=false')
 
 # lint runs all of vet, once. Go's own limit of ten minutes is too short for two cores.
 GOTEST := $(GO) test -count 1 -vet=off -timeout 3h
-RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
+RACE    = CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0 $(TEST_ENV)'
 
 # Every test runs under the race detector but these. Simulations share nothing between goroutines, and are many times slower there.
 # The storm in ./record has one thread, and would alone take as long there as all the rest.
@@ -66,19 +72,20 @@ lane = @began=$$(date +%s); $(call on,$(1),$(2)) $(3); status=$$?; echo "$@ took
 parts = env MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(PARTS) BUILD=$(BUILD) PARTS=$(PARTS)
 
 test-virtual:
-	$(call lane,0,8,$(parts) test-cells test-simulations test-pure lint same-wasm)
+	$(call lane,0,16,$(FIRST) $(parts) test-cells test-simulations test-pure lint same-wasm)
 
 test-real:
-	$(call lane,8,12,$(parts) test-browser test-programs test-beside-cells)
+	$(call lane,0,12,$(parts) test-browser test-programs test-beside-cells test-others)
 
 test-attacks:
-	$(call lane,12,14,$(parts) -j1 test-attacks-alone test-others)
+	$(call lane,12,14,$(parts) test-attacks-alone)
 
 test-lab:
 	$(call lane,14,16,env $(RACE) ./internal/lab)
 
+test-cells: TEST_ENV = $(IN_MEMORY)
 test-cells:
-	$(RACE) -p $(PARTS) -run "$(VIRTUAL)" $(filter-out $(PURE),$(VIRTUAL_PACKAGES))
+	$(LAST) env $(RACE) -p $(PARTS) -parallel $(if $(filter 1,$(PARTS)),$(CORES),16) -run "$(VIRTUAL)" $(filter-out $(PURE),$(VIRTUAL_PACKAGES))
 
 test-pure:
 	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
@@ -89,11 +96,11 @@ test-simulations:
 	$(GOTEST) $(PURE)
 
 # Few tests in real time run at once.
-FEW = -p $(if $(filter 1,$(PARTS)),1,2) -parallel $(if $(filter 1,$(PARTS)),2,4)
+FEW = -p $(if $(filter 1,$(PARTS)),1,3) -parallel $(if $(filter 1,$(PARTS)),2,4)
 
 test-browser: $(BUILD) $(BROWSERTEST)/node_modules
 	GOOS=js GOARCH=wasm $(GO) test -exec "env -i 'PATH=$$PATH' $$($(GO) env GOROOT)/lib/wasm/go_js_wasm_exec" ./lanternpost/internal/argon2
-	cd $(BROWSERTEST) && node --test
+	cd $(BROWSERTEST) && node --test --test-concurrency=$(PARTS)
 
 test-programs:
 	$(GOTEST) $(FEW) -run '^($(PROGRAMS))$$' $$(grep -rlE --include='*_test.go' '^func ($(PROGRAMS))\(' . | xargs dirname | sort -u)
