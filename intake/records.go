@@ -63,14 +63,37 @@ func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {
 // whole once fn has had them all. Around a packing, a value may come twice.
 // If it falls far behind it returns nil: forget all that it told, and call it again.
 func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), whole func()) error {
+	w := &markedWatch{Spool: n.store, table: table, asked: make(chan struct{}, 1)}
+	n.watches.Store(w, nil)
+	defer n.watches.Delete(w)
+	err := n.watchLarge(ctx, w, fn, whole)
+	if errors.Is(err, store.ErrCompacted) {
+		return nil
+	}
+	return err
+}
+
+// Scan calls fn as [Node.WatchLarge] does, and returns once that has had every record. [Node.CatchUp] does not wait for it.
+func (n *Node) Scan(ctx context.Context, table string, fn func(Record)) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	whole := false
+	err := n.watchLarge(ctx, &markedWatch{Spool: n.store, table: table}, fn, func() {
+		whole = ctx.Err() == nil
+		stop()
+	})
+	if whole {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) watchLarge(ctx context.Context, w *markedWatch, fn func(Record), whole func()) error {
 	ctx, err := n.AsOfNow(ctx)
 	if err != nil {
 		return err
 	}
-	first := func() error { return n.readVaults(ctx, table, fn) }
-	w := &markedWatch{Spool: n.store, table: table, asked: make(chan struct{}, 1)}
-	n.watches.Store(w, nil)
-	defer n.watches.Delete(w)
+	first := func() error { return n.readVaults(ctx, w.table, fn) }
 	ahead := lookahead{revisions: map[string]int64{}}
 	each := func(e store.Entry) error {
 		ahead.reach(e.Revision)
@@ -94,11 +117,7 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 		}
 		return err
 	}
-	err = followLarge(ctx, w, recordSpace+table+"/", first, each, whole)
-	if errors.Is(err, store.ErrCompacted) {
-		return nil
-	}
-	return err
+	return followLarge(ctx, w, recordSpace+w.table+"/", first, each, whole)
 }
 
 // A lookahead has the keys whose values a watch has told as of a revision that it has yet to pass.

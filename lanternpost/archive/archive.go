@@ -6,6 +6,7 @@
 //
 //	archive.go   what an archive is; folder.go and bucket.go are the two kinds, and mirror.go makes one of several
 //	client.go    how a node uses one; memo.go, for what a restore must not undo; health.go, whether it works
+//	scrub.go     comparing the archives with holding.go, what the spool needs; mend.go, findings.go and filled.go, what comes of that
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
 //	copy.go      backing up and restoring; needed.go, what a spool refers to; sweep.go, removing the rest
 package archive

@@ -43,6 +43,7 @@ type Client struct {
 	log   *slog.Logger
 
 	health health
+	alarm  alarm
 	losses rate.Sometimes
 }
 
@@ -128,8 +129,27 @@ func putAndCompare(ctx context.Context, a Archive, name string, number int, seal
 
 // Get returns a part, or [ErrLost] or [ErrFailed].
 func (c *Client) Get(ctx context.Context, name string, number int) (sealed []byte, err error) {
+	return c.GetOpened(ctx, name, number, func(sealed []byte) ([]byte, error) { return sealed, nil })
+}
+
+// GetOpened is Get, and returns what open makes of the part. A copy that open fails on counts as damaged.
+func (c *Client) GetOpened(ctx context.Context, name string, number int, open func(sealed []byte) ([]byte, error)) (plain []byte, err error) {
+	get := func(ctx context.Context, a Archive) ([]byte, error) {
+		sealed, err := a.Get(ctx, name, number)
+		if err == nil {
+			plain, err := open(sealed)
+			if err == nil {
+				return plain, nil
+			}
+		}
+		if err == nil || errors.Is(err, ErrLost) {
+			c.alarm.report(Part{Name: name, Number: number})
+			return nil, ErrLost
+		}
+		return nil, err
+	}
 	err = c.use(ctx, func(ctx context.Context, a Archive) (err error) {
-		sealed, err = a.Get(ctx, name, number)
+		plain, err = fromAny(ctx, a, get)
 		if errors.Is(err, fs.ErrNotExist) { // perhaps with all the rest, as when a disk is not mounted
 			_, wrong := c.checkMark(ctx)
 			return cmp.Or(wrong, err)
@@ -139,7 +159,7 @@ func (c *Client) Get(ctx context.Context, name string, number int) (sealed []byt
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) {
 		return nil, c.lost(name, number)
 	}
-	return sealed, err
+	return plain, err
 }
 
 // lost names a part that cannot be read.
@@ -196,15 +216,7 @@ func AnySealing(key Key, number int, plain []byte) func(back, sealed []byte) boo
 func (c *Client) GetSealed(ctx context.Context, name string, key Key, number int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	sealed, err := c.Get(ctx, name, number)
-	if err != nil {
-		return nil, err
-	}
-	plain, err := (*format.DocumentKey)(&key).Open(number, sealed)
-	if err != nil {
-		return nil, c.lost(name, number)
-	}
-	return plain, nil
+	return c.GetOpened(ctx, name, number, func(sealed []byte) ([]byte, error) { return (*format.DocumentKey)(&key).Open(number, sealed) })
 }
 
 // Keep puts a segment of the caller's own in the archive, of at most a megabyte or two, and reads it back.

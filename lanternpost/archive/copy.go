@@ -16,7 +16,6 @@ import (
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/lanternpost/internal/format"
 )
 
 const (
@@ -190,7 +189,7 @@ func (c *copying) checkKey(p Part, sealed []byte) {
 	if p.of == nil {
 		return
 	}
-	if _, err := p.of.Open(int64(p.Number/format.SealedPartSize), sealed); err != nil {
+	if _, err := p.of.Open(startOf(p.Number), sealed); err != nil {
 		c.leaveOut(fmt.Errorf("%s/%d %w: it is under the key of another copy of the spool. "+
 			"Back up to a new folder, or restore to an empty folder or bucket", p.Name, p.Number, ErrLost))
 	}

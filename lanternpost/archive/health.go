@@ -32,6 +32,7 @@ var errNotShared = errors.New("has another archive, so each cell takes the other
 type health struct {
 	putFailed   atomic.Bool // the latest Put
 	readFailed  atomic.Bool // the latest reading
+	oneSilent   atomic.Bool // the latest reading of each copy
 	probeFailed atomic.Bool // the latest probe
 	apart       atomic.Bool // it failed only in that another cell has another archive
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
@@ -41,7 +42,7 @@ type health struct {
 }
 
 func (h *health) failing() bool {
-	return h.putFailed.Load() || h.readFailed.Load() || h.probeFailed.Load()
+	return h.putFailed.Load() || h.readFailed.Load() || h.oneSilent.Load() || h.probeFailed.Load()
 }
 
 // trouble is what the node is told. It gives its sessions up if the other nodes' archives work.
@@ -53,6 +54,8 @@ func (h *health) trouble() string {
 		return "the archive fails, so documents and history wait in the spool: this node's log says why"
 	case h.readFailed.Load():
 		return fmt.Sprintf("the archive fails, or takes over %v to answer, so editors cannot read earlier history: check it, and the way to it", fetchTimeout)
+	case h.oneSilent.Load():
+		return "one archive does not answer, so documents and history wait in the spool: this node's log says which"
 	}
 	return ""
 }
@@ -63,9 +66,9 @@ func (c *Client) Troubles() (troubles []string) {
 		troubles = append(troubles, errNotTenant.Error())
 	}
 	if err := checkDeletes(c.store); err != nil {
-		troubles = append(troubles, err.Error())
+		troubles = append(troubles, ErrKeepsVersions.Error())
 	}
-	return troubles
+	return append(troubles, c.alarm.troubles()...)
 }
 
 // Failing reports that the archive has failed the latest write, reading or probe.
@@ -126,6 +129,22 @@ func (c *Client) keepReading(ctx context.Context) {
 			c.log.Error("the archive cannot be read in time", "err", err)
 		}
 		c.health.readFailed.Store(!answered)
+		if len(Copies(c.store)) > 1 {
+			c.readEach(ctx)
+		}
+	}
+}
+
+// readEach notices a copy that fails, which reading alone would hide.
+func (c *Client) readEach(ctx context.Context) {
+	brief, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	err := inEach(c.store, func(a Archive) error {
+		_, err := readMark(brief, a, markName, new(mark))
+		return err
+	})
+	if ctx.Err() == nil && !c.health.oneSilent.Swap(err != nil) && err != nil {
+		c.log.Error("an archive cannot be read in time", "err", err)
 	}
 }
 
@@ -146,6 +165,9 @@ func (c *Client) probe(ctx context.Context) error {
 	}
 	if err == nil && c.store != nil {
 		err = c.use(ctx, tryArchive)
+	}
+	if err == nil && len(Copies(c.store)) > 1 {
+		_, err = c.asUser(intake.Entry{}).unfilled(ctx, c.store) // one may be another newsroom's
 	}
 	if err == nil {
 		c.health.putFailed.Store(false)
@@ -204,5 +226,14 @@ func (c *Client) Serve() error {
 	lost := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "lanternpost_archive_lost_total", Help: "Reads that found something missing from the archive, or damaged."},
 		func() float64 { return float64(c.health.lost.Load()) })
-	return errors.Join(c.node.Register(failing), c.node.Register(failures), c.node.Register(lost))
+	flawed := prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "lanternpost_archive_flawed_parts", Help: "Parts of documents and history that the scrub has found some archive, or all, to lack."},
+		func() float64 {
+			f := c.alarm.findings()
+			return float64(f.Short + f.Lost)
+		})
+	mended := prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "lanternpost_archive_losses_total", Help: "Times that the scrub has found something missing or damaged in one archive, and sound in another."},
+		func() float64 { return float64(c.alarm.findings().Losses) })
+	return errors.Join(c.node.Register(failing), c.node.Register(failures), c.node.Register(lost), c.node.Register(flawed), c.node.Register(mended))
 }

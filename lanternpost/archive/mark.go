@@ -54,6 +54,7 @@ var (
 	ErrOtherArchive = errors.New("the newsroom's documents and history are in another folder or bucket: " +
 		"go back to that, and add this one as a [[mirror]] until it is filled; or bring them here with `lanternpost-desk restore --archive-only`")
 
+	errBackup        = errors.Join(errors.New("the folder or bucket is a backup's copy"), ErrOtherArchive)
 	errOtherNewsroom = errors.New("the folder or bucket is another newsroom's")
 	errOtherCluster  = errors.New("another copy of this newsroom uses the folder or bucket, as when a restore is rehearsed: " +
 		"give each its own, or if the other has stopped for good, run `lanternpost-desk take-over`")
@@ -183,7 +184,7 @@ func (u user) check(ctx context.Context, a Archive, marked bool) (s standing, er
 	case !s.found:
 		return s, nil
 	case s.mark.Backup:
-		return s, errors.Join(errors.New("the folder or bucket is a backup's copy"), ErrOtherArchive)
+		return s, errBackup
 	}
 	if err := s.mark.agrees(mark{Address: u.Address}); err != nil {
 		return s, err

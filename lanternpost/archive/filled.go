@@ -1,0 +1,68 @@
+package archive
+
+// An archive gets the newsroom's mark and a cell's signature only once it has all that the cell needs. So a desk that is
+// given none but a new, emptied or unmounted one refuses that, and calls nothing lost.
+
+import (
+	"context"
+	"errors"
+	"sync"
+)
+
+// unfilled returns the copies of an archive that lack the mark or u's signature. It fails if any is another's.
+func (u user) unfilled(ctx context.Context, a Archive) (copies []int, err error) {
+	all := Copies(a)
+	filled := make([]bool, len(all))
+	errs := make([]error, len(all))
+	var reading sync.WaitGroup
+	for i, one := range all {
+		reading.Go(func() {
+			var err error
+			filled[i], err = u.hasFilled(ctx, one)
+			errs[i] = failureIn(one, err)
+		})
+	}
+	reading.Wait()
+	for i := range all {
+		if !filled[i] {
+			copies = append(copies, i)
+		}
+	}
+	return copies, errors.Join(errs...)
+}
+
+func (u user) hasFilled(ctx context.Context, a Archive) (bool, error) {
+	var m mark
+	marked, err := readMark(ctx, a, markName, &m)
+	switch {
+	case err != nil || !marked:
+		return false, err
+	case m.Backup:
+		return false, errBackup
+	}
+	if err := m.agrees(mark{Address: u.Address}); err != nil {
+		return false, err
+	}
+	return readMark(ctx, a, signatureName(u.Cell), new(tenancy))
+}
+
+func (u user) markFilled(ctx context.Context, a Archive) error {
+	if err := u.sign(ctx, a, false); err != nil {
+		return err
+	}
+	return writeMark(ctx, a, markName, mark{Address: u.Address})
+}
+
+// Unfilled returns the copies of an archive that the node whose spool is in dir could not yet go on with alone.
+// It fails if any is another newsroom's, or a backup's.
+func Unfilled(ctx context.Context, a Archive, dir string) (copies []Archive, err error) {
+	u, found, err := loadUser(dir)
+	if !found || err != nil || len(Copies(a)) == 1 {
+		return nil, err
+	}
+	unfilled, err := u.unfilled(ctx, a)
+	for _, i := range unfilled {
+		copies = append(copies, Copies(a)[i])
+	}
+	return copies, err
+}
