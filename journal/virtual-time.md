@@ -63,8 +63,8 @@ It now waits for the version, and fails if it cannot find what it means to spoil
 
 ## The lanes
 
-`tests.mk` gives half the cores to virtual time, a quarter to browsers and programs, and an eighth each to the attacks and the lab. Every full run so far was on a virtual machine
-whose host took 20 to 40% of its processor time, so the split has not been tuned on a quiet one.
+`tests.mk` first gave half the cores to virtual time, a quarter to browsers and programs, and an eighth each to the attacks and the lab. These runs were on a virtual machine
+whose host took 20 to 40% of its processor time.
 
 | run | took | what failed, and why |
 | --- | --- | --- |
@@ -78,4 +78,21 @@ whose host took 20 to 40% of its processor time, so the split has not been tuned
 
 Two things lost the detector. The session's simulations have no goroutine, took 16 minutes under it, and every test of a cell runs the same code under it. The storm in `record` passed under it twice, but took 12 minutes. Its goroutines do share state, so run `go test -race ./record -timeout 0` after a change to what they share.
 
-**Next, if it is still too slow:** the guide's tests run one after another (736 s on the busy host), and Argon2 is half of the storm and most of the terminal's tests.
+## The run that never ended
+
+163ed53c passed in 17.5 minutes on one machine, and was stopped after 90 on another. Nine browser tests had failed there, and Node was still running.
+
+- **The quarter was far too small.** Seven browser files, four packages and their builds began at once on eight cores. Even on a quick machine those cores were full from start to end, and the guide's tests took 693 s, where the longest takes 213 alone.
+  On the slower machine three browser files reached their limits for a whole test, of eight and ten minutes. `bundles` takes 48 s alone.
+- **A test that ran out of time went on,** after its stage had closed, and started a browser that nobody would close. With a limit of 9 s the old harness was still there after 200 s. The new one ends in 13.
+
+So we had the shares the wrong way round. Tests in real time need few cycles, but need them at once, and virtual time needs many, at any time. The first now have three quarters of the cores, and the second runs on all of them in the idle class.
+Each wait in a browser test keeps its limit. A whole test's limit is now ten of those, since it measured only the machine.
+
+| run | took | what failed, and why |
+| --- | --- | --- |
+| 163ed53c, a quick machine, beside other work | 15 min | `flood` shared its four cores with four cold builds: even the control's sources waited 31 s, for 0.7. It is unchanged, and alone holds 0.04 to 0.10 of the seats, for a limit of 0.5. And the test below |
+
+**`TestNoClockIsBlamedForAViewThatHasLapsed` failed one time in ten,** in virtual time. It slept until the gateway's first view lapsed, but the relay sometimes gave the gateway a view of the next epoch, which the source rightly took. It now sleeps until the latest has lapsed.
+
+Over half of a virtual test's time is the race detector's. Leaving the curve's arithmetic and ChaCha20 unwatched saved 15% of one test. Only the field's arithmetic is now left out, since ChaCha20 alone touches some of its caller's bytes.
