@@ -112,11 +112,15 @@ func TestTheGuide(t *testing.T) {
 	followApart(t, buildCheckout(t, "../../.."))
 }
 
-// buildCheckout returns a folder with what the guide needs of a checkout: its programs, and its files for deploying.
-func buildCheckout(t *testing.T, source string) string {
+func requireNamespaces(t *testing.T) {
 	if out, err := exec.Command("unshare", "--mount", "--net", "--pid", "--fork", "ip", "link", "add", "probe", "type", "veth").CombinedOutput(); err != nil {
 		t.Skipf("it needs root, namespaces and iproute2: %v %s", err, out)
 	}
+}
+
+// buildCheckout returns a folder with what the guide needs of a checkout: its programs, and its files for deploying.
+func buildCheckout(t *testing.T, source string) string {
+	requireNamespaces(t)
 	checkout := t.TempDir()
 	dist := filepath.Join(checkout, "dist", "linux-"+runtime.GOARCH)
 	shell(t, source, fmt.Sprintf(`

@@ -30,6 +30,7 @@ import (
 
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/command/forward"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 )
@@ -60,6 +61,7 @@ type hostsFile struct {
 	Layer3      []string `toml:"layer3"`
 	Gateways    []string `toml:"gateways"`
 	Desks       []string `toml:"desks"`
+	Services    []string `toml:"services"` // intake nodes that run `wick serve`, in place of desks
 	Cell        uint8    `toml:"cell"`
 
 	Operator   string              `toml:"operator"`
@@ -71,9 +73,10 @@ type hostsFile struct {
 	// needs a certificate that browsers trust. Set it to publish the page. See journal/websocket.md.
 	Web bool `toml:"web"`
 
-	Node   map[string]any `toml:"node"`
-	Intake map[string]any `toml:"intake"`
-	Desk   map[string]any `toml:"desk"`
+	Node    map[string]any   `toml:"node"`
+	Intake  map[string]any   `toml:"intake"`
+	Desk    map[string]any   `toml:"desk"`
+	Service forward.Settings `toml:"service"`
 
 	Guests []stanza `toml:"guest"`
 }
@@ -103,13 +106,15 @@ func (s stanza) check() error {
 	return s.Domain.Check()
 }
 
-// A machine is one of the administrator's own.
+// A machine is one of the administrator's own nodes. Up to three may share a host: see shared.go.
 type machine struct {
 	stanza
 	host string
 	port string
 
-	newKey bool // this run has made its identity
+	service bool // it is an intake node that runs `wick serve`
+	shared  bool // its host has other nodes
+	newKey  bool // this run has made its identity
 }
 
 // A folder is an administrator's, with its list read.
@@ -147,7 +152,15 @@ func (f *folder) path(names ...string) string {
 
 func (f *folder) listMachines() error {
 	h := f.hosts
-	byTier := [][]string{h.Layer1, h.Layer2, h.Layer3, h.Gateways, h.Desks, h.Authorities}
+	switch {
+	case len(h.Desks) > 0 && len(h.Services) > 0:
+		return errors.New("a folder has one address, so it lists desks or services; put the others in a folder of their own, and run `wick network join` there")
+	case len(h.Services) > 0 && len(h.Service.To) == 0:
+		return errors.New(`the services have no server; add a table [service] with a line such as to = ["127.0.0.1:8080"]`)
+	case len(h.Services) == 0 && len(h.Service.To) > 0:
+		return errors.New("[service] names servers, and services lists no machine; list one, or remove the table")
+	}
+	byTier := [][]string{h.Layer1, h.Layer2, h.Layer3, h.Gateways, slices.Concat(h.Desks, h.Services), h.Authorities}
 	// The authorities come first, so that a new node finds itself on the roster when it starts.
 	for _, tier := range []int{authorityTier, 0, 1, 2, directory.GatewayTier, directory.IntakeTier} {
 		for _, address := range byTier[tier] {
@@ -166,8 +179,6 @@ func (f *folder) addMachine(tier int, address string) error {
 	switch {
 	case !hostName.MatchString(host) || err != nil || number == 0:
 		return fmt.Errorf(`%q is not a host; write a name or an IPv4 address, with a port if need be, such as "relay.example.org:4700"`, address)
-	case slices.ContainsFunc(f.machines, func(m *machine) bool { return m.host == host }):
-		return fmt.Errorf("%s is listed twice; give each node a machine of its own", host)
 	case tier == directory.GatewayTier && f.hosts.Web && port == webPort:
 		return fmt.Errorf("%s needs port 443 for WebSocket; take the port off its name, or set web = false", host)
 	}
@@ -179,6 +190,10 @@ func (f *folder) addMachine(tier int, address string) error {
 	}
 	if tier == directory.IntakeTier {
 		m.Cell = f.hosts.Cell
+		m.service = len(f.hosts.Services) > 0
+	}
+	if err := f.share(m); err != nil {
+		return err
 	}
 	f.machines = append(f.machines, m)
 	return nil

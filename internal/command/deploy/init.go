@@ -178,6 +178,7 @@ func (f *folder) finish(plan *netplan.Plan, out io.Writer) error {
 		return err
 	}
 	f.warnOfSites(out)
+	f.warnOfSharing(out)
 	f.warnIfUnsealed(out)
 	if len(f.hosts.Guests) > 0 {
 		fmt.Fprintf(out, "Send %s to the other organisations, and %s too to those that run an authority.\n", netplan.NetworkFile, netplan.RosterFile)
@@ -204,6 +205,7 @@ func Join(hostsPath, root string, out io.Writer) error {
 	if err := f.writeStanza(); err != nil {
 		return err
 	}
+	f.warnOfSharing(out)
 	err = f.checkWelcome()
 	if errors.Is(err, errNotWelcomed) {
 		fmt.Fprintf(out, "Send %s, which holds no secret, to the network's administrator. Put what they send back in %s, and run this again: %v.\n", f.path(stanzaFile), f.where(), err)

@@ -25,7 +25,13 @@ const (
 	serviceFile = "service.key"
 )
 
-func (f *folder) keyPath(m *machine) string { return f.path(keysDir, m.host+".key") }
+// keyPath keeps to the name that a node had on a shared host, even once it is alone there.
+func (f *folder) keyPath(m *machine) string {
+	if path := f.sharedKeyPath(m.host, m.kind()); m.shared || exists(path) {
+		return path
+	}
+	return f.path(keysDir, m.host+".key")
+}
 
 // makeIdentities gives each machine the identity that it has, or a new one.
 func (f *folder) makeIdentities(out io.Writer) error {
@@ -33,9 +39,12 @@ func (f *folder) makeIdentities(out io.Writer) error {
 		return err
 	}
 	for _, m := range f.machines {
+		if err := f.takeLoneKey(m); err != nil {
+			return err
+		}
 		m.newKey = !exists(f.keyPath(m))
 		if m.newKey {
-			fmt.Fprintf(out, "Made a key for %s.\n", m.host)
+			fmt.Fprintf(out, "Made a key for %s.\n", m.name())
 		}
 		id, err := netplan.Identity(f.keyPath(m))
 		if err != nil {
@@ -83,7 +92,7 @@ func (f *folder) certifyDesks(root string) error {
 // warnIfUnsealed goes by the delegate, which a masthead has only if it seals messages.
 func (f *folder) warnIfUnsealed(out io.Writer) {
 	keys, err := keyfile.Load(f.path(serviceFile))
-	if err == nil && keys.Charter.Delegate == [32]byte{} {
+	if err == nil && len(f.hosts.Services) == 0 && keys.Charter.Delegate == [32]byte{} {
 		fmt.Fprintln(out, `Messages are NOT sealed, so whoever takes a desk can read them. See docs/deploy.md, "Sealing an existing newsroom".`)
 	}
 }

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	deployfiles "example.org/wick/docs/deploy"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/command/forward"
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/hop/authority"
 	"example.org/wick/internal/hop/node"
@@ -64,21 +66,31 @@ func (b *bundle) addSettings(name string, layers ...map[string]any) {
 	b.add(name, append([]byte(header), text...), err)
 }
 
-func (f *folder) bundle(m *machine) *bundle {
+func (f *folder) bundle(host string) *bundle {
 	b := &bundle{files: make(map[string][]byte)}
 	b.addShipped("setup.sh")
-	b.add("role", []byte(m.kind()), nil)
-	b.addCopy("etc/"+identityFile, f.keyPath(m))
 	b.addCopy("etc/public/"+netplan.NetworkFile, f.path(netplan.NetworkFile))
+	var kinds []string
+	for _, m := range f.onHost(host) {
+		kinds = append(kinds, m.kind())
+		f.addNode(b, m)
+	}
+	b.add("role", []byte(strings.Join(kinds, " ")), nil)
+	return b
+}
+
+func (f *folder) addNode(b *bundle, m *machine) {
+	identity, metrics := m.ownSettings()
+	b.addCopy("etc/"+identity, f.keyPath(m))
 	node := map[string]any{
-		"identity": identityFile,
+		"identity": identity,
 		"network":  "public/" + netplan.NetworkFile,
 		"listen":   "0.0.0.0:" + m.port,
-		"metrics":  ":9470",
+		"metrics":  metrics,
 	}
 	if m.tier() == directory.IntakeTier {
-		f.addDesk(b, m, node)
-		return b
+		f.addIntake(b, m, node)
+		return
 	}
 	if m.tier() == authorityTier {
 		node["roster"] = netplan.RosterFile
@@ -90,10 +102,9 @@ func (f *folder) bundle(m *machine) *bundle {
 	}
 	b.addSettings("etc/"+m.kind()+".toml", node, f.hosts.Node)
 	b.addShipped("wick@.service")
-	return b
 }
 
-func (f *folder) addDesk(b *bundle, m *machine, node map[string]any) {
+func (f *folder) addIntake(b *bundle, m *machine, node map[string]any) {
 	peers := []string{}
 	for _, other := range f.own(directory.IntakeTier) {
 		if other != m {
@@ -107,6 +118,18 @@ func (f *folder) addDesk(b *bundle, m *machine, node map[string]any) {
 		"peers":   peers,
 		"cell":    m.Cell,
 	}
+	if !m.service {
+		f.addDesk(b, m)
+	} else {
+		b.addSettings("etc/service.toml", map[string]any{"to": f.hosts.Service.To, "local_is_untrusted": f.hosts.Service.LocalIsUntrusted})
+		unit, err := unitWith(serviceUnitFile, []any{f.hosts.Intake["dir"]})
+		b.add(serviceUnitFile, unit, err)
+	}
+	b.addCopy("etc/"+serviceFile, f.path(serviceFile))
+	b.addSettings("etc/intake.toml", node, intake, f.hosts.Node, f.hosts.Intake)
+}
+
+func (f *folder) addDesk(b *bundle, m *machine) {
 	desk := map[string]any{
 		"intake":          "intake.toml",
 		"listen":          "0.0.0.0:8443",
@@ -118,8 +141,6 @@ func (f *folder) addDesk(b *bundle, m *machine, node map[string]any) {
 	for _, extra := range extras {
 		b.addCopy("etc/"+extra.Name(), f.path(deskFilesDir, extra.Name()))
 	}
-	b.addCopy("etc/"+serviceFile, f.path(serviceFile))
-	b.addSettings("etc/intake.toml", node, intake, f.hosts.Node, f.hosts.Intake)
 	b.addSettings("etc/desk.toml", desk, f.hosts.Desk)
 	unit, err := deskUnit(f.hosts.Desk["documents"], f.hosts.Intake["dir"])
 	b.add(deskUnitFile, unit, err)
@@ -139,12 +160,14 @@ func (f *folder) writeMachines(out io.Writer) error {
 	defer durable.RemoveAll(next)
 	var order strings.Builder
 	for _, m := range f.machines {
-		fmt.Fprintln(&order, m.host)
-		if err := f.bundle(m).write(filepath.Join(next, m.host)); err != nil {
-			return err
+		if f.onHost(m.host)[0] == m {
+			fmt.Fprintln(&order, m.host)
+			if err := f.bundle(m.host).write(filepath.Join(next, m.host)); err != nil {
+				return err
+			}
 		}
 		if err := m.checkSettings(filepath.Join(next, m.host, "etc")); err != nil {
-			return fmt.Errorf("%s: the settings under [node], [intake] or [desk] do not suit %s: %w", f.hostsPath, m.host, err)
+			return fmt.Errorf("%s: the settings under [node], [intake] or [%s] do not suit %s: %w", f.hostsPath, f.application(), m.host, err)
 		}
 	}
 	script, _ := deployfiles.Files.ReadFile(installFile) // it is embedded
@@ -184,7 +207,12 @@ func (m *machine) checkSettings(etc string) (err error) {
 		_, err = authority.LoadConfig(file)
 	case directory.IntakeTier:
 		_, err = intake.LoadConfig(filepath.Join(etc, "intake.toml"))
-		err = cmp.Or(err, checkDesk(file))
+		if m.service {
+			_, refusal := forward.LoadServers(context.Background(), file)
+			err = cmp.Or(err, refusal)
+		} else {
+			err = cmp.Or(err, checkDesk(file))
+		}
 	default:
 		err = node.Load(file, new(node.Config))
 	}
@@ -209,8 +237,19 @@ func checkDesk(file string) error {
 	return nil
 }
 
+// application names the table that has the intake nodes' program's settings.
+func (f *folder) application() string {
+	if len(f.hosts.Services) > 0 {
+		return "service"
+	}
+	return "desk"
+}
+
 // kind names a machine's role in its files.
 func (m *machine) kind() string {
+	if m.service {
+		return "service"
+	}
 	if m.tier() == directory.IntakeTier {
 		return "desk"
 	}

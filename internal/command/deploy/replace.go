@@ -161,7 +161,7 @@ func (f *folder) approve(n *directory.Network, r *directory.Replacement) (signed
 	for _, approver := range n.Approvers(*r) {
 		// The key goes by the network file's name for it, since a lone authority may have left the list.
 		host, _, _ := strings.Cut(approver.Address, ":")
-		path := f.path(keysDir, host+".key")
+		path := f.keyPath(&machine{stanza: stanza{Role: roles[authorityTier]}, host: host})
 		id, err := node.LoadIdentity(path)
 		if err != nil || id.Key() != approver.Identity {
 			continue

@@ -38,7 +38,9 @@ func (f *folder) placeMachines() error {
 			case f.machines[at].Site != "":
 				return fmt.Errorf("%s is in the sites %s and %s; list it once", host, f.machines[at].Site, site)
 			}
-			f.machines[at].Site = site
+			for _, m := range f.onHost(host) {
+				m.Site = site
+			}
 		}
 	}
 	return nil

@@ -10,15 +10,20 @@ import (
 	deployfiles "example.org/wick/docs/deploy"
 )
 
-const deskUnitFile = "lanternpost-desk.service"
+const (
+	deskUnitFile    = "lanternpost-desk.service"
+	serviceUnitFile = "wick-serve.service"
+)
 
 // closedFolders are those that the unit hides from a desk, and the one that install.sh overwrites.
 var closedFolders = []string{"/home", "/root", "/run/user", "/tmp", "/var/tmp", "/etc/wick"}
 
 // deskUnit returns the desk's unit, with leave to write in each of the folders that hosts.toml has put elsewhere.
 // Under the unit all else is read-only.
-func deskUnit(folders ...any) ([]byte, error) {
-	shipped, err := deployfiles.Files.ReadFile(deskUnitFile)
+func deskUnit(folders ...any) ([]byte, error) { return unitWith(deskUnitFile, folders) }
+
+func unitWith(name string, folders []any) ([]byte, error) {
+	shipped, err := deployfiles.Files.ReadFile(name)
 	more := ""
 	for _, setting := range folders {
 		given, _ := setting.(string)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,18 +23,44 @@ var ErrNoServer = errors.New("no server has that port")
 const localAdvice = `every anonymous client would seem to it to be on this machine.
 Many servers trust such a client: PostgreSQL as initdb leaves it makes one its superuser, Redis obeys one, and web servers show one their status pages.
 To test yours, connect to it from this machine, as the user who runs this, with no password or key. All that you can do then, any stranger could.
-Once that is safe, add --local-is-untrusted`
+Once that is safe, add --local-is-untrusted, or in a file local_is_untrusted = true`
 
 // Servers are where `wick serve` passes streams. It promises that none goes to a loopback address or a Unix
 // socket, whatever a name comes to mean, unless the operator has said that those servers trust no local client.
 type Servers struct {
 	byPort           map[uint16]string // zero has the server for all other ports
 	localIsUntrusted bool
+	given            []string
 }
+
+// Settings are a file's form of --to and --local-is-untrusted.
+type Settings struct {
+	To               []string `toml:"to"`
+	LocalIsUntrusted bool     `toml:"local_is_untrusted"`
+}
+
+// LoadServers reads a file of [Settings].
+func LoadServers(ctx context.Context, path string) (*Servers, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file Settings
+	if err := settings.Decode(text, &file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return ParseServers(ctx, file.To, file.LocalIsUntrusted)
+}
+
+// String lists the servers as they were given.
+func (s *Servers) String() string { return strings.Join(s.given, ",") }
 
 // ParseServers reads the values of --to.
 func ParseServers(ctx context.Context, values []string, localIsUntrusted bool) (*Servers, error) {
-	s := &Servers{byPort: map[uint16]string{}, localIsUntrusted: localIsUntrusted}
+	s := &Servers{byPort: map[uint16]string{}, localIsUntrusted: localIsUntrusted, given: values}
+	if len(values) == 0 {
+		return nil, errors.New("name a server, as in --to 127.0.0.1:8080")
+	}
 	for _, value := range values {
 		port, server, err := parseMapping(value)
 		if err != nil {
