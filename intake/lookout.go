@@ -2,16 +2,21 @@ package intake
 
 // This file runs the node's [session.Lookout].
 
-// lookOut sends a loop, while replies go unanswered.
+// lookOut sends loops, while replies go unanswered.
 func (n *Node) lookOut() {
-	if n.protocol.Lookout.Beat() {
-		n.port.Loop()
+	view := n.port.View()
+	if view == nil {
+		return
+	}
+	loops, beat := n.protocol.Lookout.Beat(view.Loss())
+	for range loops {
+		n.port.Loop(beat)
 	}
 }
 
 // loopBack has every session that is owed an answer try again, if an outage has just ended.
-func (n *Node) loopBack() {
-	if n.protocol.Lookout.Back() {
+func (n *Node) loopBack(beat uint32) {
+	if n.protocol.Lookout.Back(beat) {
 		n.wg.Go(n.rouseOwing)
 	}
 }

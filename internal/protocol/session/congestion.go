@@ -251,22 +251,43 @@ type jam struct {
 	watchUntil time.Time     // zero for a session that was resumed
 	roundTrip  time.Duration // zero if there is no jam
 	until      time.Time
+	shown      bool // by an answer that came late, and not by silence alone
 }
+
+// overdue reports whether an answer that takes so long has met a queue, or is lost.
+func overdue(took, unloaded time.Duration) bool { return took > unloaded+unloaded/4+slack }
 
 // observe takes how long an answer took, or has been awaited, beside how long it should.
 func (j *jam) observe(now time.Time, took, unloaded time.Duration) {
-	if now.Before(j.watchUntil) && took > unloaded+unloaded/4+slack {
+	if now.Before(j.watchUntil) && overdue(took, unloaded) {
 		j.roundTrip = max(j.roundTrip, took)
 		j.until = now.Add(jamFor)
 	}
 }
 
-// answered is observe, for an answer that has come. A quick one after a long silence shows loss, and no jam.
+// awaited is observe, for an answer that has not come. Silence may be loss, so alone it shows only a mild jam, and
+// none if the intake has told of a loss.
+func (j *jam) awaited(now time.Time, silence, unloaded time.Duration, lossy bool) {
+	switch {
+	case lossy:
+		j.roundTrip = 0
+	case j.shown:
+		j.observe(now, silence, unloaded)
+	default:
+		j.observe(now, min(silence, unloaded*4/3+slack), unloaded)
+	}
+}
+
+// answered is observe, for an answer that has come. A quick one shows that a silence was loss, or that a long queue is gone.
 func (j *jam) answered(now time.Time, took, unloaded time.Duration) {
 	if took < 2*unloaded && j.roundTrip > 4*unloaded {
 		*j = jam{}
 	}
+	if !j.shown && !overdue(took, unloaded) {
+		j.roundTrip = 0
+	}
 	j.observe(now, took, unloaded)
+	j.shown = j.roundTrip > 0
 }
 
 func (j *jam) holds(now time.Time) bool {

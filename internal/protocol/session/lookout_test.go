@@ -60,25 +60,44 @@ func TestRepliesGoOnThoughNoLoopComesBack(t *testing.T) {
 
 func TestAFewLoopsDoNotShowThatTheWayIsOpen(t *testing.T) {
 	var l Lookout
-	if l.Beat() {
+	if loops, _ := l.Beat(0); loops > 0 {
 		t.Error("it sends a loop that nobody has asked for")
 	}
 	l.watch()
 	for range closedAfter + 1 {
-		l.Beat()
+		l.Beat(0)
 	}
-	for beat := range 100 {
-		if !l.Beat() || beat%4 == 0 && l.Back() {
-			t.Fatal("it has stopped watching, with three loops in four lost")
+	for i := range 100 {
+		if loops, beat := l.Beat(0); loops == 0 || i%4 == 0 && l.Back(beat) {
+			t.Fatal("it has stopped watching, with a loop back in one beat of four")
 		}
 	}
-	for range openAt {
-		l.Beat()
-		l.Back()
-	}
-	if l.opened() != 1 || l.Beat() {
+	l.loop(openAt, 1, 0)
+	if l.opened() != 1 {
 		t.Error("it has not seen the way open")
 	}
+	l.loop(3*beatsPerTrip, 1, 0)
+	if loops, _ := l.Beat(0); loops > 0 {
+		t.Error("it goes on sending loops")
+	}
+}
+
+// loop has one loop in so many come back, or none, so many beats after it left. It returns for how many beats that showed a loss.
+func (l *Lookout) loop(beats, oneIn int, after uint32) (lossy int) {
+	const listed = 0.55 // half of all loops
+	sent := 0
+	for range beats {
+		_, beat := l.Beat(listed)
+		for range l.meter.counts[after].sent {
+			if sent++; oneIn > 0 && sent%oneIn == 0 {
+				l.Back(beat - after)
+			}
+		}
+		if l.measured() > 0 {
+			lossy++
+		}
+	}
+	return lossy
 }
 
 // The last layer's links to the gateways may come back after the others, and no loop takes those.

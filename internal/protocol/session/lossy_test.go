@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -62,44 +63,80 @@ func TestMostNewcomersGetInThoughHalfOfTheListedRelaysAreDead(t *testing.T) {
 }
 
 func TestTheWayIsLossyOnlyWhileFewLoopsKeepComingBack(t *testing.T) {
-	var l Lookout
-	// run has one loop in so many come back, or none, and returns for how many beats the way was lossy.
-	run := func(beats, oneIn int) (lossy int) {
-		for beat := range beats {
-			l.watch()
-			if l.Beat() && oneIn > 0 && beat%oneIn == 0 {
-				l.Back()
-			}
-			if l.seesLoss() {
-				lossy++
-			}
-		}
-		return lossy
+	l := Lookout{watching: math.MaxInt}
+	if l.loop(200, 2, 0)+l.loop(200, 0, 0)+l.loop(200, 2, 0)+l.loop(beatsPerTrip, 8, 0)+l.loop(200, 2, 0) > 0 {
+		t.Error("ordinary loss, an outage or a brief fault passed for a lossy way")
 	}
-	if run(200, 2)+run(200, 0)+run(200, 2) > 0 {
-		t.Error("ordinary loss, or an outage, passed for a lossy way")
-	}
-	if lossy := run(200, 8); lossy < 160 {
+	if lossy := l.loop(200, 8, 0); lossy < 160 {
 		t.Errorf("it was lossy for %d beats of 200", lossy)
 	}
-	if lossy := run(200, 1); lossy > 20 {
+	if lossy := l.loop(200, 1, 0); lossy > 20 {
 		t.Errorf("it stayed lossy for %d beats", lossy)
+	}
+	if lossy := l.loop(200, 8, lateAfter); lossy > 0 {
+		t.Errorf("an overload passed for a lossy way, for %d beats", lossy)
 	}
 }
 
-// All talkers do so in a general outage, so it must end.
-func TestASourceInsistsOnlyForAWhile(t *testing.T) {
-	w := newWorld(t, 1, gentle()).open()
-	id := w.chat(false)
-	w.run(time.Minute)
-	w.Filter = func(bool) bool { return false }
-	w.tally = tally{}
-	w.say(stream.Source, id, 100)
-	w.run(45 * time.Second)
-	insisting := w.tally
-	w.run(time.Minute)
-	w.tally = tally{}
-	w.run(45 * time.Second)
-	w.require(insisting.forward > insisting.slots*3/4 && insisting.slots < 4*45, "%d slots of %d were used", insisting.forward, insisting.slots)
-	w.require(w.tally.issued < insisting.issued/3, "%d blocks were made at first, and %d later", insisting.issued, w.tally.issued)
+func TestNewcomersGetInThroughALossThatTheViewDoesNotShow(t *testing.T) {
+	t.Parallel()
+	var all fare
+	for seed := range uint64(200) {
+		all.add(shapes()["site-and-authority"].arrive(t, seed, false))
+	}
+	if p99 := quantile(all.opens, 0.99); p99 > 40 {
+		t.Errorf("one opening in 100 took %.0f s", p99)
+	}
+}
+
+// The view shows such a loss after minutes, or never. The limits are for 99 in 100, in seconds.
+func TestBothEndsMakeUpForALossThatTheViewDoesNotShow(t *testing.T) {
+	for name, limit := range map[string]float64{"lossy-relays": 4, "loss-step": 5.5, "site-and-authority": 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := shapes()[name].run(t, 0, max(*seeds/10, 300), false)
+			if quantile(f.waits[stream.Intake], 0.99) > limit {
+				t.Errorf("replies waited long: %v", f)
+			}
+		})
+	}
+}
+
+// Only a quarter of two layers is left, and nothing that the source sends arrives.
+func TestABlockOfLittleWorthStillGetsItsTry(t *testing.T) {
+	const sessions = 20
+	delivered := 0
+	for seed := range uint64(sessions) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		w.Filter = func(reply bool) bool { return reply }
+		for layer := 1; layer < sim.GatewayTier; layer++ {
+			w.Crash(layer, w.Rand.Perm(w.Relays)[:w.Relays*3/4], time.Second, time.Hour)
+		}
+		w.run(5 * time.Second)
+		if w.until(20*time.Second, w.say(stream.Intake, id, 100)) {
+			delivered++
+		}
+	}
+	if delivered < sessions*3/4 {
+		t.Errorf("%d replies of %d came", delivered, sessions)
+	}
+}
+
+// A service may say what it likes. It must not be able to wake a source by that.
+func TestAToldLossMakesAQuietSourceSendNothing(t *testing.T) {
+	sent := func(told float64) tally {
+		w := newWorld(t, 1, gentle()).open()
+		w.run(2 * time.Minute)
+		w.tally = tally{}
+		w.source.toldLoss = told
+		w.source.heard = w.Now
+		w.Crash(1, w.Rand.Perm(w.Relays)[1:], time.Second, time.Hour)
+		w.run(12 * time.Second)
+		return w.tally
+	}
+	if calm, told := sent(0), sent(maxLoss); calm != told {
+		t.Errorf("it sent %+v, and not %+v", told, calm)
+	}
 }

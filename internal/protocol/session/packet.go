@@ -144,6 +144,7 @@ type body struct {
 
 	count    count           // replies only
 	snapshot supply.Snapshot // replies only
+	loss     int             // replies only: in percent, as the intake's loops measure it; 0 if the view's will do
 	unread   unread          // in a forward packet, waiting says that the source has no disk, and cut that it is watchful
 
 	frames stream.Frames
@@ -165,7 +166,10 @@ type count struct {
 
 // appendHeader appends all of a body but its frames.
 func (p *body) appendHeader(b []byte, reply bool) []byte {
-	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil, p.unread.waiting, p.unread.cut), uint64(p.cause), p.number)
+	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil, p.unread.waiting, p.unread.cut, p.loss > 0), uint64(p.cause), p.number)
+	if p.loss > 0 {
+		b = wire.AppendUints(b, uint64(p.loss))
+	}
 	if p.supply != nil {
 		b = p.supply.Append(b)
 	}
@@ -178,12 +182,15 @@ func (p *body) appendHeader(b []byte, reply bool) []byte {
 func parseBody(r *wire.Reader, reply bool) (*body, error) { return parseBodyInto(nil, r, reply) }
 
 func parseBodyInto(blocks []sphinx.Block, r *wire.Reader, reply bool) (*body, error) {
-	var supplied bool
+	var supplied, lossy bool
 	p := new(body)
-	r.Flags(&p.ask, &supplied, &p.unread.waiting, &p.unread.cut)
+	r.Flags(&p.ask, &supplied, &p.unread.waiting, &p.unread.cut, &lossy)
 	p.cause = Cause(r.Int(int(LostState)))
 	p.number = r.Max(2*maxPacketNumber - 1)
-	r.Require(!supplied || !reply)
+	r.Require(reply && !supplied || !reply && !lossy)
+	if lossy {
+		p.loss = r.Int(100 * maxLoss)
+	}
 	if supplied {
 		p.supply = &supply.Supply{Blocks: blocks}
 		p.supply.Parse(r)

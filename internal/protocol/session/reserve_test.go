@@ -87,16 +87,8 @@ func TestAStockLastsThroughFiveMinutesOfAnOutageBeyondTheRelays(t *testing.T) {
 func TestTheFirstLoopsAfterAnOutageDoNotMakeTheWayLossy(t *testing.T) {
 	var l Lookout
 	l.watch()
-	for range maxDeficit {
-		l.Beat()
-	}
-	for beat := range 2 * beatsPerTrip {
-		l.Beat()
-		if beat%4 == 0 {
-			l.Back()
-		}
-	}
-	if l.seesLoss() {
+	l.loop(6*beatsPerTrip, 0, 0)
+	if l.loop(2*beatsPerTrip, 4, 0) > 0 {
 		t.Error("the way is lossy")
 	}
 }

@@ -19,7 +19,7 @@ const (
 	blocksPerSupply = 3
 	// A quiet source gives first aid to a stock with less than one part in thinShare of its target.
 	thinShare = 2
-	// With less than one part in bareShare of its stock working, the intake may take all of it for [hopeless].
+	// With less than one part in bareShare of its stock working, the intake would spend most replies on the rest.
 	bareShare = 8
 	// roundsGrace is the grace period that a whole round of first aid would earn.
 	roundsGrace = 28 * time.Second

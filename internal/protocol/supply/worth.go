@@ -12,8 +12,8 @@ const (
 	// writtenOff is the most that a block is worth once its source has begun to replace it. It is
 	// low enough that a stock of nothing else is short.
 	writtenOff = 0.65
-	// hopeless is the worth below which a block is not spent. It is kept until the next supply,
-	// since its relays may only have been paused, and for longer if it only waits for its gateway.
+	// hopeless is the share of the gateways below which a block is kept until they are back. No loss of relays
+	// forbids a block that may work, since it would never be worth more.
 	hopeless = 0.1
 )
 
@@ -121,13 +121,16 @@ func (s *Stock) gatewayChance(b *held) float64 {
 
 func (s *Stock) worth(b *held) float64 {
 	gateway := s.gatewayChance(b)
-	if gateway < 1 {
+	switch {
+	case gateway < hopeless:
+		return 0
+	case gateway < 1:
 		return s.relayChance(b) * min(gateway, gatewayDoubt)
 	}
 	return s.relayChance(b)
 }
 
-func (s *Stock) usable(b *held) bool { return s.worth(b) >= hopeless }
+func (s *Stock) usable(b *held) bool { return s.worth(b) > 0 }
 
 // Usable returns how many blocks are worth spending, and their worth in all.
 func (s *Stock) Usable() (count int, worth float64) {

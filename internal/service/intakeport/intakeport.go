@@ -5,6 +5,7 @@ package intakeport
 import (
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -46,8 +47,9 @@ type Server struct {
 	read     func([]byte) // a hook
 
 	// OnLoop and OnProbe, which are to be set before the Server runs, are told of each that comes back. They may not block.
-	OnLoop, OnProbe func()
-	loop, probe     [16]byte // what those say, and nobody else can
+	OnLoop      func(number uint32)
+	OnProbe     func()
+	loop, probe [16]byte // what those say, and nobody else can
 
 	// Watermark, which is to be set likewise, returns what [station.Watermarks.Mark] does. It may not block.
 	Watermark func() (watermark.Mark, bool)
@@ -123,7 +125,7 @@ func (s *Server) Reply(block *sphinx.Block, message []byte) error {
 }
 
 // Loop sends a packet through the layers and back to this node, if the view has such a path. It never blocks.
-func (s *Server) Loop() { s.sendToSelf(s.loop[:]) }
+func (s *Server) Loop(number uint32) { s.sendToSelf(binary.BigEndian.AppendUint32(s.loop[:], number)) }
 
 // Probe is Loop, for the node's own health. It reports whether the view has a path.
 func (s *Server) Probe() bool { return s.sendToSelf(s.probe[:]) }
@@ -182,7 +184,7 @@ func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
 		return
 	}
 	if subtle.ConstantTimeCompare(r.Payload[:len(s.loop)], s.loop[:]) == 1 {
-		s.OnLoop()
+		s.OnLoop(binary.BigEndian.Uint32(r.Payload[len(s.loop):]))
 		return
 	}
 	if subtle.ConstantTimeCompare(r.Payload[:len(s.probe)], s.probe[:]) == 1 {
