@@ -140,3 +140,22 @@ func TestAToldLossMakesAQuietSourceSendNothing(t *testing.T) {
 		t.Errorf("it sent %+v, and not %+v", told, calm)
 	}
 }
+
+// Nor may it make one send faster for longer, which a stranger's pings could find.
+func TestAToldLossRacesWithinTheServicesBudget(t *testing.T) {
+	const lasts = 100 * time.Second
+	w := newWorld(t, 1, gentle()).open()
+	id := w.chat(false)
+	w.run(2 * time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.source.toldLoss = maxLoss
+	w.source.heard = w.Now
+	w.tally = tally{}
+	w.say(stream.Source, id, 8000)
+	fastest := quiet
+	w.until(lasts, func() bool {
+		fastest = max(fastest, w.source.pacer.Level())
+		return false
+	})
+	w.require(fastest == racing && w.tally.slots < 500, "it sent %d packets, at up to level %d", w.tally.slots, fastest)
+}
