@@ -102,6 +102,7 @@ type record struct {
 	enough   bool      // they are as many as an assessment needs
 	inFlight int
 	budget   float64 // of a gateway
+	trial    trial
 
 	since     time.Time // earlier probes no longer count
 	passes    int
@@ -121,6 +122,8 @@ type probe struct {
 	weighed bool
 	excused bool // it met some node's outage, which has since ended
 	state   probeState
+
+	tries *record // the node in whose trial it is: see poor.go
 }
 
 type probeState uint8
@@ -193,6 +196,7 @@ func (d *detector) back(now time.Time, p *probe) {
 	d.outage.back()
 	d.transit += (now.Sub(p.reaches[tiers-1]) - d.transit) / 16
 	for i, r := range p.nodes {
+		r.trial.noteRoute(p)
 		at := p.reaches[i]
 		if at.After(r.passed) {
 			if at.Sub(r.passed) > outage {
@@ -211,6 +215,9 @@ func (d *detector) back(now time.Time, p *probe) {
 			}
 			r.newcomer = r.newcomer && r.ref != p.path[i].Ref
 		}
+	}
+	if p.tries != nil {
+		d.weighTrial(p)
 	}
 }
 
@@ -303,6 +310,8 @@ func (d *detector) advance(now time.Time) []*probe {
 				d.launch(now, controls, nil)
 			}
 		}
+		d.suspect(r)
+		d.try(now, r, elapsed)
 	}
 	return slices.Clone(d.flight[sent:])
 }
@@ -350,7 +359,12 @@ func (d *detector) expire(now time.Time, p *probe) bool {
 // launch adds a probe through target, if there is one, and nodes drawn from the
 // other tiers of from. It returns nil if that would be one too many.
 func (d *detector) launch(now time.Time, from pool, target *record) *probe {
-	p := &probe{nodes: d.draw(from, target)}
+	return d.send(now, d.draw(from, target), nil)
+}
+
+// send is launch, for a path that is given. A probe of a trial counts only if it returns, so it is never awaited.
+func (d *detector) send(now time.Time, nodes [tiers]*record, tries *record) *probe {
+	p := &probe{nodes: nodes, tries: tries}
 	for tier, r := range p.nodes {
 		p.reaches[tier] = now
 		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: r.key}
@@ -367,6 +381,10 @@ func (d *detector) launch(now time.Time, from pool, target *record) *probe {
 	gateway.budget--
 	for _, r := range p.nodes {
 		r.inFlight++
+	}
+	if tries != nil {
+		p.land(lost)
+		p.weighed = true
 	}
 	p.due = now.Add(d.transit*3/2 + 50*time.Millisecond)
 	d.flight = append(d.flight, p)

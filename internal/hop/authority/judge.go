@@ -368,12 +368,12 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	switch silent := j.detector.silent(s.record); {
 	case silent && s.serving:
 		s.record.pardon(now) // the probation starts again
-	case silent:
+	case silent, !s.serving && j.keptOut(s):
 		s.accuse(now)
 	case s.serving:
 		// With nothing to lose, one probe is enough.
 		needed := len(j.detector.working[s.Tier]) == 0
-		if needed && s.record.passes > 0 || j.hasServed(s) {
+		if needed && s.record.passes > 0 || j.hasServed(s) && !j.keptOut(s) {
 			s.serving = false
 			s.standing = now
 		}

@@ -33,8 +33,9 @@ type world struct {
 	view        *directory.View
 	books       [3]*agent.Book
 
-	departures  map[*simNode]int // from the working nodes
-	accusations int              // one authority's charges of silence
+	drops       func(*probe) bool // if set, the probes that hostile nodes drop
+	departures  map[*simNode]int  // from the working nodes
+	accusations int               // one authority's charges of silence
 	changes     int
 	lossChanges int
 	probes      int
@@ -189,7 +190,9 @@ func (w *world) advance(a *simAuthority) {
 	book, probes := a.advance(w.now)
 	for _, p := range probes {
 		w.probes++
-		w.travel(a.core, p, 0)
+		if w.drops == nil || !w.drops(p) {
+			w.travel(a.core, p, 0)
+		}
 	}
 	for _, s := range a.subjects {
 		if s.charge > 0 && !a.charged[s] {
