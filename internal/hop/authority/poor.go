@@ -118,7 +118,8 @@ func (d *detector) weighTrial(p *probe) {
 // canSpare reports whether two thirds of a node's tier work without it, and without those that are about to leave.
 // So whoever could have sound nodes found poor would raise its own share of a tier only by half.
 func (j *judge) canSpare(s *subject) bool {
-	all, left := 0, 0
+	all := 0
+	left := 0
 	for _, other := range j.subjects {
 		if other.Tier != s.Tier {
 			continue

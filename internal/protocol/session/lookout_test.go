@@ -89,7 +89,8 @@ func (l *Lookout) loop(beats, oneIn int, after uint32) (lossy int) {
 	for range beats {
 		_, beat := l.Beat(listed)
 		for range l.meter.counts[after].sent {
-			if sent++; oneIn > 0 && sent%oneIn == 0 {
+			sent++
+			if oneIn > 0 && sent%oneIn == 0 {
 				l.Back(beat - after)
 			}
 		}

@@ -136,7 +136,9 @@ func TestAToldLossMakesAQuietSourceSendNothing(t *testing.T) {
 		w.run(12 * time.Second)
 		return w.tally
 	}
-	if calm, told := sent(0), sent(maxLoss); calm != told {
+	calm := sent(0)
+	told := sent(maxLoss)
+	if calm != told {
 		t.Errorf("it sent %+v, and not %+v", told, calm)
 	}
 }
