@@ -1,6 +1,6 @@
 # 2011: a converted disk that comes late passes for another history
 
-Open. It was found on the real programs, from 5bf3af76 to 31e05cb7, with a sealed newsroom of three desks under load.
+Mended. It was found on the real programs, from 5bf3af76 to 31e05cb7, with a sealed newsroom of three desks under load.
 
 The desks were killed, the leader last. Two were converted, and all three started, with the leader's disk not mounted. They served. That disk was then converted and put back.
 All three reported two histories, for as long as the test waited. In a Go test the same stops a majority that is serving.
@@ -14,7 +14,12 @@ and it lacks that mark, which is how `lacksMarkOf` knows a fork. With no convers
 
 A first guess was that the rank alone does it. With equal logs the disk rejoined, since the mark came some revisions later.
 
-No mend was tried. A converted disk would have to say how far it was known to be committed, and the guard go by that.
+## The mend
+
+A converted disk records where the converter left it, and how far it was known to be committed. If it has never served, and the cell has started from a disk that had less, the guard counts it as empty: its node sets it aside and joins anew.
+That holds only if its committed part is within what the cell started from, and their earlier marks agree. Otherwise it is a true fork, and is reported as before.
+
+Only reporting the committed revision, with the disk kept, lost on paper. The disk's commit index would be ahead of the leader's log, and raft cannot cut a snapshot back.
 
 ## Found with it
 

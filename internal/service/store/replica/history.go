@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	rollSpace     = historySpace + "r/" // by address: a status
 	markSpace     = historySpace + "m/" // by a random name: nothing
 	ancestorSpace = historySpace + "a/" // by the ID of a cluster that this one was restored from: nothing
+	conversionKey = historySpace + "c"  // a conversion, as JSON
 )
 
 // keptMarks bounds the size of a report. A cold start makes one for each node.
@@ -42,7 +44,15 @@ type history struct {
 	// can part ways only at a cold start, so if they have, their marks differ.
 	Marks     map[string]int64
 	Ancestors map[string]bool
-	level     int
+	// Conversion is the latest. A copy that another has been sent has that one's.
+	Conversion conversion `json:",omitzero"`
+	level      int
+}
+
+// A conversion is where the converter left a disk. It applied the whole log, so the writes after Committed may never have been confirmed.
+type conversion struct {
+	Index               uint64
+	Revision, Committed int64
 }
 
 func newHistory() history {
@@ -64,8 +74,11 @@ func (h *history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 	if cluster, ok := suffix(kv, ancestorSpace); ok {
 		h.Ancestors[cluster] = true
 	}
-	if string(kv.Key) == levelKey {
+	switch string(kv.Key) {
+	case levelKey:
 		h.level, err = parseLevel(value)
+	case conversionKey:
+		err = json.Unmarshal(value, &h.Conversion)
 	}
 	return err
 }

@@ -52,10 +52,11 @@ type Image struct {
 	values cipher.AEAD
 	own    []Entry // the keys that are not the callers', with their spaces
 
-	disk     report
-	settings map[string]map[string][]byte // etcd's buckets, but for that of the records
-	seen     glance
-	lock     io.Closer
+	disk      report
+	committed int64                        // the revision that the disk had without the end of its log
+	settings  map[string]map[string][]byte // etcd's buckets, but for that of the records
+	seen      glance
+	lock      io.Closer
 }
 
 func newImage(cfg Config) *Image {
@@ -74,6 +75,7 @@ func (im *Image) take(key, sealed []byte, revision int64, put func(Entry)) error
 	case string(key) == levelKey:
 		im.Level, err = parseLevel(value)
 		return err
+	case string(key) == conversionKey: // an earlier one's
 	default:
 		im.own = append(im.own, Entry{string(key), value, revision})
 	}
@@ -157,6 +159,7 @@ func (im *Image) readRecords(put func(Entry)) error {
 	s := newSalvage(im.values, 1)
 	s.eachRecord(f.db, s.take)
 	s.replay(f.log, f.db.applied) // the log is sound, and a last write that is torn was never acknowledged
+	im.committed = f.records.history.Revision
 	im.disk.Revision = max(s.revision, f.records.history.Revision)
 	var err error
 	s.eachRecord(f.db, func(id string, kv *mvccpb.KeyValue, _ bool) {

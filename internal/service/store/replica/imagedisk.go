@@ -47,7 +47,7 @@ func (im *Image) layDisk(dir string, entries iter.Seq[Entry]) error {
 	sum := ownSum{Compaction: revision, Revision: revision, Applied: at.Index}
 	err = db.Update(func(tx *bbolt.Tx) error { return im.writeSettings(tx, at, revision) })
 	if err == nil {
-		sum.Digest, err = writeRecords(db, im.records(entries, revision))
+		sum.Digest, err = writeRecords(db, im.records(entries, conversion{at.Index, revision, im.committed * ranks}))
 	}
 	if err := errors.Join(err, db.Sync(), db.Close(), durable.SyncDir(datadir.ToSnapDir(dir))); err != nil {
 		return err
@@ -62,7 +62,7 @@ func (im *Image) layDisk(dir string, entries iter.Seq[Entry]) error {
 
 // records yields all that the database is to have, in the order of their revisions. The cluster's own keep their order,
 // by which the guard tells two histories apart.
-func (im *Image) records(entries iter.Seq[Entry], revision int64) iter.Seq[*mvccpb.KeyValue] {
+func (im *Image) records(entries iter.Seq[Entry], c conversion) iter.Seq[*mvccpb.KeyValue] {
 	record := func(key string, value []byte, revision int64) *mvccpb.KeyValue {
 		return &mvccpb.KeyValue{Key: []byte(key), Value: seal(im.values, value, []byte(key)), CreateRevision: revision, ModRevision: revision, Version: 1}
 	}
@@ -74,11 +74,14 @@ func (im *Image) records(entries iter.Seq[Entry], revision int64) iter.Seq[*mvcc
 			}
 		}
 		for e := range entries {
-			if !yield(record(dataSpace+e.Key, e.Value, revision)) {
+			if !yield(record(dataSpace+e.Key, e.Value, c.Revision)) {
 				return
 			}
 		}
-		yield(record(levelKey, levelRecord(SpoolFormat.Newest), revision))
+		text, _ := json.Marshal(c) // plain structs always encode
+		if yield(record(conversionKey, text, c.Revision)) {
+			yield(record(levelKey, levelRecord(SpoolFormat.Newest), c.Revision))
+		}
 	}
 }
 
