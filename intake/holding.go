@@ -67,7 +67,7 @@ func (r *resident) declare(now time.Time) {
 	streams := r.machine.Streams
 	status := pressure.Status{
 		Standing: r.standing, Seated: r.machine.Cause() == session.Running, Opened: r.machine.Accepted(), Heard: r.heard,
-		Buffered: int64(streams.Buffered()), Memory: int64(streams.Memory() + streams.Overhead()),
+		Buffered: int64(streams.Buffered()), Memory: int64(streams.Memory() + streams.Overhead()), Uploads: streams.Uploads(),
 	}
 	switch {
 	case r.machine.Confirmed():

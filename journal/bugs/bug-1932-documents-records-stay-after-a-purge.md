@@ -1,6 +1,6 @@
 # 1932: a flood's documents keep their records in the spool after a purge
 
-It is open. **Found by** the attack that was run for [465](bug-465-purged-and-still-listed.md).
+It is bounded: see [the mend](#the-mend). **Found by** the attack that was run for [465](bug-465-purged-and-still-listed.md).
 
 **How it shows.** A purge set 3,087 conversations aside and freed their seats, but the spool did not shrink: 104 MiB before, and 139 MiB 80 s after. Some of that is revisions that were yet to be compacted, and the share was not measured.
 The attack's empty documents had taken the spool from 29 MiB to 112, and its index from 8 MiB to 24, where that stayed.
@@ -12,7 +12,23 @@ The attack's empty documents had taken the spool from 29 MiB to 112, and its ind
 **Size.** The marked test's 20 documents leave 7,701 bytes of records and 240 of the list of their IDs, beside a head of 237. That is 397 bytes a document.
 A conversation may file 17,413 (`maxDocuments`), which would leave 6.9 MB. So by arithmetic about 310 conversations fill the default spool of 2 GiB, at one proof of work each.
 
-**Test.** `TestSettingAsideFreesTheSpoolOfManySmallDocuments` is marked. It does not look at the list of IDs, and opens no document afterwards. The mend must add both.
+The index is the shorter budget. The default 512 MiB has room for two million keys, so about 120 such conversations would have newcomers refused.
+
+## The mend
+
+The harm was that one proof of work could leave 17,413 records. Now, once the spool or its index is a quarter used, a stranger's session begins no upload after its 16th.
+The rest wait, unacknowledged, as all new uploads do at a full spool, until an editor answers, the source returns, or there is room. It is one rule in package `pressure`, and stores nothing.
+
+So a flood's documents keep a quarter, and then 16 records for each session. By arithmetic, the index then lasts for some 80,000 sessions. The half-hour's attack opens about 34,000, if it goes on as its first five minutes did.
+A purge still frees none of these records. Only `keep_days` or an administrator does, as for the heads.
+
+| what lost | why |
+| --- | --- |
+| The bound at all times | A real source with many single files would wait in an empty newsroom. |
+| Declining the rest | The source would have to send each again by hand. |
+| A bound in the conversation's step | The offers would be acknowledged and not filed, and nothing would wake the step when room came back. |
+
+**Test.** `TestAFloodOfSmallDocumentsLeavesRoomForARealOne` failed before. It takes the place of the marked `TestSettingAsideFreesTheSpoolOfManySmallDocuments`, and asks less: that the records be few, and not gone.
 
 ## Why the records cannot simply be folded with the entries
 
@@ -33,7 +49,7 @@ And the code below takes a missing record for a document that is lost, or that n
 
 ## Options
 
-None has been built.
+None of these was built.
 
 | | against |
 | --- | --- |
@@ -44,7 +60,7 @@ None has been built.
 | Derive the parts' names and keys from the conversation's key | Deleting one document would no longer erase its key. Stored documents have random ones. |
 | **Fold the records apart from the entries, and unfold them before any change** | It is the only one that meets both demands. It is one change to every reader above. |
 
-## The design
+## The design that lost
 
 **The invariant:** a conversation gives the same answers, and names the same parts, whether or not its records are folded. If the archive does not answer, the answer is "unavailable", and never "lost".
 

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
@@ -201,27 +202,52 @@ func testSettingAsideFreesTheSeatAndTheSpool(t *testing.T) {
 	}
 }
 
-func TestSettingAsideFreesTheSpoolOfManySmallDocuments(t *testing.T) {
-	virtual.Test(t, testSettingAsideFreesTheSpoolOfManySmallDocuments)
+func TestAFloodOfSmallDocumentsLeavesRoomForARealOne(t *testing.T) {
+	virtual.Test(t, testAFloodOfSmallDocumentsLeavesRoomForARealOne)
 }
 
-func testSettingAsideFreesTheSpoolOfManySmallDocuments(t *testing.T) {
-	if known.Bug(t, "1932", "the spool still has") {
-		return
-	}
-	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
+func testAFloodOfSmallDocumentsLeavesRoomForARealOne(t *testing.T) {
+	c := openCellsWith(t, 1, 1, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Intake: intake.Config{SpoolMiB: 8}})
 	ada := c.program("ada", true)
-	s := c.Begin()
-	for n := range 20 {
-		must.Get(s.Upload(t.Context(), "", "junk", strings.NewReader(fmt.Sprint(n))))(t)
+	// send returns how many of 20 more documents get a receipt, one after the other.
+	send := func(s *rig.Source) (n int) {
+		for ; n < 20; n++ {
+			must.Get(s.Upload(t.Context(), "", "page", strings.NewReader(fmt.Sprint(n))))(t)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if s.WaitSent(ctx) != nil {
+				break
+			}
+		}
+		return n
 	}
-	c.tip(s, "cheap watches")
-	ada.await("/", "20 documents", true)
-	ada.want(200, "POST", "/api/purge", Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}, Unread: true}, `"aside":1`)
-	testnet.Eventually(t, "its entries leave the spool", func() bool { return c.spoolOf(s)["log"] == 0 })
-	if left := c.spoolOf(s); left["document"] > 0 {
+	if n := send(c.Begin()); n != 20 {
+		t.Errorf("an empty spool takes %d documents", n)
+	}
+	for i := range 18 { // as the records of a flood's first conversations would
+		must.Succeed(t, c.Rooms[0].Node().Swap(t.Context(), intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 120<<10)}))
+	}
+	time.Sleep(5 * time.Second)
+	flood := c.Begin()
+	if n := send(flood); n != 16 {
+		t.Errorf("a spool that is a quarter full takes %d of a stranger's documents", n)
+	}
+	ada.want(200, "POST", "/api/purge", Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}, Unread: true}, `"aside":2`)
+	testnet.Eventually(t, "its entries leave the spool", func() bool { return c.spoolOf(flood)["log"] == 0 })
+	if left := c.spoolOf(flood); left["document"] > 7<<10 {
 		t.Errorf("the spool still has %v", left)
 	}
+	ada.want(200, "GET", "/api/conversations/"+flood.ID.String()+"/documents/15", nil, "15")
+
+	source := c.Begin()
+	if n := send(source); n != 16 {
+		t.Errorf("after the flood a source sends %d documents", n)
+	}
+	ada.want(200, "POST", "/api/conversations/"+source.ID.String()+"/messages", map[string]any{"id": "1", "text": "Go on"})
+	if n := send(source); n != 20 || source.WaitSent(t.Context()) != nil {
+		t.Errorf("once it is answered it sends %d more", n)
+	}
+	ada.await("/", "37 documents", true)
 }
 
 func TestAnEditorBringsBackWhatWasSetAside(t *testing.T) {

@@ -80,6 +80,28 @@ func TestRoomAtEachLevel(t *testing.T) {
 	}
 }
 
+func TestAStrangerHasFewUploadsOnceAQuarterIsUsed(t *testing.T) {
+	for _, c := range []struct {
+		Measurement
+		Status
+		waits bool
+	}{
+		{Measurement{Spool: 2*eighth - 1, Keys: indexKeys/4 - 1}, Status{Standing: Stranger, Uploads: 1000}, false},
+		{Measurement{Spool: 2 * eighth}, Status{Standing: Stranger, Uploads: fewUploads - 1}, false},
+		{Measurement{Spool: 2 * eighth}, Status{Standing: Stranger, Uploads: fewUploads}, true},
+		{Measurement{Keys: indexKeys / 4}, Status{Standing: Stranger, Uploads: fewUploads}, true},
+		{Measurement{Spool: 2 * eighth}, Status{Standing: Known, Uploads: 1000}, false},
+		{Measurement{Spool: 2 * eighth}, Status{Standing: Firm, Uploads: 1000}, false},
+	} {
+		m := measuredAs(c.Measurement)
+		a := new(Account)
+		m.Report(noon, a, c.Status)
+		if got := m.Room(a); (got.Bulk == stream.Begun) != c.waits || got.Chat != stream.AnyChat {
+			t.Errorf("%+v has %+v", c, got)
+		}
+	}
+}
+
 func TestStrangersHaveFewStreamsFirst(t *testing.T) {
 	for memory, want := range map[int64][2]bool{testMemory/2 - 1: {}, testMemory / 2: {true}, testMemory - 1: {true}, testMemory: {true, true}} {
 		m := measuredAs(Measurement{})

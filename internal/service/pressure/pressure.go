@@ -58,6 +58,7 @@ type Status struct {
 	Heard    time.Time // from its source
 	Buffered int64     // bytes in its streams
 	Memory   int64     // those of them that are in memory
+	Uploads  int       // bulk streams that its source has ever opened
 }
 
 // An Account is one session's part of its node. It lives only in its owner's memory.

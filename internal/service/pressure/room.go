@@ -11,6 +11,7 @@ package pressure
 // and these are the levels at which sessions are slowed and stopped:
 //
 //	                                    index, of the budget   spool, of its cap
+//	a stranger has only fewUploads      1/4                    1/4
 //	strangers are rationed              3/4                    1
 //	uploads do not begin; they stop                            1; 1 1/4
 //	the same, for the Known                                    1 1/2; 1 3/4
@@ -42,6 +43,9 @@ const (
 	// has spent that, for freshFor at most.
 	firstWords = 64 << 10
 	freshFor   = 2 * time.Minute
+
+	// fewUploads bounds what one proof of work can leave in the spool, since a service may keep a record of each upload, however small.
+	fewUploads = 16
 
 	// The Known always have one part in reserveShare of the streams' memory, and of the pool, to themselves.
 	reserveShare = 4
@@ -140,6 +144,10 @@ func (m *Machine) roomRate() float64 {
 
 func (m *Machine) brimming() bool { return m.spoolEighths() >= 16 || m.kept() >= m.cfg.Memory*9/8 }
 
+func (m *Machine) hasUploadedEnough(a *Account) bool {
+	return a.status.Standing.rationed() && a.status.Uploads >= fewUploads && (m.spoolEighths() >= 2 || m.kept() >= m.cfg.Memory/4)
+}
+
 // Room returns what a session may take now.
 func (m *Machine) Room(a *Account) stream.Room {
 	m.mu.Lock()
@@ -164,7 +172,7 @@ func (m *Machine) Room(a *Account) stream.Room {
 	switch {
 	case spool >= 10 || memory >= budget*3/2: // only pieces that overlap take more than was granted, and this drops them
 		room.Bulk = stream.NoBulk
-	case full:
+	case full || m.hasUploadedEnough(a):
 		room.Bulk = stream.Begun
 	case memory >= budget/2 || scarce || rationed:
 		room.Bulk = stream.Granted
