@@ -24,12 +24,16 @@ var (
 // It returns the cells that are not there only because the root has retired them and they are down. Those may still hold sessions.
 func (n *Node) ConfirmCells(ctx context.Context) (lost []wick.Cell, err error) {
 	list, err := n.confirmedList(ctx, peer.None{})
+	return n.lostIn(list), err
+}
+
+func (n *Node) lostIn(list cells.List) (lost []wick.Cell) {
 	for _, cell := range list {
 		if cell.Lost() && wick.Cell(cell.Number) != n.cfg.Cell {
 			lost = append(lost, wick.Cell(cell.Number))
 		}
 	}
-	return lost, err
+	return lost
 }
 
 func (n *Node) confirmedList(ctx context.Context, _ peer.None) (cells.List, error) {

@@ -27,12 +27,14 @@ type CellList struct {
 	Serial uint64
 	// Complete is false if that charter has no list. There may then be cells that this node has never heard of.
 	Complete bool
+	// Lost are as [Node.ConfirmCells] gives them. The root may have retired one by mistake, so it counts until it is off the roster.
+	Lost []wick.Cell
 }
 
 // CellList returns the service's cells, and the charter that they follow from. It never waits.
 func (n *Node) CellList() CellList {
 	latest := n.neighbours.latestCharter() // first, since the cells are never behind it
-	return CellList{Cells: n.Cells(), Serial: latest.Serial, Complete: latest.Cells.IsList()}
+	return CellList{Cells: n.Cells(), Serial: latest.Serial, Complete: latest.Cells.IsList(), Lost: n.lostIn(n.neighbours.cells())}
 }
 
 // checkListed fails if a charter has a list of cells, and that lacks this one.

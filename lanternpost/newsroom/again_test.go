@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
@@ -154,6 +155,27 @@ func testADeletionSparesADocumentThatHasComeWholeSince(t *testing.T) {
 	if err := room.Delete(newsroom.Saw(ctx, seen), s.ID); !errors.Is(err, newsroom.ErrChanged) {
 		t.Error("the deletion gives", err)
 	}
+}
+
+func TestACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
+	virtual.Test(t, testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown)
+}
+
+func testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	s := r.BeginIn(1)
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	s.Close()
+	r.Forget(1)
+	r.Stop(1)
+	back := openIn(r, 0, s.Config.Secret, true)
+	time.Sleep(20 * time.Second)
+	if back.Status(t.Context()).Unknown != nil {
+		t.Fatal("the codename is called unknown")
+	}
+	r.Restart(1)
+	must.Succeed(t, back.WaitReady(testservice.Context(t)))
 }
 
 func TestASourceReturnsToACellThatTheRootHasRetiredWhileItRuns(t *testing.T) {

@@ -63,24 +63,3 @@ func testAVoidingHoldsAfterARestoreToAnArchiveThatWasPutBack(t *testing.T) {
 	restore()
 	wantNothingBack(t, r, s)
 }
-
-func TestACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
-	virtual.Test(t, testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown)
-}
-
-func testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
-	if known.Bug(t, "K39", "the codename is called unknown") {
-		return
-	}
-	r := rig.StartCells(t, 2, 1, newsroom.Config{})
-	s := r.BeginIn(1)
-	s.Say("tip")
-	must.Succeed(t, s.WaitSent(testservice.Context(t)))
-	s.Close()
-	r.Forget(1)
-	r.Stop(1)
-	back := openIn(r, 0, s.Config.Secret, true)
-	if errors.Is(back.WaitReady(testservice.Context(t)), lanternpost.ErrUnknown) {
-		t.Error("the codename is called unknown")
-	}
-}
