@@ -15,3 +15,10 @@
 **What lost.** Trusting the old key as before: replacing it would then revoke nothing.
 
 **Narrowed** by [one signed record](../one-signed-record.md#what-is-left).
+
+## What was left: a hand-over that nothing bore out
+
+A source cannot tell the old key's true hand-over from its thief's, and went by the audience before it. So it wrote to an editor who had been shut out.
+It now seals only to those whom both audiences name, which is usually the safe alone, until the heir has asked the safe again. A thief of the old key who has a desk can so delay tips, which a desk can do anyway.
+
+**Test.** `TestASourceThatCannotBearOutAHandOverWritesToNobodyWhomItShutOut`. Before the change the earlier editor opened the tip.

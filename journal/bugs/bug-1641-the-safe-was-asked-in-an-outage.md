@@ -13,3 +13,5 @@
 **Cost.** A recovery waits for the archive. If all that a source sent is lost, it waits until the source writes again. A conversation that is broken already is not repaired.
 
 **What lost.** Leaving that conversation out of the request: the editor would learn of it only after a trip to the safe.
+
+**Repaired** by the safe, with 1401: see [old data](../old-data.md).

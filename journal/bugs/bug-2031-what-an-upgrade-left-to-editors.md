@@ -4,7 +4,7 @@ An outside test on the real programs found these. Each began with the programs o
 
 ## 2031: the safe withholds an earlier tip from its only reader
 
-It is open, and is what is left of [1024](bug-1024-the-safe-withheld-an-editors-own.md).
+The safe now says why it withholds such an entry. [It can do no more](../old-data.md), and that is what is left of [1024](bug-1024-the-safe-withheld-an-editors-own.md).
 
 1. Under 5bf3af76, omar restricts a conversation to himself, and loses his laptop. His key is removed.
 2. The source writes for the first time since the restriction. It seals to the safe alone.
@@ -16,7 +16,7 @@ The safe says that the tip was "sealed to others", and it stays `no_key`. `--han
 
 ## 2032: an earlier folder does not share what comes late
 
-It is open.
+It is mended.
 
 1. Under 5bf3af76, a conversation is restricted to mara. Its source writes while it is cut off, and closes.
 2. mara adds omar, or lifts the restriction. The newsroom is upgraded.
@@ -26,9 +26,9 @@ It stays `no_key` for omar. *Share the past* answers 202, and names the conversa
 
 **Cause.** A folder of version 1 kept no entry's serial, and the program reads each as zero. So the ledger finds no later audience whose signer had the entry.
 
-**What would mend it.** Fetching those histories again when the folder is converted. Filling in the audiences' serials alone would make every one of them later than every old entry, which widens whom that was meant for.
+**The mend.** An audience with the serial zero shows such a folder, so no new state is needed. The program opens that history again, and fills in every serial or none. Filling in the audiences' serials alone would make every one of them later than every old entry, which widens whom that was meant for.
 
-**Test.** `TestAnEarlierFolderSharesWhatComesLate` is marked. It passes if the serials are kept.
+**Test.** `TestAnEarlierFolderSharesWhatComesLate` has lost its mark.
 
 ## 2033: a converted desk served the earlier program
 

@@ -41,6 +41,7 @@ func testASignInIsTheSameFromAnyKeyboard(t *testing.T) {
 	e.Value = encoded(a)
 	must.Succeed(t, o.desks[0].node.Swap(t.Context(), e))
 	c.login(200, "ada", decomposed, codeFrom('0', ""))
+	c.login(200, "ada", composed, codeFrom('0', ""))
 }
 
 func TestABodyIsTakenWholeOrRefusedByName(t *testing.T) {

@@ -279,6 +279,10 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 		warnings = append(warnings, "The recovery key that handed this conversation over has been replaced, and the source may go back to its earlier readers. "+
 			"Before you write, ask the safe again, with --hand-over.")
 	}
+	if c.sourceMissedAudience(k) {
+		warnings = append(warnings, "An earlier release changed this conversation's readers in a way that its source could not see. "+
+			"Before you write, ask the safe, with --hand-over, and then set the readers again.")
+	}
 	if c.thread.Audience.HandedOver {
 		warnings = append(warnings, "Who may read this conversation was set by a key that has since been removed. Check that it is right.")
 	}

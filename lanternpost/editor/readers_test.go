@@ -328,6 +328,43 @@ func testTheSafesHandOverOutlastsItsKey(t *testing.T) {
 	w.awaits("the heir reads it", mara.canRead(s, "my name"))
 }
 
+func TestASourceThatCannotBearOutAHandOverWritesToNobodyWhomItShutOut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w := inCells(t, 1)
+		mara := w.enrolling()
+		omar := mara.hire("omar", true)
+		s := omar.sharedTip("omar")
+		must.Succeed(t, w.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"mara"}}))
+		mara.sees(s)
+		mara.recover(true)
+		mara.reply(s, "I have taken over")
+		w.hears(s, "I have taken over")
+		serial := mara.keys().Serial
+		old := w.recovery
+		w.recovery = sealing.NewSeed()
+		w.name(mara)
+		w.awaits("the list is renewed", func() bool { return mara.keys().Serial > serial })
+		s = w.returns(s, 1)
+		w.hears(s, "tip")
+		w.say(s, "my name")
+		history := requested{ID: s.ID}
+		must.Succeed(t, mara.program.sealedHistory(mara.context(), &history))
+		thread := sealing.NewThread(omar.program.me, sealing.Editor, s.ID, func(sealing.KeyID) *sealing.Keys { return nil })
+		if o := thread.Open(&mara.program.keyring.Load().Trust, history.Entries[len(history.Entries)-1]); o.Verdict != sealing.NoKey {
+			t.Errorf("the editor who had it before opens %q", o.Text)
+		}
+		safe := mara.safe(true)
+		safe.Keys = append(safe.Keys, old)
+		answer, _, err := safe.Answer(mara.call(200, "GET", "/api/keys/request", nil))
+		mara.call(204, "POST", "/api/keys/answer", must.Get(answer, err)(t))
+		w.awaits("the heir reads it", mara.canRead(s, "my name"))
+		mara.reply(s, "thank you")
+		w.hears(s, "thank you")
+		w.say(s, "my address")
+		w.awaits("the heir reads the next", mara.canRead(s, "my address"))
+	})
+}
+
 // signsUnchecked files an audience entry that the program would refuse to sign.
 func (l *laptop) signsUnchecked(s *rig.Source, named ...sealing.Person) {
 	b := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, Messages: []filing.Message{audienceMessage(named)}}}

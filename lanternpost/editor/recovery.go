@@ -47,6 +47,8 @@ type requested struct {
 	Keyed     bool     `json:",omitempty"`
 	Teams     []uint16 `json:",omitempty"`
 	NoHistory bool     `json:",omitempty"`
+	// Missed is the program's word that the source could not open an audience. It counts only for a hand-over.
+	Missed bool `json:",omitempty"`
 }
 
 type answer struct {
@@ -94,13 +96,14 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 	size := 0
 	for row := range p.allRows() {
 		needed := false
-		if (row.Doubtful || row.Restricted()) && !row.Spam && size < requestBytes {
+		asked := requested{ID: row.ID}
+		if (row.Doubtful || mayOwe(row.Summary)) && !row.Spam && size < requestBytes {
 			err = p.with(row.ID, func(c *conversation) error {
-				needed = c.needsSafe(k, p.me.Identity())
+				asked.Missed = c.sourceMissedAudience(k)
+				needed = asked.Missed || (row.Doubtful || row.Restricted()) && c.needsSafe(k, p.me.Identity())
 				return nil
 			})
 		}
-		asked := requested{ID: row.ID}
 		if needed && err == nil {
 			err = p.sealedHistory(ctx, &asked)
 			r.Conversations = append(r.Conversations, asked)

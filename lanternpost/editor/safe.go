@@ -161,11 +161,19 @@ func (r *recovery) recover(c requested) {
 	doubt := settleTeam(thread, c)
 	line := fmt.Sprintf("%s (%s)", search.Nickname(cmp.Or(lanternpost.ID(thread.Anchor), c.ID)), c.ID)
 	theirs := thread.Admits(&r.Trust, r.editor.Identity) && !thread.AudienceMissing()
+	if r.handOver && c.Missed {
+		theirs = false
+		thread.Team = sourcesTeam(items, thread.Team)
+	}
+	unnamed := ""
+	if keys.unnamed > 0 {
+		unnamed = fmt.Sprintf(", of which %d are sealed to the safe alone, by a release that did not sign whom they were for", keys.unnamed)
+	}
 	if !r.handOver && (len(keys.others) > 0 || !theirs) {
-		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries", line, len(keys.others)))
+		r.report.Withheld = append(r.report.Withheld, fmt.Sprintf("%s: %d entries%s", line, len(keys.others), unnamed))
 	}
 	if r.handOver && len(keys.others) > 0 {
-		line += fmt.Sprintf("; %d entries that were SEALED TO OTHERS", len(keys.others))
+		line += fmt.Sprintf("; %d entries that were SEALED TO OTHERS%s", len(keys.others), unnamed)
 		keys.own = append(keys.own, keys.others...)
 	}
 	var messages []filing.Message
@@ -250,7 +258,11 @@ func (r *recovery) lastSerial(items []item) (serial uint32) {
 }
 
 // entryKeys are those of a conversation that no team's key in the answer opens, by whom their writers meant them for.
-type entryKeys struct{ team, own, others []sealing.Shared }
+type entryKeys struct {
+	team, own, others []sealing.Shared
+	// unnamed counts those of the others that may have been meant for the editor who asks. Nothing signed says so.
+	unnamed int
+}
 
 // sort goes by the [ledger], since whoever asks could leave out audience entries, or sign one of their own.
 func (r *recovery) sort(items []item, team uint16) (keys entryKeys) {
@@ -263,7 +275,8 @@ func (r *recovery) sort(items []item, team uint16) (keys entryKeys) {
 		}
 		// While the list has expired, or all who were named have gone, a source seals to the safe alone.
 		ofTheirTeam := r.member(it.Team) && !r.dropped[it.Recipients[0]]
-		meant := ofTheirTeam && it.Verdict == sealing.Verified && len(it.Recipients) == 1 && it.Under == sealing.Name{} && serials[it.Serial]
+		unnamed := ofTheirTeam && it.Verdict == sealing.Verified && len(it.Recipients) == 1 && it.Under == sealing.Name{}
+		meant := unnamed && serials[it.Serial]
 		g := l.grantOf(it)
 		switch {
 		case r.addressed(it.Recipients) && len(it.Recipients) == 1: // to one of their teams
@@ -277,6 +290,9 @@ func (r *recovery) sort(items []item, team uint16) (keys entryKeys) {
 			keys.own = append(keys.own, it.Shared)
 		default:
 			keys.others = append(keys.others, it.Shared)
+			if unnamed {
+				keys.unnamed++
+			}
 		}
 	}
 	return keys

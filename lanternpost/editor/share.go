@@ -5,6 +5,7 @@ package editor
 // this program's editor has typed its code.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,6 +164,7 @@ func (p *Program) keepSharing(ctx context.Context) error {
 
 // payDebts files the shares that this program owes in a conversation, for one reader at a time.
 func (p *Program) payDebts(ctx context.Context, id lanternpost.ID) (err error) {
+	unrecovered := p.recoverSerials(ctx, id) // the rest is owed all the same
 	for range 1 + sealing.MaxNamed {
 		var owed batch
 		draft := func(k *keyring, c *conversation) (batch, error) {
@@ -183,6 +185,7 @@ func (p *Program) payDebts(ctx context.Context, id lanternpost.ID) (err error) {
 			break
 		}
 	}
+	err = cmp.Or(err, unrecovered)
 	if problem, worded := errors.AsType[screens.Problem](err); err != nil && (!worded || passing(problem)) {
 		p.unchecked.add(id)
 	}

@@ -65,6 +65,9 @@ type State struct {
 	Fixed bool   `json:",omitempty"`
 
 	Audience Audience `json:",omitzero"`
+	// Doubted is a later one, if a recovery key that has been replaced signed it, and nothing bears it out.
+	// That key may have been stolen, or not. So a source seals only to those whom both admit.
+	Doubted *Audience `json:",omitempty"`
 	// Unsigned are the editors to whom a desk says that it keeps the conversation, if it says so. Until there is an audience
 	// entry, a source seals to those alone. A desk can only shut editors out by that, and it bears on no verdict.
 	// It is a desk's word, and so is not stored with the rest.
@@ -154,6 +157,10 @@ func (s *State) recipients(t *Trust, kind Kind) []PublicKey {
 	switch {
 	case s.RestrictedByDesk() && kind != KindIntroduction: // whoever is to sign the restriction needs the source's key
 		named = *s.Unsigned
+	case s.Doubted != nil && kind != KindIntroduction:
+		named = slices.DeleteFunc(slices.Clone(s.Doubted.Named), func(editor Identity) bool {
+			return s.Restricted() && !s.Audience.names(t, editor.Fingerprint())
+		})
 	case found && (kind == KindAudience || kind == KindIntroduction || !s.Restricted()):
 		return []PublicKey{team.Key}
 	}

@@ -51,6 +51,10 @@ func (th *Thread) Take(t *Trust, l Letter) Opened {
 		return l.refuse(Forged).contents
 	case Verified:
 		th.learn(t, &l)
+	case Former:
+		if th.role == Source && l.kind == KindAudience && l.Serial > th.Audience.Serial && t.wasRecovery(l.Signer) {
+			th.Doubted = &Audience{Serial: l.Serial, Named: ParseAudience(l.Text)}
+		}
 	}
 	// A wrong key opens nothing, so those of an editor who has left since are as good as any.
 	if l.kind == KindShare {
@@ -229,6 +233,9 @@ func (s *State) setAudience(t *Trust, l *Letter) (applied bool) {
 	s.Audience = Audience{Serial: l.Serial, Team: l.Team, Named: named, HandedOver: widens && l.Signer != t.Recovery && !t.present(l.Signer)}
 	if !recovery || l.Signer == t.Recovery { // a replaced key may have signed the next one too
 		s.Seen = 0
+	}
+	if s.Doubted != nil && s.Doubted.Serial <= l.Serial {
+		s.Doubted = nil
 	}
 	l.BySafe = recovery
 	if recovery {

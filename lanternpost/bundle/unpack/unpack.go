@@ -28,7 +28,7 @@ var (
 	ErrRoom      = errors.New("it needs more room than it may take")
 	ErrNoSize    = errors.New("its disk does not say how much room it has")
 	ErrMalformed = errors.New("it is damaged, or was not made by Lanternpost")
-	ErrNoKey     = errors.New("it is sealed, and to none of the keys that were given")
+	ErrNoKey     = errors.New("it is sealed, and to none of the keys that were given: only a key that the masthead had under `recipients` or `documents` when it was sent can open it, such as the safe's spare")
 )
 
 // Options say how to open a file.

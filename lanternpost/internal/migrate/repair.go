@@ -28,10 +28,12 @@ var repairs = []func(*thread) bool{(*thread).recountDocuments, (*thread).narrowU
 
 // flaws are what cannot be put right, by what the operator is told.
 var flaws = map[string]func(*thread) bool{
-	"These conversations had their readers set in a way that their sources could not see. If a source's tips reach the wrong editors, " +
-		"or it hides their replies, have an editor whom it last heard of set the readers again:": (*thread).sourceMissedReaders,
+	"These conversations had their readers set in a way that their sources could not see. If its page says so too, have one of each " +
+		"conversation's editors ask the safe, with --hand-over, and then set the readers again:": (*thread).sourceMissedReaders,
 	"These conversations were a team's, and are also held as all editors'. That is right after a hand-over. " +
 		"Have their editors check that the readers are as they were meant to be:": (*thread).leftItsTeam,
+	"These conversations have notes that are held for the editors who had them before the source chose a team. They open to that team " +
+		"once one of those editors, as a member, sets the readers, or once a member does after they have all left:": (*thread).holdsNotes,
 	"These conversations withhold their history, and have a reply waiting from before level 5. " +
 		"Whoever has the codename can count the earlier replies by it, and its source may be shown it twice:": (*thread).withholdsLegacyReply,
 	"These conversations are from before level 5. Each changes its ID if its codename is voided, and tells a retry of an earlier reply " +
@@ -140,6 +142,10 @@ func (b *thread) hasLegacyMark() bool {
 func (b *thread) withholdsLegacyReply() bool {
 	waits := b.Out.Saved < b.Count[lanternpost.FromEditor]
 	return b.NoHistory && !b.Void && waits && b.hasLegacyReply(b.Out.Saved)
+}
+
+func (b *thread) holdsNotes() bool {
+	return conversation.DecodeHold(b.Get(conversation.HoldKey)).End > 0
 }
 
 func (b *thread) hasLegacyID() bool { return b.Head.ID != lanternpost.ID(b.Stored.ID) }

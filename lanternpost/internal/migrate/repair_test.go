@@ -94,6 +94,7 @@ func TestWhatCannotBePutRightIsNamed(t *testing.T) {
 		{fixture.Level5Sealed, "restricted", "set the readers again", 5, dropWrap},
 		{fixture.Level5Sealed, "restricted", "were a team's", 5, func(b *thread) { b.Teams = []uint16{1} }},
 		{fixture.Level5Sealed, "to-courts", "were a team's", 5, func(b *thread) { b.Teams = []uint16{0, 1} }},
+		{fixture.Level6Sealed, "to-courts", "notes that are held", 6, func(b *thread) { b.Put(conversation.HoldKey, []byte(`{"End":1}`)) }},
 		{fixture.Level4, "withheld", "count the earlier replies", 4, func(*thread) {}},
 		{fixture.Level4, "long", "changes its ID", 4, func(*thread) {}},
 	} {

@@ -1,0 +1,31 @@
+# What earlier releases' bugs stored
+
+**The problem.** The converter has no editor's key, and sees one cell. It named [a dozen kinds of conversation](one-format.md#what-earlier-releases-bugs-stored), and repaired two.
+Each was looked at again, with the question whether *anything* stored, with any key, says what is right.
+
+## Repaired since
+
+| row | by | how |
+| --- | --- | --- |
+| 2032 | the editors' program | It opens a history again for the serials that its folder did not keep. |
+| 1401, 1641 | the safe | The program finds an audience with no wrap for a source that had a key, and says so on the page. `--hand-over` then signs one that the source accepts, for the team that the source last wrote to. Before, the safe signed nothing for an editor who was in the audience already. |
+| K146 | the desk | It tries the passphrase with its accents decomposed too. |
+
+`TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen` makes both kinds of audience with the sealing code itself. It failed before.
+
+## Arguments that the rest are facts about old data
+
+Nobody has yet tried to refute these, so the rows stay listed.
+
+| row | the argument | what the user is told | weakest point |
+| --- | --- | --- | --- |
+| 1401, until the safe is asked | The source believes only the editors whom it last heard of, and the safe. No server has either key, by design. | The converter names it, and its page gives the step. | The program of one of those editors could sign by itself, if they are still a reader. |
+| 1642, 1335 | The bytes are those of a true hand-over to an heir outside the team. Putting the team back would shut such an heir out, and would overrule a signed record without a key. | The converter names each. | 1335's signer is an editor, and a true hand-over's is the safe. An editor's program could tell those apart. |
+| 2031 | The entry has its audience's serial, and no digest. A shut-out editor and a desk can sign another audience with that serial, and show the safe the same history. | The safe says that the release did not sign whom it was for. `--hand-over` gives it. | None known. |
+| 1681 | The notes' authors kept them from the team, and the source kept the conversation from the authors. Nobody is in both, so any repair overrules one. The notes and their key are still there. | The converter names each, with the step. So does the page. | The safe may read everything else. The desk could seal such notes to it alone. |
+| K146 | A hash cannot be normalised, and the forms that mix are too many to try. | Nothing. An invitation sets a new one. | The first sign-in could store a new hash. |
+| K36, 1270 | The ID follows from the codename. Once that is void, or leads to a later conversation, to keep the ID would show whose this was. A fresh ID at the conversion would break every link and pin, and not only these. | The converter names each, and warns of the backup. | The old ID could be kept as a keyed hash, though a seized desk could then test a codename against it. |
+| K35 | Each cell is converted alone, and cannot know of the twin. | The converter names all such IDs, for the operator to compare. | **Weak.** Running desks do see both, and could give one a fresh ID. |
+| K37 | The device kept no number for the reply, and its session is gone. So the two ends have no name for it in common, and the same text may be a second reply. Showing it twice loses nothing. | The converter names each. | The source is not told that it may be a repeat. |
+| K42 | A restriction has only a name, and no date or holder. | The converter names the account. | The audit log has dates, for a year. |
+| 1523 | Two random tags have no order, and the desk that shows one may be behind or restored. | The converter names the account, and *People* the key. | Removing both keys would be safe, at the cost of enrolling once more. |
