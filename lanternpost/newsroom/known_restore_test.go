@@ -3,7 +3,6 @@
 package newsroom_test
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"testing"
