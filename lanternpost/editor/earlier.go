@@ -51,7 +51,9 @@ func (c *conversation) takeSerials(opened map[sealing.Shared]sealing.Letter) {
 	for i := range c.items {
 		if it := &c.items[i]; it.signed() {
 			letter := opened[it.Shared]
-			it.Serial, it.Under, it.Team = letter.Serial, letter.Under, letter.Team
+			it.Serial = letter.Serial
+			it.Under = letter.Under
+			it.Team = letter.Team
 		}
 	}
 	c.touch(0)
