@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net/http"
@@ -15,7 +16,13 @@ import (
 	"github.com/johannesboyne/gofakes3"
 )
 
-const bucketName = "tips"
+// The two archives fail together, since the desks can only do better while one works.
+const (
+	bucketName = "tips"
+	mirrorName = "mirror"
+)
+
+var bucketNames = []string{bucketName, mirrorName}
 
 // The ways in which the bucket fails, while bucketFile names one.
 const (
@@ -30,7 +37,7 @@ var bucketFailures = []string{bucketBusy, bucketWrongKey, bucketHangs, bucketHan
 
 // serveBucket keeps the newsroom's documents, and looks at what it is given.
 func (c *editorCmd) serveBucket() error {
-	if err := c.store.CreateBucket(bucketName); err != nil {
+	if err := errors.Join(c.store.CreateBucket(bucketName), c.store.CreateBucket(mirrorName)); err != nil {
 		return err
 	}
 	s3 := gofakes3.New(c.store, gofakes3.WithTimeSkewLimit(0)).Server()
@@ -77,8 +84,8 @@ func partNumber(key string) int {
 	return n
 }
 
-func (c *editorCmd) bucketKeys() (keys []string) {
-	list, err := c.store.ListBucket(bucketName, nil, gofakes3.ListBucketPage{})
+func (c *editorCmd) bucketKeys(bucket string) (keys []string) {
+	list, err := c.store.ListBucket(bucket, nil, gofakes3.ListBucketPage{})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -93,11 +100,12 @@ func (c *editorCmd) emptyBucket(ctx context.Context) {
 	if !c.record.await(ctx, emptyFile) {
 		return
 	}
-	_, err := c.store.DeleteMulti(bucketName, c.bucketKeys()...)
-	if err == nil {
-		err = c.record.answer(emptied)
+	for _, bucket := range bucketNames {
+		if _, err := c.store.DeleteMulti(bucket, c.bucketKeys(bucket)...); err != nil {
+			log.Fatal(err)
+		}
 	}
-	if err != nil {
+	if err := c.record.answer(emptied); err != nil {
 		log.Fatal(err)
 	}
 }

@@ -135,7 +135,7 @@ func (c *editorCmd) purge(ctx context.Context) error {
 	deleting.Wait()
 	var left []string
 	await(ctx, recovery, func() bool {
-		left = slices.DeleteFunc(c.bucketKeys(), func(key string) bool {
+		left = slices.DeleteFunc(append(c.bucketKeys(bucketName), c.bucketKeys(mirrorName)...), func(key string) bool {
 			return partNumber(key) == 0 || strings.Contains(key, "-memo/")
 		})
 		return len(left) == 0

@@ -46,7 +46,7 @@ type planCmd struct {
 	Intake    []string `required:"" help:"Each also uses the port 100 above its own, and a desk the one 200 above."`
 	Spool     string   `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
 	Work      workload `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
-	Bucket    string   `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
+	Bucket    string   `help:"For tips, the address at which 'check editor' is to serve two buckets. A lone node can do without, and then has two folders."`
 	Cells     int      `default:"1" help:"Into how many cells of one size the intake nodes are divided, in their order."`
 	// LateCell, Certified, Sealed and Terse each widen what a run covers, or vary its load; their gains were not measured. They are off so
 	// that a plan is the simplest deployment. Use one for a trial of what its help names. See journal/wider-check.md and
@@ -226,13 +226,11 @@ func deskBeside(wick string) string { return strings.TrimSuffix(wick, "wick") + 
 func (c *planCmd) deskFile(i int) string {
 	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\nkeep_days = %d\nfold_seconds = 1\n",
 		i, above(c.Intake[i], deskPort), c.KeepDays)
-	switch {
-	case c.Bucket != "":
-		file += fmt.Sprintf("[bucket]\nurl = \"http://%s/%s\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n", c.Bucket, bucketName)
-	case len(c.Intake) == 1:
-		file += fmt.Sprintf("documents = %q\n", filepath.Join(c.Spool, "intake-0", "documents"))
+	if c.Bucket == "" {
+		return file + fmt.Sprintf("documents = %q\n[[mirror]]\ndocuments = %q\n", filepath.Join(c.Spool, "intake-0", "documents"), filepath.Join(c.Spool, mirrorName))
 	}
-	return file
+	const table = "%s\nurl = \"http://%s/%s\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n"
+	return file + fmt.Sprintf(table, "[bucket]", c.Bucket, bucketName) + fmt.Sprintf(table, "[[mirror]]", c.Bucket, mirrorName)
 }
 
 func (c *planCmd) intakeKeys(name string, self int) string {

@@ -141,7 +141,9 @@ var partsGoMissing = trial{name: "parts go missing", light: true, run: func(w *w
 	}
 	w.announce("the bucket loses them")
 	for _, part := range parts {
-		w.must(w.deleteFromBucket(filepath.Base(filepath.Dir(part)), filepath.Base(part)))
+		for _, bucket := range bucketNames {
+			w.must(w.deleteFromBucket(bucket, filepath.Base(filepath.Dir(part)), filepath.Base(part)))
+		}
 	}
 	if desk("backup", backup+"-new") == nil {
 		w.write(line{Kind: untrue, Text: fmt.Sprintf("a backup succeeds, and lacks %d parts of documents", len(parts))})
@@ -158,8 +160,8 @@ func documentParts(backup string) []string {
 	})
 }
 
-func (w *world) deleteFromBucket(name, number string) error {
-	request, err := http.NewRequest(http.MethodDelete, fmt.Sprintf("http://%s/%s/%s/%s", w.find("editor")[0].address(), bucketName, name, number), nil)
+func (w *world) deleteFromBucket(bucket, name, number string) error {
+	request, err := http.NewRequest(http.MethodDelete, fmt.Sprintf("http://%s/%s/%s/%s", w.find("editor")[0].address(), bucket, name, number), nil)
 	if err != nil {
 		return err
 	}

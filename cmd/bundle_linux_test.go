@@ -1,6 +1,7 @@
 package cmd
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"flag"
 	"fmt"
@@ -96,8 +97,8 @@ func (w *newsroom) openSealedAlone() (*desk, editor) {
 	must.Succeed(t, os.WriteFile(w.path("masthead.toml"), []byte(masthead), 0o600))
 	w.run("lanternpost-desk", "masthead", "masthead.toml", "root.key")
 	d := w.desk(0, "service.key")
-	settings := must.Get(os.ReadFile(w.path(d.file)))(t)
-	must.Succeed(t, os.WriteFile(w.path(d.file), append(settings, "documents = 'documents'\n"...), 0o600))
+	settings, _, _ := bytes.Cut(must.Get(os.ReadFile(w.path(d.file)))(t), []byte("[bucket]"))
+	must.Succeed(t, os.WriteFile(w.path(d.file), append(settings, "documents = 'documents'\n[[mirror]]\ndocuments = 'mirror'\n"...), 0o600))
 	w.run("wick", "key", "certify", "root.key", "service.key", "--add", d.identity)
 	w.run("wick", "cluster", "create", d.intakeFile)
 	w.start(d)

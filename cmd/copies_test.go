@@ -89,7 +89,7 @@ func TestADeskThatARestoreHasSupersededStopsServingEditors(t *testing.T) {
 	must.Succeed(t, old.child.Pause())
 	w.awaitWorking()
 
-	heir := w.layDesk(1, 0, "live")
+	heir := w.layDesk(1, 0)
 	w.run("wick", "key", "certify", "root.key", "service.key", "--add", heir.identity)
 	w.run("lanternpost-desk", "restore", heir.file, "backup")
 	w.start(heir)

@@ -5,15 +5,12 @@ package cmd
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick"
@@ -24,29 +21,20 @@ import (
 	"example.org/wick/lanternpost"
 )
 
-// A site is a running newsroom with one desk in each cell, a bucket named live, and an empty one named spare.
+// A site is a running newsroom with one desk in each cell, and two buckets.
 type site struct {
 	*newsroom
 	desks []*desk
-	store string // the buckets' URL
 }
 
 func openSite(t *testing.T, cells int) *site {
 	w := &site{newsroom: &newsroom{t: t, bin: t.TempDir(), dir: t.TempDir()}}
 	must.Succeed(t, child.Build(".", w.bin, nil, "./wick", "./lanternpost-desk"))
-	buckets := s3mem.New()
-	must.Succeed(t, buckets.CreateBucket("live"))
-	must.Succeed(t, buckets.CreateBucket("spare"))
-	server := httptest.NewServer(gofakes3.New(buckets).Server())
-	t.Cleanup(server.Close)
-	w.store = server.URL
-	w.write("credentials", "access\nsecret\n")
-
 	w.address = must.Get(wick.ParseAddress(w.run("wick", "keygen", "--service", "root.key")))(t)
 	const onRoster = 2 // so a lone desk can have an heir
 	w.net = testnet.Start(t, testnet.Options{Authorities: 1, Intakes: onRoster / cells, Cells: cells, Service: w.address})
 	for cell := range cells {
-		d := w.layDesk(cell, cell, "live")
+		d := w.layDesk(cell, cell)
 		w.run("wick", "key", "certify", "root.key", "service.key", "--add", d.identity)
 		if cell > 0 {
 			w.run("wick", "key", "cells", "root.key", "service.key", "--add", fmt.Sprint(cell))
@@ -66,10 +54,9 @@ func (w *site) write(name, text string) {
 	must.Succeed(w.t, os.WriteFile(w.path(name), []byte(text), 0o600))
 }
 
-func (w *site) layDesk(node, cell int, bucket string) *desk {
+func (w *site) layDesk(node, cell int) *desk {
 	d := w.desk(node, "service.key")
 	w.write(d.intakeFile, w.read(d.intakeFile)+fmt.Sprintf("cell=%d\n", cell))
-	w.write(d.file, w.read(d.file)+fmt.Sprintf("[bucket]\nurl='%s/%s'\nregion='here'\ncredentials='credentials'\n", w.store, bucket))
 	return d
 }
 

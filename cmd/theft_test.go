@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -19,6 +20,9 @@ import (
 	"time"
 
 	"github.com/pquerna/otp/totp"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.org/wick"
 	"example.org/wick/internal/network/directory"
@@ -169,6 +173,7 @@ type newsroom struct {
 	bin, dir string
 	address  wick.Address
 	net      *testnet.Net
+	store    string // the buckets' URL, once there is a desk
 }
 
 func newNewsroom(t *testing.T) *newsroom {
@@ -302,8 +307,23 @@ func (w *newsroom) desk(i int, key string, peers ...int) *desk {
 	intake := fmt.Appendf(nil, "identity=%q\nnetwork=%q\nlisten=%q\nkey=%q\ndir='spool-%d'\ncluster=%q\npeers=[%s]\n",
 		node.Config.Identity, w.net.NetworkFile, node.Address, key, i, d.cluster, list)
 	must.Succeed(w.t, os.WriteFile(w.path(d.intakeFile), intake, 0o600))
-	must.Succeed(w.t, os.WriteFile(w.path(d.file), fmt.Appendf(nil, "intake=%q\nlisten=%q\n", d.intakeFile, web), 0o600))
+	must.Succeed(w.t, os.WriteFile(w.path(d.file), fmt.Appendf(nil, "intake=%q\nlisten=%q\n%s", d.intakeFile, web, w.archives(key)), 0o600))
 	return d
+}
+
+// archives returns the tables of two buckets. A thief has his own, since a theft's remedy changes their keys.
+func (w *newsroom) archives(key string) string {
+	if w.store == "" {
+		server := httptest.NewServer(gofakes3.New(s3mem.New(), gofakes3.WithAutoBucket(true)).Server())
+		w.t.Cleanup(server.Close)
+		w.store = server.URL
+		must.Succeed(w.t, os.WriteFile(w.path("credentials"), []byte("access\nsecret\n"), 0o600))
+	}
+	name := "live"
+	if key == "stolen.key" {
+		name = "thief"
+	}
+	return fmt.Sprintf("[bucket]\nurl='%s/%s'\n%s[[mirror]]\nurl='%[1]s/%[2]s-mirror'\n%[3]s", w.store, name, "region='here'\ncredentials='credentials'\n")
 }
 
 func (d *desk) launch() { d.process = d.w.launch("lanternpost-desk", "run", d.file) }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -19,8 +20,11 @@ import (
 	"sync/atomic"
 )
 
+// bucketNames are the two archives. A fault strikes both unless it says otherwise, since the desks can only do better while one works.
+var bucketNames = []string{"tips", "mirror"}
+
 type bucket struct {
-	dir     string
+	dir     string // has a folder for each of bucketNames
 	real    bool
 	mu      sync.Mutex
 	failing atomic.Value // "", "503", "403", "hang", or "deny", which does the work and then says 500
@@ -42,8 +46,8 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(403, "AccessDenied")
 		return
 	}
-	key := strings.Trim(strings.TrimPrefix(r.URL.Path, "/tips"), "/")
-	path := filepath.Join(b.dir, key)
+	name, key, _ := strings.Cut(strings.Trim(r.URL.Path, "/"), "/")
+	path := filepath.Join(b.dir, name, key)
 	if b.real {
 		b.forward(w, r, body, path, mode == "deny")
 		return
@@ -54,7 +58,7 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
 	switch {
 	case key == "":
-		b.list(w, r.FormValue("prefix"), r.FormValue("continuation-token"))
+		listBucket(w, path, r.FormValue("prefix"), cmp.Or(r.FormValue("continuation-token"), r.FormValue("start-after")))
 	case r.Method == "PUT":
 		must(os.MkdirAll(filepath.Dir(path), 0o700))
 		must(os.WriteFile(path, body, 0o600))
@@ -76,7 +80,20 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// realServer is where the command in BUCKET_SERVER must listen, once it has a bucket "tips" for the keys "access" and "secret".
+// replace changes a part in both archives at once, or removes it if there is no text.
+func (b *bucket) replace(key string, text []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, name := range bucketNames {
+		if text == nil {
+			os.Remove(filepath.Join(b.dir, name, key))
+		} else {
+			os.WriteFile(filepath.Join(b.dir, name, key), text, 0o600)
+		}
+	}
+}
+
+// realServer is where the command in BUCKET_SERVER must listen, once it has the buckets "tips" and "mirror" for the keys "access" and "secret".
 const realServer = "127.0.0.1:8333"
 
 func (w *world) startRealServer(script string) {
@@ -126,9 +143,9 @@ func (b *bucket) forward(w http.ResponseWriter, r *http.Request, body []byte, pa
 	io.Copy(w, resp.Body)
 }
 
-func (b *bucket) list(w io.Writer, prefix, after string) {
+func listBucket(w io.Writer, dir, prefix, after string) {
 	var keys []string
-	for _, file := range filesIn(filepath.Join(b.dir, prefix)) {
+	for _, file := range filesIn(filepath.Join(dir, prefix)) {
 		if key := prefix + file; key > after {
 			keys = append(keys, key)
 		}

@@ -168,7 +168,7 @@ func (s *storm) strike(r *rand.Rand) {
 		s.down(r, s.role(pick(r, []string{"relay:1", "relay:2", "relay:3", "gateway", "authority"})), lasts/2)
 	case dice < 72:
 		s.sever("cut", []*node{pick(r, s.homes)}, s.nodes, lasts)
-	case dice < 80 && s.archive != "" && s.archiving.TryLock():
+	case dice < 80 && s.archiving.TryLock():
 		defer s.archiving.Unlock()
 		s.failArchive(pick(r, archiveFailures), 1.5*lasts)
 	case dice < 90 && s.cells > 1:
@@ -302,7 +302,7 @@ func (s *storm) disaster(r *rand.Rand) {
 		must(os.RemoveAll(n.spool()))
 		must(os.RemoveAll(n.spool() + ".old"))
 	}
-	if len(lost) == len(s.desks) && s.archive != "" && !s.salvages && r.IntN(2) == 0 {
+	if len(lost) == len(s.desks) && !s.salvages && r.IntN(2) == 0 {
 		e.Arg = archiveToo
 		rehired.Add(1)
 		s.bucket.mu.Lock()
@@ -361,7 +361,7 @@ func (s *storm) salvage(n *node, killed float64) (folder string) {
 	return folder
 }
 
-// rot damages a third of the archive, and later mends it from the backup.
+// rot damages a third of the parts in both archives, and later mends it from the backup.
 func (s *storm) rot(r *rand.Rand) {
 	sleep(s.storm * 0.35)
 	if !s.backUp(r) {
@@ -369,31 +369,32 @@ func (s *storm) rot(r *rand.Rand) {
 	}
 	e := Event{Kind: "fault", Op: "damage", T0: now()}
 	s.archiving.Lock()
-	for _, file := range filesIn(s.bucket.dir) {
+	for _, file := range filesIn(filepath.Join(s.bucket.dir, bucketNames[0])) {
 		name := filepath.Base(filepath.Dir(file))
-		path := filepath.Join(s.bucket.dir, file)
+		if strings.HasPrefix(file, "log/") || name == "mark" {
+			continue
+		}
 		_, err := os.Stat(filepath.Join(s.dir, "backup", "archive", name[:2], name, filepath.Base(file)))
-		stored, _ := os.ReadFile(path)
-		if err != nil || name == "mark" || len(stored) == 0 || r.IntN(3) > 0 {
+		stored, _ := os.ReadFile(filepath.Join(s.bucket.dir, bucketNames[0], file))
+		if err != nil || len(stored) == 0 || r.IntN(3) > 0 {
 			continue
 		}
 		e.Toks = append(e.Toks, file)
 		stored[r.IntN(len(stored))] ^= 4
 		switch r.IntN(3) {
 		case 0:
-			os.Remove(path)
+			stored = nil
 		case 1:
-			os.WriteFile(path, stored[:len(stored)/2], 0o600)
-		default:
-			os.WriteFile(path, stored, 0o600)
+			stored = stored[:len(stored)/2]
 		}
+		s.bucket.replace(file, stored)
 	}
 	s.archiving.Unlock()
 	sleep(s.storm * 0.35)
 	s.calm.Lock()
 	defer s.calm.Unlock()
 	for _, file := range e.Toks {
-		os.Remove(filepath.Join(s.bucket.dir, file))
+		s.bucket.replace(file, nil)
 	}
 	s.operator("restore", s.desks[0], "lanternpost-desk", "restore", "desk.toml", filepath.Join(s.dir, "backup"), "--archive-only")
 	note(e)

@@ -24,7 +24,8 @@ import (
 type shape struct {
 	name                  string
 	cells, nodesPerCell   int
-	archive               string  // bucket, folder or none
+	archive               string // bucket or folder
+	oneArchive            bool
 	fold, admit           int     // settings, or 0 for the default
 	sources, crowd        int     // full sources, and light ones
 	storm, between        float64 // its seconds, and the mean seconds between faults
@@ -77,7 +78,7 @@ func shapeOf(name string, r *rand.Rand) shape {
 		s.converts = true
 		s.fold = 5
 	case "hostile":
-		s = shape{name: name, cells: 1, nodesPerCell: 1, storm: s.storm, sealed: true, hostile: true}
+		s = shape{name: name, cells: 1, nodesPerCell: 1, archive: "folder", storm: s.storm, sealed: true, hostile: true}
 	case "salvage":
 		s.restore = true
 		s.salvages = true
@@ -99,7 +100,7 @@ func shapeOf(name string, r *rand.Rand) shape {
 		s.fold = 2
 		s.returns = 1.5
 	case "spool":
-		s.archive = ""
+		s.oneArchive = true
 		s.fold = 0
 	case "large": // every setting is the default
 		megabytes, err := strconv.Atoi(os.Getenv("LARGE_MB"))
@@ -486,7 +487,7 @@ var alarming = regexp.MustCompile(`(?m)^(panic:|fatal error:).*|^.*: panic: .*|^
 // belongsToNoConversation reports whether a file of the archive is part of a memo, or else a part 0:
 // a mark, a probe or a bundle of the audit log.
 func belongsToNoConversation(file string) bool {
-	return filepath.Base(file) == "0" || strings.HasSuffix(filepath.Dir(file), "-memo")
+	return strings.Contains(file, "/log/") || filepath.Base(file) == "0" || strings.HasSuffix(filepath.Dir(file), "-memo")
 }
 
 // clearUp looks for what is left in the archive, for plain text on any disk, and for crashes in the logs.

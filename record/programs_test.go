@@ -109,8 +109,13 @@ func (m *oneProcess) runDesk(ctx context.Context, c invocation) error {
 	file := m.w.log(n.name)
 	defer file.Close()
 	log := slog.New(slog.NewJSONHandler(file, nil))
-	store, err := archive.NewBucket(archive.BucketConfig{URL: "http://" + bucketAddress(n) + "/tips", Region: "here", AccessKey: "access", SecretKey: "secret"})
-	must(err)
+	var copies []archive.Archive
+	for _, name := range bucketNames {
+		bucket, err := archive.NewBucket(archive.BucketConfig{URL: "http://" + bucketAddress(n) + "/" + name, Region: "here", AccessKey: "access", SecretKey: "secret"})
+		must(err)
+		copies = append(copies, bucket)
+	}
+	store := archive.Mirror(copies...)
 	listener, err := netio.Listen("tcp", deskAddress(n))
 	if err != nil {
 		return err

@@ -68,6 +68,7 @@ func (s *storm) upgrade(r *rand.Rand) {
 		s.stop(pick(r, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}), desks...)
 		for _, n := range desks {
 			must(os.RemoveAll(n.spool() + ".old")) // no node would start on it
+			s.addMirror(n)
 			s.convert(r, n, "spool", "desk.toml")
 			s.start(n)
 		}
@@ -85,6 +86,14 @@ func (s *storm) upgrade(r *rand.Rand) {
 		sleep(15 * rand.Float64())
 		p.installNewer()
 	})
+}
+
+// addMirror gives a desk's file the second archive, which this release insists on.
+func (s *storm) addMirror(n *node) {
+	path := filepath.Join(n.etc, "desk.toml")
+	text, err := os.ReadFile(path)
+	must(err)
+	write(path, string(text)+"\n[[mirror]]\n"+s.archiveKeys(bucketNames[1]))
 }
 
 // convert runs the converter, which is first killed a few times.

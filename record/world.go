@@ -294,12 +294,19 @@ func (namespaces) build(w *world) {
 	if w.fold > 0 {
 		settings += fmt.Sprintf("fold_seconds = %d\n", w.fold)
 	}
-	switch w.archive {
-	case "folder":
+	if w.archive == "folder" {
 		must(os.Symlink(w.dir, "/run/record")) // hosts.toml takes no folder under /tmp, which a desk's unit would hide
-		settings += "documents = \"/run/record/archive\"\n"
-	case "bucket":
-		settings += "[desk.bucket]\nurl = \"http://" + router + ":9000/tips\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n"
+	}
+	if w.oneArchive {
+		settings += "one_archive = true\n"
+	}
+	if w.archive == "folder" {
+		settings += w.archiveKeys(bucketNames[0])
+	} else {
+		settings += "[desk.bucket]\n" + w.archiveKeys(bucketNames[0])
+	}
+	if !w.oneArchive && !w.upgrades { // an earlier release knows of no mirror
+		settings += "[[desk.mirror]]\n" + w.archiveKeys(bucketNames[1])
 	}
 	if w.chores {
 		settings += w.remindersTo()
@@ -340,6 +347,13 @@ func (namespaces) build(w *world) {
 		}
 	})
 	w.address = sh(w.desks[0].etc, "lanternpost-desk", "address", "desk.toml")
+}
+
+func (w *world) archiveKeys(name string) string {
+	if w.archive == "folder" {
+		return fmt.Sprintf("documents = \"/run/record/archive/%s\"\n", name)
+	}
+	return fmt.Sprintf("url = \"http://%s:9000/%s\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n", router, name)
 }
 
 // open builds the machines, and starts them all.

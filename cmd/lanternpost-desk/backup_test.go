@@ -98,7 +98,7 @@ func layFolders(t *testing.T, old newsroom.Folder) (desk net.Listener) {
 	t.Cleanup(func() { desk.Close() })
 	must.Succeed(t, os.WriteFile("service.key", left.key, 0o600))
 	file := func(folder newsroom.Folder) []byte {
-		return fmt.Appendf(nil, "intake = 'intake.toml'\nlisten = %q\ndocuments = %q", desk.Addr(), folder)
+		return fmt.Appendf(nil, "intake = 'intake.toml'\nlisten = %q\none_archive = true\ndocuments = %q", desk.Addr(), folder)
 	}
 	must.Succeed(t, errors.Join(
 		os.WriteFile("intake.toml", []byte("identity = 'i'\nnetwork = 'n'\nlisten = 'localhost:1'\nkey = 'service.key'\ndir = 'spool'"), 0o600),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -95,7 +97,7 @@ func (l *checklist) try(what string, check func(context.Context) (found string, 
 func (l *checklist) tryFiles(cfg config) {
 	l.try("certificate", cfg.checkCertificate)
 	l.try("documents and reminders", func(context.Context) (string, error) {
-		_, archiveErr := cfg.archive()
+		_, _, archiveErr := cfg.existingArchive()
 		_, remindersErr := cfg.reminders()
 		return "their settings can be read", errors.Join(archiveErr, remindersErr)
 	})
@@ -171,12 +173,23 @@ func (c config) checkCertificate(context.Context) (string, error) {
 	return found, nil
 }
 
-func (c config) checkNew(ctx context.Context) error {
-	if _, err := os.Stat(c.Documents); c.Documents != "" && errors.Is(err, os.ErrNotExist) { // it is for the desk's user to make
-		return nil
+// existingArchive leaves out the folders that are not there. Made now, they might belong to another user than the desk's.
+func (c config) existingArchive() (store archive.Archive, unmade []string, err error) {
+	if err := c.Place.Check(); err != nil {
+		return nil, nil, err
 	}
-	store, err := c.archive()
-	if err != nil {
+	for _, folder := range c.Folders() {
+		if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
+			unmade = append(unmade, folder)
+		}
+	}
+	store, err = c.Without(unmade)
+	return store, unmade, err
+}
+
+func (c config) checkNew(ctx context.Context) error {
+	store, _, err := c.existingArchive()
+	if err != nil || store == nil {
 		return err
 	}
 	address, err := intake.KeyAddress(c.node.Key)
@@ -187,28 +200,37 @@ func (c config) checkNew(ctx context.Context) error {
 }
 
 func (c config) checkArchive(ctx context.Context) (string, error) {
-	remedy := "see that the desk's user owns that folder, and that its disk has room"
-	if c.Bucket != nil {
-		remedy = "check the bucket's url and region, that it exists, and that the key in credentials may put, get, list and delete there"
+	store, unmade, err := c.existingArchive()
+	var found []string
+	for _, folder := range unmade {
+		err = errors.Join(err, checkMakeable(folder))
+		found = append(found, folder+" is not there yet, and the desk will make it")
 	}
-	_, err := os.Stat(c.Documents)
-	if c.Documents != "" && errors.Is(err, os.ErrNotExist) {
-		// Made now, it might belong to another user than the desk's.
-		return "the folder is not there yet, and the desk will make it", errors.Join(checkMakeable(c.Documents), archive.CheckMark(ctx, nil, c.node.Dir))
-	}
-	store, err := c.archive()
-	if err != nil {
-		return "", err
-	}
-	if store == nil {
-		return "they stay in the spool, and count against its cap", archive.CheckMark(ctx, nil, c.node.Dir)
+	if err != nil || store == nil {
+		return strings.Join(found, "; "), cmp.Or(err, archive.CheckMark(ctx, nil, c.node.Dir))
 	}
 	err = errors.Join(archive.Check(ctx, store), c.giveToDesk(probes), c.giveToDesk("log"))
 	if errors.Is(err, archive.ErrKeepsVersions) {
 		return "", err
 	}
 	if err != nil {
-		return "", fmt.Errorf("%w: %s", err, remedy)
+		return "", fmt.Errorf("%w: %s", err, c.archiveRemedy())
 	}
-	return "a few bytes were written, read back and deleted", archive.CheckMark(ctx, store, c.node.Dir)
+	found = append(found, "a few bytes were written, listed, read back and deleted")
+	unfilled, err := archive.Unfilled(ctx, store, c.node.Dir)
+	for _, a := range unfilled {
+		found = append(found, a.String()+" has yet to be filled")
+	}
+	return strings.Join(found, "; "), cmp.Or(archive.CheckMark(ctx, store, c.node.Dir), err)
+}
+
+func (c config) archiveRemedy() string {
+	var remedies []string
+	if len(c.Folders()) > 0 {
+		remedies = append(remedies, "see that the desk's user owns that folder, and that its disk has room")
+	}
+	if len(c.Folders()) <= len(c.Mirrors) {
+		remedies = append(remedies, "check the bucket's url and region, that it exists, and that the key in credentials may put, get, list and delete there")
+	}
+	return strings.Join(remedies, "; or ")
 }

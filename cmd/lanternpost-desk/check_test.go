@@ -45,6 +45,7 @@ func testCheckSaysWhatToDo(t *testing.T) {
 		must.Succeed(t, os.WriteFile(name, []byte(text), 0o600))
 	}
 	good := minimal + fmt.Sprintf(`
+		one_archive = true
 		[bucket]
 		url = "%s/tips"
 		region = "here"
@@ -110,7 +111,7 @@ func TestCheckFailsOnAFolderThatCannotBeMade(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must.Succeed(t, os.Symlink("unmounted/tips", "link"))
 	for folder, good := range map[string]bool{"new/documents": true, "link": false, "link/documents": false} {
-		if _, err := (config{Place: archive.Place{Documents: folder}}).checkArchive(t.Context()); (err == nil) != good {
+		if _, err := (config{Place: archive.Place{Documents: folder, Mirrors: []archive.MirrorPlace{{Documents: t.TempDir()}}}}).checkArchive(t.Context()); (err == nil) != good {
 			t.Errorf("%s gives %v", folder, err)
 		}
 	}
@@ -136,7 +137,7 @@ func testCheckFailsIfEditorsAreGivenTheClustersPort(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must.Succeed(t, os.WriteFile("intake.toml", must.Get(toml.Marshal(node))(t), 0o600))
 	check := func(listen string) error {
-		must.Succeed(t, os.WriteFile("desk.toml", fmt.Appendf(nil, "intake = 'intake.toml'\nlisten = %q", listen), 0o600))
+		must.Succeed(t, os.WriteFile("desk.toml", fmt.Appendf(nil, "intake = 'intake.toml'\nlisten = %q\ndocuments = 'a'\n[[mirror]]\ndocuments = 'b'", listen), 0o600))
 		return checkCmd{configArg: configArg{"desk.toml"}}.Run(t.Context())
 	}
 	host, _, _ := net.SplitHostPort(node.Cluster)

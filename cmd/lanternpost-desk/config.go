@@ -58,8 +58,8 @@ func loadConfig(path string) (c config, err error) {
 	if err != nil {
 		return c, err
 	}
-	if c.Documents != "" && (len(c.node.Peers) > 0 || c.node.Cell != 0) {
-		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], or neither", path)
+	if len(c.Folders()) > 0 && (len(c.node.Peers) > 0 || c.node.Cell != 0) {
+		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], and a [[mirror]] that is a bucket too", path)
 	}
 	const purpose = "lanternpost desk"
 	c.key, err = intake.DeriveKey(c.node.Key, purpose)
@@ -87,8 +87,6 @@ func (c *config) parse(text []byte) error {
 		return errors.New("set keep_days to a number of days, or leave it out to keep conversations for ever")
 	case c.FoldSeconds < 0 || c.FoldSeconds > maxFoldSeconds:
 		return errors.New("set fold_seconds to no more than a day, or leave it out")
-	case c.Documents != "" && c.Bucket != nil:
-		return errors.New("documents go to one place: remove either documents or [bucket]")
 	}
 	return nil
 }
@@ -113,4 +111,9 @@ func (c config) url() string {
 	return "https://" + net.JoinHostPort(c.host(), port)
 }
 
-func (c config) archive() (newsroom.Archive, error) { return c.Open() }
+func (c config) archive() (newsroom.Archive, error) {
+	if err := c.Place.Check(); err != nil {
+		return nil, err
+	}
+	return c.Open()
+}

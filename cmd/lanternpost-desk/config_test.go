@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"net/http"
 	"os"
 	"strings"
@@ -21,10 +22,41 @@ func TestConfigErrorsSayWhatToDo(t *testing.T) {
 		minimal + "keep = 3":             `line 3: unknown key "keep"`,
 		minimal + "keep_days = 'soon'":   "line 3",
 		minimal + "keep_days = 1000000":  "set keep_days",
-		minimal + "documents = 'a'\n[bucket]\nurl = 'b'": "one place",
 	} {
 		if err := new(config).parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want %q, got %v", text, want, err)
+		}
+	}
+}
+
+func TestANewsroomHasTwoArchivesOrSaysThatItHasOne(t *testing.T) {
+	const bucket = "[bucket]\nurl = 'https://a.example.org/tips'\ncredentials = 'a'\n"
+	const mirror = "[[mirror]]\nurl = 'https://b.example.org/tips'\ncredentials = 'b'\n"
+	for text, want := range map[string]string{
+		bucket + mirror:                                            "",
+		"one_archive = true\n" + bucket:                            "",
+		"documents = 'a'\n" + mirror:                               "",
+		"documents = 'a'\n[[mirror]]\ndocuments = 'ab'\n" + mirror: "",
+
+		"":                                "add a [bucket] and a [[mirror]]",
+		"one_archive = true":              "add a [bucket]",
+		mirror:                            "add a [bucket]",
+		bucket:                            "one_archive = true",
+		"documents = 'a'":                 "one_archive = true",
+		"documents = 'a'\n" + bucket:      "as a [[mirror]]",
+		bucket + "[[mirror]]":             "either a url",
+		bucket + mirror + "documents='a'": "either a url",
+		bucket + mirror + mirror:          "same place",
+		bucket + "one_archive = true":     "one_archive",
+
+		"one_archive = true\n" + bucket + mirror:                 "remove one_archive",
+		"documents = 'a'\n[[mirror]]\ndocuments = './a/copy'":    "same place",
+		bucket + "[mirror]\nurl = 'https://a.example.org/tips/'": "same place",
+	} {
+		var c config
+		err := cmp.Or(c.parse([]byte(minimal+text)), c.Place.Check())
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, want %q", text, err, want)
 		}
 	}
 }
@@ -45,7 +77,7 @@ func testCredentialsAreReadAsNotepadSavesThem(t *testing.T) {
 	}))
 	defer bucket.Close()
 	var c config
-	must.Succeed(t, c.parse([]byte(minimal+"[bucket]\nurl = '"+bucket.URL+"/tips'\nregion = 'here'\ncredentials = 'credentials'")))
+	must.Succeed(t, c.parse([]byte(minimal+"one_archive = true\n[bucket]\nurl = '"+bucket.URL+"/tips'\nregion = 'here'\ncredentials = 'credentials'")))
 	must.Succeed(t, must.Get(c.archive())(t).Put(t.Context(), "minutes", 0, []byte{1}))
 
 	mail := mailSettings{Server: "localhost:587", From: "a@example.org", To: []string{"b@example.org"}, Credentials: "credentials"}

@@ -16,6 +16,8 @@ import (
 	"iter"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -25,6 +27,8 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -39,7 +43,7 @@ func (p *process) runArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{ReadHeaderTimeout: boardTimeout, Handler: ServeBuckets(p.Disk, p.layout.bucketNames()...)}
+	server := &http.Server{ReadHeaderTimeout: boardTimeout, Handler: serveBuckets(p.Disk, p.layout.bucketNames()...)}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
@@ -47,8 +51,21 @@ func (p *process) runArchive(ctx context.Context) error {
 	return nil
 }
 
-// ServeBuckets speaks as much of S3 as a newsroom that deletes only its probes and its old log needs.
-func ServeBuckets(dir string, names ...string) http.Handler {
+// StartBuckets serves two buckets until a test ends, and returns the keys of a desk's file that name them.
+func StartBuckets(t testnet.T) map[string]any {
+	dir := t.TempDir()
+	credentials := filepath.Join(dir, "credentials")
+	must.Succeed(t, os.WriteFile(credentials, []byte("any\nkey\n"), 0o600))
+	server := httptest.NewServer(serveBuckets(dir, "tips", "mirror"))
+	t.Cleanup(server.Close)
+	bucket := func(name string) map[string]string {
+		return map[string]string{"url": server.URL + "/" + name, "region": "lab", "credentials": credentials}
+	}
+	return map[string]any{"bucket": bucket("tips"), "mirror": []map[string]string{bucket("mirror")}}
+}
+
+// serveBuckets speaks as much of S3 as a newsroom that deletes only its probes and its old log needs.
+func serveBuckets(dir string, names ...string) http.Handler {
 	mux := http.NewServeMux()
 	for i, name := range names {
 		serveBucket(mux, name, newsroom.Folder(filepath.Join(dir, strconv.Itoa(i))))

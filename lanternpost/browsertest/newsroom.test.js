@@ -44,6 +44,10 @@ class Newsroom extends Stage {
         [bucket]
         url = "http://${this.bucketAddress}/tips"
         region = "here"
+        credentials = "credentials"
+        [[mirror]]
+        url = "http://${this.bucketAddress}/mirror"
+        region = "here"
         credentials = "credentials"\n`);
     }
     this.run("lanternpost-desk", "certificate", "desk0.toml");

@@ -12,6 +12,8 @@ import axe from "axe-core";
 import { chromium } from "playwright-core";
 import { ownAddress } from "./loopback.js";
 
+const ARCHIVES = 'documents = "archive"\nmirror = [{ documents = "archive-mirror" }]\n';
+
 const bin = fileURLToPath(new URL("../../bin/", import.meta.url));
 
 // Only a hang should reach this: the network is lossy, and the machine may be slow.
@@ -52,7 +54,7 @@ export class Stage {
     this.address = this.lab.match[1];
 
     const more = await prepare();
-    writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "${ownAddress()}"\n${more}`);
+    writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "${ownAddress()}"\n${ARCHIVES}${more}`);
     await this.start("lanternpost-desk", ["run", "desk.toml"], /the desk is open/);
   }
 

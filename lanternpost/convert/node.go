@@ -128,7 +128,7 @@ func (n *node) oldArchive() (func(ctx context.Context, name string, n int) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return bucket.(*archive.Bucket).Object, nil
+	return archive.Copies(bucket)[0].(*archive.Bucket).Object, nil
 }
 
 func sameBucket(a, b *deskFile) bool {

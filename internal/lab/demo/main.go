@@ -154,7 +154,7 @@ func (d *demo) signMasthead() error {
 
 // startDesk starts the desk, and sets up an account on it as an invited editor would. It returns that sign-in too.
 func (d *demo) startDesk(passphrase, secret string) (desk, token string, err error) {
-	config := fmt.Sprintf("intake = 'intake-0.toml'\nlisten = '%s'\ndocuments = 'documents'\nkeep_days = 90\n", loopback.Address())
+	config := fmt.Sprintf("intake = 'intake-0.toml'\nlisten = '%s'\ndocuments = 'documents'\nkeep_days = 90\n[[mirror]]\ndocuments = 'mirror'\n", loopback.Address())
 	if err := os.WriteFile(d.path("desk.toml"), []byte(config), 0o600); err != nil {
 		return "", "", err
 	}

@@ -62,7 +62,7 @@ func startNewsroom(p *child.Group, dir string) (*newsroom, error) {
 	}
 
 	objects := s3mem.New()
-	err = errors.Join(objects.CreateBucket("tips"), os.WriteFile(filepath.Join(dir, "credentials"), []byte("access\nsecret\n"), 0o600))
+	err = errors.Join(objects.CreateBucket("tips"), objects.CreateBucket("mirror"), os.WriteFile(filepath.Join(dir, "credentials"), []byte("access\nsecret\n"), 0o600))
 	room.bucket = httptest.NewServer(gofakes3.New(objects).Server())
 	for i := 0; i < *nodes && err == nil; i++ {
 		err = room.startDesk(p, dir, i)
@@ -82,8 +82,8 @@ func (room *newsroom) startDesk(p *child.Group, dir string, i int) error {
 	listen := loopback.Address()
 	node = regexp.MustCompile(`(?m)^metrics =.*$`).ReplaceAll(node, nil)
 	node = fmt.Appendf(node, "metrics = %q\n", metrics)
-	settings := fmt.Appendf(nil, "intake = %q\nlisten = %q\n[bucket]\nurl = %q\nregion = 'here'\ncredentials = 'credentials'\n",
-		nodeFile, listen, room.bucket.URL+"/tips")
+	settings := fmt.Appendf(nil, "intake = %q\nlisten = %q\n[bucket]\nurl = '%s/tips'\n%s[[mirror]]\nurl = '%[3]s/mirror'\n%[4]s",
+		nodeFile, listen, room.bucket.URL, "region = 'here'\ncredentials = 'credentials'\n")
 	if err := errors.Join(os.WriteFile(nodeFile, node, 0o600), os.WriteFile(deskFile, settings, 0o600)); err != nil {
 		return err
 	}

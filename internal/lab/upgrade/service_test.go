@@ -5,6 +5,7 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/lab"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/child"
 	"example.org/wick/internal/rigs/must"
@@ -128,8 +130,9 @@ func startService(t *testing.T, b build, cells, nodesPerCell int) *service {
 		h.start(b)
 		s.hops = append(s.hops, h)
 	}
+	archives := lab.StartBuckets(t)
 	for i := range cells * nodesPerCell {
-		d := s.layDesk(i, key)
+		d := s.layDesk(i, key, archives)
 		must.Get(s.run(b, "wick", "cluster", "create", d.intakeFile))(t)
 		d.start(b)
 		s.desks = append(s.desks, d)
@@ -138,7 +141,7 @@ func startService(t *testing.T, b build, cells, nodesPerCell int) *service {
 	return s
 }
 
-func (s *service) layDesk(i int, key string) *desk {
+func (s *service) layDesk(i int, key string, archives map[string]any) *desk {
 	nd := s.net.Tiers[directory.IntakeTier][i]
 	host, _, _ := net.SplitHostPort(nd.Address) // the network's own, so its ports are free
 	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
@@ -153,7 +156,9 @@ func (s *service) layDesk(i int, key string) *desk {
 	}
 	listen := fmt.Sprintf("%s:%d", host, 16000+i)
 	d := &desk{intake: cfg, intakeFile: s.writeTOML(fmt.Sprint("intake-", i), cfg), url: "http://" + listen}
-	d.process = s.newProcess("lanternpost-desk", "run", s.writeTOML(fmt.Sprint("desk-", i), map[string]string{"intake": d.intakeFile, "listen": listen}))
+	keys := map[string]any{"intake": d.intakeFile, "listen": listen}
+	maps.Copy(keys, archives)
+	d.process = s.newProcess("lanternpost-desk", "run", s.writeTOML(fmt.Sprint("desk-", i), keys))
 	return d
 }
 

@@ -64,6 +64,7 @@ func openStored(t *testing.T, level int, commit string) stored {
 	if level < 5 {
 		must.Get(w.Run(w.Path("cell0"), "wick", "key", "cells", "../root.key", "service.key", "--add", "0,1"))(t)
 	}
+	w.AcceptOneArchive()
 	w.Renew()
 	for cell := range fixture.Cells { // or each desk would listen for half a minute, as on any disk that has lain idle
 		must.Succeed(t, os.RemoveAll(filepath.Join(w.Spool(cell), "member", "last-served")))

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -111,16 +110,12 @@ func startTipLine(t testnet.T, options testnet.Options, desks Desks) *tipLine {
 	return l
 }
 
-// newArchive returns the keys of a desk's file that name an archive: a folder for a lone one, and otherwise a bucket.
+// newArchive returns the keys of a desk's file that name its archives: folders for a lone one, and otherwise buckets.
 func newArchive(t testnet.T, desks int) map[string]any {
 	if desks == 1 {
-		return map[string]any{"documents": t.TempDir()}
+		return map[string]any{"documents": t.TempDir(), "mirror": []map[string]string{{"documents": t.TempDir()}}}
 	}
-	bucket := httptest.NewServer(lab.ServeBuckets(t.TempDir(), "tips", "mirror"))
-	t.Cleanup(bucket.Close)
-	credentials := filepath.Join(t.TempDir(), "credentials")
-	must.Succeed(t, os.WriteFile(credentials, []byte("any\nkey\n"), 0o600))
-	return map[string]any{"bucket": map[string]string{"url": bucket.URL + "/tips", "region": "lab", "credentials": credentials}}
+	return lab.StartBuckets(t)
 }
 
 // start runs the ith desk as the real program.
