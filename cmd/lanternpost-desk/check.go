@@ -216,7 +216,7 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("%w: %s", err, c.archiveRemedy())
 	}
-	found = append(found, "a few bytes were written, listed, read back and deleted")
+	found = append(found, "a few bytes were written, read back and deleted")
 	unfilled, err := archive.Unfilled(ctx, store, c.node.Dir)
 	for _, a := range unfilled {
 		found = append(found, a.String()+" has yet to be filled")

@@ -154,6 +154,12 @@ func shell(t *testing.T, dir, script string) string {
 
 var bucket = s3mem.New()
 
+func emptyBuckets(t *testing.T) {
+	for _, name := range []string{"tips", "tips-mirror"} {
+		must.Succeed(t, errors.Join(bucket.ForceDeleteBucket(name), bucket.CreateBucket(name)))
+	}
+}
+
 // makeInternet gives every host of the guide an address, and serves the bucket.
 func makeInternet(t *testing.T, more ...string) {
 	shell(t, ".", `
@@ -167,7 +173,7 @@ func makeInternet(t *testing.T, more ...string) {
 		ip link set lo up
 		ip link add internet address 02:00:00:00:00:01 up type bridge
 		ip address add 192.0.2.1/24 dev internet`)
-	hosts := "127.0.0.1 localhost\n192.0.2.1 s3." + testnet.WebDomain + "\n"
+	hosts := "127.0.0.1 localhost\n192.0.2.1 s3." + testnet.WebDomain + " objects." + testnet.WebDomain + "\n"
 	listed := shell(t, "../../../docs", "cat deploy.md deploy/hosts.toml") + quoteHosts(append(more, "gate3"))
 	for _, name := range regexp.MustCompile(`["@](\w+)\.example\.`).FindAllStringSubmatch(listed, -1) {
 		if !strings.Contains(hosts, " "+name[1]+".") {
@@ -178,7 +184,7 @@ func makeInternet(t *testing.T, more ...string) {
 	web := testnet.WriteCertificate(t, "/run")
 	shell(t, ".", "install -D -m 644 /run/certificate.pem /etc/ssl/certs/guide.pem")
 
-	must.Succeed(t, bucket.CreateBucket("tips"))
+	must.Succeed(t, errors.Join(bucket.CreateBucket("tips"), bucket.CreateBucket("tips-mirror")))
 	go http.ListenAndServeTLS("192.0.2.1:443", web.Certificate, web.Key, gofakes3.New(bucket).Server())
 
 	t.Setenv("PATH", "/run/stand-ins:"+home+"/tipline/dist/linux-amd64:"+os.Getenv("PATH"))
@@ -231,12 +237,20 @@ func followGuide(t *testing.T, checkout string) {
 
 	m.follow(t, "Back up and restore", 1, "")
 	wipe(t, "desk1", "desk2", "desk4")
-	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
+	emptyBuckets(t)
 	m.follow(t, "Back up and restore", 2, "desk1 desk2 desk4")
 	openDocuments(t, "desk2", 1)
 
-	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
-	m.follow(t, "The bucket", 1, "")
+	emptyBuckets(t)
+	m.follow(t, "The archives", 1, "")
+	openDocuments(t, "desk2", 1)
+	must.Succeed(t, bucket.CreateBucket("tips2"))
+	m.follow(t, "The archives", 1, "desk1 desk2 desk4")
+	testnet.Eventually(t, "the new bucket to be filled", func() bool {
+		_, err := bucket.HeadObject("tips2", "mark/0")
+		return err == nil
+	})
+	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.ForceDeleteBucket("tips-mirror"), bucket.CreateBucket("tips-mirror")))
 	openDocuments(t, "desk2", 1)
 
 	sendDocument(t, first, 2) // which is in no backup
@@ -251,11 +265,12 @@ func followGuide(t *testing.T, checkout string) {
 	wipe(t, "desk2")
 	do(t, "cp service.key ~/stolen.key")
 	// The thief has taken the bucket's mark too, which must hold up neither the revocation nor a later install.
-	mark := must.Get(bucket.GetObject("tips", "mark/0", nil))(t)
-	must.Get(bucket.DeleteObject("tips", "mark/0"))(t)
+	mark := must.Get(bucket.GetObject("tips2", "mark/0", nil))(t)
+	must.Get(bucket.DeleteObject("tips2", "mark/0"))(t)
+	must.Get(bucket.DeleteObject("tips-mirror", "mark/0"))(t)
 	m.follow(t, "After a theft", 1, "desk1 desk2 desk4")
 	do(t, "sh install.sh desk1.example.org")
-	must.Get(bucket.PutObject("tips", "mark/0", mark.Metadata, mark.Contents, mark.Size, nil))(t)
+	must.Get(bucket.PutObject("tips2", "mark/0", mark.Metadata, mark.Contents, mark.Size, nil))(t)
 	sendDocument(t, first, 3)
 	openDocuments(t, "desk2", 3)
 	readNames(t, rejoinProgram(t, "desk2"), "verified verified verified")

@@ -142,7 +142,7 @@ func (f *folder) addDesk(b *bundle, m *machine) {
 		b.addCopy("etc/"+extra.Name(), f.path(deskFilesDir, extra.Name()))
 	}
 	b.addSettings("etc/desk.toml", desk, f.hosts.Desk)
-	unit, err := deskUnit(f.hosts.Desk["documents"], f.hosts.Intake["dir"])
+	unit, err := deskUnit(append(archiveFolders(f.hosts.Desk), f.hosts.Intake["dir"])...)
 	b.add(deskUnitFile, unit, err)
 	b.addShipped("lanternpost-backup.service")
 	b.addShipped("lanternpost-backup.timer")

@@ -31,7 +31,7 @@ func TestALostSiteIsReplaced(t *testing.T) {
 	makeInternet(t, slices.Concat(siteOf(3), siteOf(4))...)
 	t.Log(shell(t, checkout, "set -x\n"+m.steps))
 	awaitReady(t, joinProgram(t))
-	sites := `operator = "the-paper"\nbucket_site = "elsewhere"\n[sites]\n`
+	sites := `operator = "the-paper"\n[sites]\n`
 	for i, name := range []string{"north", "south", "west"} {
 		sites += fmt.Sprintf(`%s = [%s]\n`, name, quoteHosts(siteOf(i+1)))
 	}

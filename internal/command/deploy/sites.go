@@ -58,15 +58,16 @@ func (f *folder) warnOfSites(out io.Writer) {
 	if len(sites) == 0 {
 		return
 	}
+	mirrored := f.hosts.Desk["mirror"] != nil
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		for _, harm := range harmsOfLosing(site, nodes) {
 			fmt.Fprintf(out, "Warning: the site %s has %s.\n", site, harm)
 		}
-		if site == f.hosts.BucketSite {
+		if site == f.hosts.BucketSite && !mirrored {
 			fmt.Fprintf(out, "Warning: the site %s has the bucket, so its loss would take documents and older history; use a bucket that outlasts any of these sites.\n", site)
 		}
 	}
-	if f.hosts.BucketSite == "" && f.hosts.Desk["bucket"] != nil {
+	if f.hosts.BucketSite == "" && f.hosts.Desk["bucket"] != nil && !mirrored {
 		fmt.Fprintf(out, "Warning: the bucket may be lost with a site; set bucket_site in %s, to a name of its own if it is in none of them.\n", f.hostsPath)
 	}
 	if unplaced != nil {

@@ -18,6 +18,20 @@ const (
 // closedFolders are those that the unit hides from a desk, and the one that install.sh overwrites.
 var closedFolders = []string{"/home", "/root", "/run/user", "/tmp", "/var/tmp", "/etc/wick"}
 
+// archiveFolders returns what a desk's settings give for documents, and for each mirror's.
+func archiveFolders(desk map[string]any) []any {
+	mirrors, several := desk["mirror"].([]any)
+	if !several {
+		mirrors = []any{desk["mirror"]}
+	}
+	folders := []any{desk["documents"]}
+	for _, mirror := range mirrors {
+		table, _ := mirror.(map[string]any)
+		folders = append(folders, table["documents"])
+	}
+	return folders
+}
+
 // deskUnit returns the desk's unit, with leave to write in each of the folders that hosts.toml has put elsewhere.
 // Under the unit all else is read-only.
 func deskUnit(folders ...any) ([]byte, error) { return unitWith(deskUnitFile, folders) }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -23,4 +25,12 @@ func TestAFolderThatTheUnitHidesIsRefused(t *testing.T) {
 		}
 	}
 	must.Get(deskUnit("/homes/tips", "../spool"))(t)
+}
+
+func TestADeskMayWriteInItsMirrorsFolder(t *testing.T) {
+	var desk map[string]any
+	must.Succeed(t, toml.Unmarshal([]byte("documents = '/srv/a'\n[[mirror]]\nurl = 'b'\n[[mirror]]\ndocuments = '/mnt/c'"), &desk))
+	if unit := string(must.Get(deskUnit(archiveFolders(desk)...))(t)); !strings.Contains(unit, ` "/srv/a" "/mnt/c"`) {
+		t.Errorf("the unit is\n%s", unit)
+	}
 }
