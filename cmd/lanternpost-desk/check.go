@@ -175,9 +175,6 @@ func (c config) checkCertificate(context.Context) (string, error) {
 
 // existingArchive leaves out the folders that are not there. Made now, they might belong to another user than the desk's.
 func (c config) existingArchive() (store archive.Archive, unmade []string, err error) {
-	if err := c.Place.Check(); err != nil {
-		return nil, nil, err
-	}
 	for _, folder := range c.Folders() {
 		if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
 			unmade = append(unmade, folder)

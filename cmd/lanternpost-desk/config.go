@@ -54,6 +54,9 @@ func loadConfig(path string) (c config, err error) {
 		paths = append(paths, &c.Reminders.Mail.Credentials, &c.Reminders.Mail.CA)
 	}
 	settings.Resolve(path, paths...)
+	if err := c.Place.Check(); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
 	c.node, err = intake.LoadConfig(c.Intake)
 	if err != nil {
 		return c, err
@@ -111,9 +114,4 @@ func (c config) url() string {
 	return "https://" + net.JoinHostPort(c.host(), port)
 }
 
-func (c config) archive() (newsroom.Archive, error) {
-	if err := c.Place.Check(); err != nil {
-		return nil, err
-	}
-	return c.Open()
-}
+func (c config) archive() (newsroom.Archive, error) { return c.Open() }

@@ -149,12 +149,17 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot use the bucket. Unless another desk can, documents get no receipts, and earlier history cannot be read. Its log says why."
+          summary: "{{ $labels.instance }} cannot use an archive. Unless another desk can, documents get no receipts, and with both down, earlier history cannot be read. Its log says why."
       - alert: LanternpostArchiveDamaged
-        expr: increase(lanternpost_archive_lost_total[1h]) > 0
+        expr: increase(lanternpost_archive_lost_total[1h]) > 0 or lanternpost_archive_flawed_parts > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has found part of the bucket missing or damaged. Its log names it: restore that from a backup."
+          summary: "{{ $labels.instance }} has found parts that some archive lacks, or that all do. Its /healthz says what to do."
+      - alert: LanternpostArchiveMended
+        expr: increase(lanternpost_archive_losses_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "One archive of {{ $labels.instance }} had lost data, which is copied back from the other. One desk's log says which: find out why."
       - alert: LanternpostBackupStale
         # One backup holds every cell, so any desk's counts. A new newsroom has a day to make its first.
         expr: min(lanternpost_backup_age_seconds) > 2 * 86400 and min(lanternpost_backup_age_seconds offset 1d)

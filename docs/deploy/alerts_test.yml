@@ -188,6 +188,13 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'lanternpost_archive_losses_total', values: 0+0x119 1+1x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="LanternpostArchiveMended", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="LanternpostArchiveMended", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
       - {series: 'lanternpost_reminder_failing{channel="mail"}', values: 0+0x119 1+0x119}
     promql_expr_test:
       - {eval_time: 115m, expr: 'count(ALERTS{alertname="LanternpostRemindersFailing", alertstate="firing"})'}

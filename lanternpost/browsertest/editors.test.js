@@ -35,7 +35,7 @@ test("editors at work", { timeout }, async (t) => {
 
   // The mail server wants STARTTLS and a password. The webhook is broken.
   async function serveReminders() {
-    writeFileSync(file("smtp.toml"), `intake = "net/intake-0.toml"\nlisten = "127.0.0.1:1"\ncertificate = "smtp.pem"\ncertificate_key = "smtp.key"\n`);
+    writeFileSync(file("smtp.toml"), `intake = "net/intake-0.toml"\nlisten = "127.0.0.1:1"\ncertificate = "smtp.pem"\ncertificate_key = "smtp.key"\ndocuments = "none"\none_archive = true\n`);
     stage.run("lanternpost-desk", "certificate", "smtp.toml");
     writeFileSync(file("smtp.txt"), "desk\ntwo words\n");
     const smtp = new SMTPServer({

@@ -26,7 +26,7 @@ func TestNoIdentityThatLeftIsCertifiedAfterARevocation(t *testing.T) {
 			must.Get(intake.NewKey(root))(t)
 			run := func(desks, root string) error {
 				const others = "authorities = ['a']\nlayer1 = ['r1']\nlayer2 = ['r2']\nlayer3 = ['r3']\ngateways = ['g']\nhold = '1s'\nweb = false\n"
-				const desk = "\n[desk.bucket]\nurl = 'https://s3.example.org/tips'\n"
+				const desk = "\n[desk]\none_archive = true\n[desk.bucket]\nurl = 'https://s3.example.org/tips'\n"
 				hosts := filepath.Join(dir, "hosts.toml")
 				must.Succeed(t, os.WriteFile(hosts, []byte(others+"desks = "+desks+desk), 0o600))
 				return Init(hosts, root, io.Discard)

@@ -27,6 +27,8 @@ bucket_site = 'elsewhere'
 north = ['a1', 'd1', 'G1:8080', 'r1', 's1']
 south = ['a2', 'd2', 'g2', 'r2', 's2', 't2']
 east = ['a3', 'd3', 'g3', 't3']
+[desk]
+one_archive = true
 [desk.bucket]
 url = 'https://s3.example.org/tips'
 `

@@ -15,7 +15,7 @@ import (
 func TestACellThatWasAddedWithTheSpareRootCanBeRenewed(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	const bucket = "[desk.bucket]\nurl = 'https://s3.example.org/tips'\n"
+	const bucket = "[desk]\none_archive = true\n[desk.bucket]\nurl = 'https://s3.example.org/tips'\n"
 	const others = "authorities = ['a']\nlayer1 = ['r1']\nlayer2 = ['r2']\nlayer3 = ['r3']\ngateways = ['g']\nhold = '1s'\nweb = false\n"
 	shell(t, dir, "mkdir -p main/dist main/desk-files cell1")
 	hosts := dir + "/main/hosts.toml"

@@ -61,7 +61,9 @@ func followUpgrade(t *testing.T, checkout string) {
 
 	wantSaid(do(t, "! "+checkout+"/dist/linux-amd64/wick network init"), "wick key cells")
 	shell(t, checkout, steps[0])
-	do(t, steps[2])                                                                               // which is for level 4
+	do(t, steps[2]) // which is for level 4
+	wantSaid(do(t, "! wick network init"), "[[desk.mirror]]")
+	do(t, `sed -i 's|^.desk.bucket.|[[desk.mirror]]\nurl = "https://objects.example.org/tips-mirror"\ncredentials = "bucket.key"\n&|' hosts.toml`)
 	wantSaid(do(t, "wick network init; ! sh install.sh desk1.example.org"), "wick-convert spool") // which has stopped nothing
 	t.Log(do(t, "set -x\n"+steps[1]))
 	sendDocument(t, must.Get(wick.LoadNetwork(folder+"/network.toml"))(t), 1)
