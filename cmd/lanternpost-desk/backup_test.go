@@ -525,7 +525,8 @@ func testARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
 		os.WriteFile(spoolBackup, spool.Bytes(), 0o600),
 		os.WriteFile("service.key", must.Get(os.ReadFile(peer.Key))(t), 0o600),
 		os.WriteFile("intake.toml", fmt.Appendf(must.Get(os.ReadFile("intake.toml"))(t), "\ncluster = '127.0.0.1:1'\npeers = [%q]", peer.Cluster), 0o600),
-		os.WriteFile("desk.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\ndocuments = 'a'\none_archive = true"), 0o600),
+		os.WriteFile("desk.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\none_archive = true\n[bucket]\nurl = 'http://127.0.0.1:3/tips'\ncredentials = 'keys'"), 0o600),
+		os.WriteFile("keys", []byte("access\nsecret\n"), 0o600),
 	))
 	if err := (restoreCmd{configArg: configArg{"desk.toml"}, Folder: "."}).Run(t.Context()); !errors.Is(err, replica.ErrHasData) {
 		t.Errorf("it gives %v", err)
