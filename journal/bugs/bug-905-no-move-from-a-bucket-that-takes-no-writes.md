@@ -8,7 +8,7 @@ Nothing is lost.
 
 **Not chosen.** To go on without closing it. A refusal does not show that the bucket refuses every desk, or for good, and a document that one then put there would be lost.
 
-**What was done.** The error now gives the way round, which is in [the manual](../../docs/deploy.md#the-bucket): take a backup, stop every desk, and run `restore --archive-only` with the new file.
+**What was done.** The error now gives the way round, which is in [the manual](../../docs/deploy.md#the-archives): take a backup, stop every desk, and run `restore --archive-only` with the new file.
 
 **Tests.** `TestAMoveEndsThoughTheOldArchiveTakesNoWrites` is marked. `TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo` fails without the new words.
 
