@@ -2,6 +2,7 @@
 // lanternpost/source/site/static/worker.js starts, and gives a global object, host:
 //
 //	network, link, servedBy, languages   the network file, and what the page knows of itself
+//	salt                                 random, and the same in each run that one page starts
 //	mount()                              readies the disk, and tells whether it keeps nothing
 //	room()                               tells how many more bytes the browser says that it will store
 //	stretchApart(codename, salt)         runs this program again in another worker, with
@@ -77,6 +78,7 @@ func start(host js.Value) (*screens.Screens, error) {
 		languages = append(languages, language.String())
 	}
 	client := source.New(folder, network)
+	source.TagSalt = host.Get("salt").String()
 	client.NeedsLink = true
 	client.Volatile = true
 	client.SetLanguage(words.Match(languages...))

@@ -127,7 +127,7 @@ test("the front door, right to left", { timeout }, async (t) => {
   await scene("it opens with advice before the button, and then the newsroom's name and words", async () => {
     await see(page, "Begin a conversation");
     await see(page, "No native speaker");
-    assert(await isAbove(page.getByText(ar("Use a device")), page.getByRole("button", { name: ar("Begin a conversation") })));
+    assert(await isAbove(page.getByText(ar("Never use a work device")), page.getByRole("button", { name: ar("Begin a conversation") })));
     await audit("welcome");
     for (const summary of await page.locator("summary").all()) await summary.click();
     await audit("welcome-open");

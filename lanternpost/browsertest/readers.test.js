@@ -1,57 +1,17 @@
 // A source chooses a journalist in a sealed newsroom, with the page that needs only a link. It comes back in the other
 // browser after that journalist has left.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { readFileSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import test from "node:test";
-import { timeout, totp } from "./stage.js";
+import { openWithATeam } from "./programs.js";
+import { timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
-
-// join starts an editor's program, and returns a function that calls its API.
-async function join(stage, name, invitation) {
-  const flags = ["--dir", name, "--passphrase-file", "folder.txt", "run", "--address", stage.address, "--network", "net/network.toml"];
-  const program = await stage.start("lanternpost-editor", [...flags, "--desk", new URL(invitation).origin], /api: (\S+)\n/);
-  const account = { passphrase: "a long passphrase for a test", secret: "A".repeat(16) + "B".repeat(16) };
-  const joined = await fetch(invitation, { method: "POST", body: new URLSearchParams({ ...account, code: totp(account.secret) }), redirect: "manual" });
-  assert.equal(joined.status, 303);
-  const headers = {};
-  const ask = (route, body) =>
-    until(`the program to serve ${route}`, async () => {
-      const response = await fetch(`${program.match[1]}/api/${route}`, { method: body ? "POST" : "GET", body: JSON.stringify(body), headers });
-      const text = await response.text();
-      assert(response.ok || response.status === 503, `${route}: ${text}`);
-      return response.ok && JSON.parse(text || "{}");
-    });
-  headers.Authorization = `Bearer ${(await ask("login", { name, passphrase: account.passphrase, code: totp(account.secret, 1) })).token}`;
-  return ask;
-}
-
-async function openSealed(stage) {
-  const command = (folder, ...words) => stage.run("lanternpost-editor", "--dir", folder, "--passphrase-file", "folder.txt", ...words);
-  writeFileSync(stage.file("folder.txt"), "what unlocks the folder");
-  for (const name of ["robin", "ines"]) command(name, "init");
-  await stage.openOnTheWeb(["--relays=1", "--loss=0", "--mix-delay=20ms", "--link-delay=1ms"], () => {
-    execFileSync("age-keygen", ["-o", stage.file("documents.key")], { stdio: "pipe" });
-    const [recipient] = readFileSync(stage.file("documents.key"), "utf8").match(/age1\w+/);
-    const keys = `enrolment = "${command("robin", "enrolment-key")}"\nrecovery = "${command("safe", "recovery-key", "recovery.key")}"`;
-    writeFileSync(stage.file("masthead.toml"), `name = "The Example Courier"\nrecipients = ["${recipient}"]\n${keys}\nconverted = false\n`);
-    stage.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
-    return "";
-  });
-  const robin = await join(stage, "robin", stage.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
-  await until("the first list", async () => (await robin("keys")).enrolled);
-  const ines = await join(stage, "ines", stage.run("lanternpost-desk", "invite", "desk.toml", "ines"));
-  await until("her key to wait", async () => (await robin("keys")).waiting?.length);
-  await robin("keys/enrol", { name: "ines", code: (await ines("keys")).code, earlier: true });
-  await robin("keys/team", { name: "Inés <b>Harbours</b>", members: ["ines"] });
-  return { robin, ines };
-}
 
 test("a source chooses who reads, and is told when they have left", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
-  const { robin, ines } = await openSealed(stage);
+  const { robin, ines } = await openWithATeam(stage);
   const site = await stage.publish("site");
 
   const phone = await (await Browser.launch(stage, "chromium")).open(site.link);
@@ -61,7 +21,7 @@ test("a source chooses who reads, and is told when they have left", { timeout },
   await phone.audit("teams");
   await phone.page.$eval(".teams label:last-of-type", (label) => label.click());
   await phone.write("The harbour contract was rigged.");
-  await phone.see("Sealed to Inés <b>Harbours</b>.");
+  await phone.see("Encrypted for Inés <b>Harbours</b> to read.");
   writeFileSync(stage.file("harbour.txt"), "the contract");
   await phone.choose(stage.file("harbour.txt"));
   await phone.press("Send it as it is");
@@ -97,7 +57,7 @@ test("a source chooses who reads, and is told when they have left", { timeout },
 test("only sending chooses who reads", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
-  const { robin, ines } = await openSealed(stage);
+  const { robin, ines } = await openWithATeam(stage);
   await robin("keys/team", { name: "Inés <b>Harbours</b>", members: [] });
   const site = await stage.publish("site");
   const tick = (visitor) => visitor.page.$eval(".teams label:last-of-type", (label) => label.click());
@@ -105,7 +65,7 @@ test("only sending chooses who reads", { timeout }, async (t) => {
   // The first team is made while the page is open.
   const laptop = await (await Browser.launch(stage, "chromium")).open(site.link);
   const codename = await laptop.begin(() => {});
-  await laptop.see("Sealed to all the editors.");
+  await laptop.see("Encrypted for all the editors to read.");
   await robin("keys/team", { name: "Courts", members: ["ines"] });
   await laptop.see("until you have chosen");
   await laptop.fill("#text", "The second message.");
@@ -118,7 +78,7 @@ test("only sending chooses who reads", { timeout }, async (t) => {
   await laptop.page.focus(".teams input:checked");
   await laptop.page.keyboard.press("Enter");
   await robin("keys/team", { name: "Courts", members: [] });
-  await laptop.see("Sealed to all the editors.");
+  await laptop.see("Encrypted for all the editors to read.");
   await robin("keys/team", { name: "Harbours", members: ["ines"] });
   await laptop.see("until you have chosen");
   await laptop.press("Send");
@@ -140,7 +100,7 @@ test("only sending chooses who reads", { timeout }, async (t) => {
   await phone.see("Saved by the newsroom");
   await laptop.see("This session has ended");
   await laptop.press("Reconnect");
-  await laptop.see("Sealed to Harbours.");
+  await laptop.see("Encrypted for Harbours to read.");
   await laptop.press("Send");
   const [{ id }] = await until("her inbox", async () => (await ines("conversations")).conversations?.length && (await ines("conversations")).conversations);
   await until("both messages", async () => /first message[^]*second message/.test(JSON.stringify((await ines(`conversations/${id}`)).entries)));
@@ -151,7 +111,7 @@ test("only sending chooses who reads", { timeout }, async (t) => {
 test("a source with no history is asked for the same readers as before", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
-  const { ines } = await openSealed(stage);
+  const { ines } = await openWithATeam(stage);
   const site = await stage.publish("site");
   const tick = (visitor, label) => visitor.page.$eval(label, (found) => found.click());
 

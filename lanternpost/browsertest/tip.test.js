@@ -167,7 +167,7 @@ test("a tip, from the first word to the last", { timeout }, async (t) => {
   });
 
   await scene("an upload survives the killing of the source", async () => {
-    await source.getByLabel("Add a document").setInputFiles({ name: "readings-dana.pdf", mimeType: "application/pdf", buffer: pdf });
+    await source.getByLabel("Add documents").setInputFiles({ name: "readings-dana.pdf", mimeType: "application/pdf", buffer: pdf });
     await write(source, "Here is the original.");
     await see(source, "Dana Example");
     await see(source, "text under black boxes");

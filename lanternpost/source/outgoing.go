@@ -108,7 +108,8 @@ func (c *Client) checkPassages(ctx context.Context, d *Document) (err error) {
 // neutralPath matches the names that this program gives, whose words a codename may have by chance.
 var neutralPath = regexp.MustCompile(`^(folder-\d+/)*document-\d+$`)
 
-var tagSalt = rand.Text()
+// TagSalt may be replaced before any client is used, by a host that outlasts this program and keeps drafts by their tags.
+var TagSalt = rand.Text()
 
 // Tag tells the open conversation from any other, for as long as this program runs. It is empty if none is open.
 func (c *Client) Tag() string {
@@ -116,7 +117,7 @@ func (c *Client) Tag() string {
 	if codename == nil || !c.Unlocked() {
 		return ""
 	}
-	sum := sha256.Sum256([]byte(tagSalt + string(*codename)))
+	sum := sha256.Sum256([]byte(TagSalt + string(*codename)))
 	return fmt.Sprintf("%x", sum[:12])
 }
 

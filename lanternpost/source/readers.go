@@ -85,13 +85,13 @@ func describeReaders(l *words.Language, r *lanternpost.Readers) (said Readers) {
 		said.Who = l.Say("Sealed to the newsroom's spare key alone.")
 		said.Warnings = append(said.Warnings, l.Say("No editor's key can be used just now. You can still write, but an answer may be slow."))
 	case r.Team.Number == 0 && r.Restricted:
-		said.Who = l.Say("Sealed to some of the editors, who have kept this conversation to themselves.")
+		said.Who = l.Say("Encrypted for some of the editors, who have kept this conversation to themselves.")
 	case r.Team.Number == 0:
-		said.Who = l.Say("Sealed to all the editors.")
+		said.Who = l.Say("Encrypted for all the editors to read.")
 	case r.Restricted:
-		said.Who = l.Say("Sealed to some of {team}, who have kept this conversation to themselves.", r.Team.Name)
+		said.Who = l.Say("Encrypted for some of {team}, who have kept this conversation to themselves.", r.Team.Name)
 	default:
-		said.Who = l.Say("Sealed to {team}.", r.Team.Name)
+		said.Who = l.Say("Encrypted for {team} to read.", r.Team.Name)
 	}
 	if r.Missing {
 		said.Warnings = append(said.Warnings, l.Say("The editors have changed who may read, but that change has not reached this device. What you write now may go to more of them, or to others."))

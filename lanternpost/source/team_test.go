@@ -93,7 +93,7 @@ func testChoosingATeamBeginsNoConversation(t *testing.T) {
 	must.Succeed(t, c.Reconnect(ctx))
 	want := func(gone bool) {
 		t.Helper()
-		if view := must.Get(c.View(ctx))(t); view.Connection.Gone != gone || view.Readers.Who != "Sealed to team 5." {
+		if view := must.Get(c.View(ctx))(t); view.Connection.Gone != gone || view.Readers.Who != "Encrypted for team 5 to read." {
 			t.Fatalf("the source is told %q and %q", view.Connection.Title, view.Readers.Who)
 		}
 	}

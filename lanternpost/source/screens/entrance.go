@@ -8,6 +8,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/link"
+	"example.org/wick/lanternpost/words"
 )
 
 // readAddress makes the newsroom of a link the one that is wanted.
@@ -125,6 +126,16 @@ func (st *state) dropCodename() {
 func (s *Screens) restart(context.Context, Form) (string, error) {
 	s.change((*state).dropCodename)
 	return "", nil
+}
+
+var errDiscarded = words.New("The page was reloaded before your conversation began. Throw away the codename that you were given, and begin again for a new one.")
+
+// reloaded is called by the WebAssembly page, if its last run showed a codename that had not opened a conversation.
+func (s *Screens) reloaded(context.Context, Form) (string, error) {
+	if s.client.Stored() {
+		return "", nil
+	}
+	return "", errDiscarded
 }
 
 func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {

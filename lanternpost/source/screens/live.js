@@ -16,8 +16,25 @@ let lastSubmit;
 addEventListener("submit", (event) => (lastSubmit = event));
 addEventListener("beforeunload", (event) => {
   const isSubmitting = lastSubmit && !lastSubmit.defaultPrevented;
-  const hasWork = document.getElementById("text")?.value.trim() || document.getElementById("file")?.value;
+  const hasWork = document.getElementById("text")?.value.trim() || chosenFiles().length;
   if (!isSubmitting && hasWork) event.preventDefault();
+});
+
+// A browser's own control for files speaks the browser's language. So page.css hides it, and this names what was chosen.
+const fileFields = () => [...document.querySelectorAll("#compose [type=file]")];
+const chosenFiles = () => fileFields().flatMap((field) => [...field.files]);
+function showChosen() {
+  const names = new Set(chosenFiles().map((file) => file.webkitRelativePath.split("/")[0] || file.name));
+  const isolated = (name) => Object.assign(document.createElement("bdi"), { textContent: name });
+  document.getElementById("chosen").replaceChildren(...[...names].slice(0, 50).flatMap((name) => [isolated(name), " "]));
+  document.getElementById("unchoose").hidden = !names.size;
+}
+addEventListener("change", ({ target }) => target.type === "file" && showChosen());
+addEventListener("click", ({ target }) => {
+  if (target.id !== "unchoose") return;
+  for (const field of fileFields()) field.value = "";
+  showChosen();
+  document.getElementById("file").focus();
 });
 
 // The second click of a double click may land on the next screen, and must approve nothing there. See also page.css.
@@ -67,6 +84,20 @@ async function followThread(ask) {
     }
   }
 
+  // offerTeams brings the form's choice up to date. A tick whose team has gone stays, so that Send is refused and reaches nobody else.
+  function offerTeams(offered) {
+    const choice = document.getElementById("choice");
+    const names = (root) => [...root.querySelectorAll("label")].map((label) => label.textContent + label.firstChild.value).join();
+    const ticked = choice.querySelector(":checked");
+    const same = ticked && offered.querySelector(`[value="${ticked.value}"]`);
+    if (names(choice) === names(offered) || (ticked && !same)) return;
+    const hadFocus = ticked === document.activeElement;
+    choice.replaceChildren(offered);
+    if (same) same.checked = true;
+    if (hadFocus) same.focus();
+  }
+
+  const reader = new Reader(live); // in replies.js
   const replies = () => live.querySelectorAll(".message:not(.mine)");
   let version = "";
   do {
@@ -74,12 +105,18 @@ async function followThread(ask) {
     if (text === null || !live.isConnected) return;
     const { body } = new DOMParser().parseFromString(text, "text/html");
     body.querySelector("#compose")?.remove(); // a stand-in for this screen's own
+    const offered = body.querySelector("#offered");
+    offered?.remove();
+    const place = reader.place();
+    if (offered) offerTeams(offered.content);
     dropOmitted(body);
     const before = version ? replies().length : Infinity;
     version = body.dataset.version;
     live.toggleAttribute("data-unsent", "unsent" in body.dataset);
+    live.toggleAttribute("data-void", "void" in body.dataset);
     if ("settled" in body.dataset) document.getElementById("problem")?.remove(); // a voiding that was in doubt no longer is
     patch(live, body);
+    reader.follow(place);
     if (document.hidden && replies().length > before) document.title = "● Lanternpost";
   } while (version); // the thread that says "not open here" has none
 }

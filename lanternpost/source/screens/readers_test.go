@@ -34,7 +34,7 @@ func testNothingGoesToOthersThanThoseOnTheScreen(t *testing.T) {
 	if page := v.press("send", "team", "5", "text", "for cy"); strings.Contains(page, `name="team"`) {
 		t.Error("the choice is still offered")
 	}
-	v.want(v.Thread(ctx, ""), "for cy", "Sealed to team 5.")
+	v.want(v.Thread(ctx, ""), "for cy", "Encrypted for team 5 to read.")
 	v.want(v.press("send", "team", "6", "text", "from another tab"), "already has its readers", "from another tab")
 	testnet.Eventually(t, "it is sent", sent)
 
@@ -64,7 +64,7 @@ func testOnlySendingChoosesATeam(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	office := r.SealMessages(false)
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
-	for _, c := range []struct{ ticked, chosen, told string }{{"0", "5", "Sealed to team 5."}, {"5", "0", "Sealed to all the editors."}} {
+	for _, c := range []struct{ ticked, chosen, told string }{{"0", "5", "Encrypted for team 5 to read."}, {"5", "0", "Encrypted for all the editors to read."}} {
 		entrance := source.Entrance{Address: r.Address}.Draw()
 		laptop := visit(t, r, t.TempDir(), "")
 		must.Succeed(t, laptop.client.Enter(ctx, entrance))
@@ -100,9 +100,9 @@ func testADocumentIsHeldToTheTeamThatWasTicked(t *testing.T) {
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
 	v := visit(t, r, t.TempDir(), "")
 	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
-	v.awaitInThread("until you have chosen")
+	v.awaitInThread("Who is to read this?")
 	office.Publish(map[uint16][]string{0: {"ana"}})
-	v.awaitInThread("Sealed to all the editors.")
+	v.awaitInThread("Encrypted for all the editors to read.")
 
 	f := Form{Values: url.Values{"team": {"5"}, "text": {"for cy"}}}
 	stager := v.client.NewStager()
@@ -123,10 +123,10 @@ func testATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}})
 	v := visit(t, r, t.TempDir(), "")
 	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
-	v.awaitInThread("Sealed to all the editors.")
+	v.awaitInThread("Encrypted for all the editors to read.")
 
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
-	v.awaitInThread("until you have chosen")
+	v.awaitInThread("Who is to read this?")
 	v.want(v.press("send", "text", "a tip"), "Nothing was sent.", `name="team"`, "a tip")
 
 	must.Succeed(t, v.client.ChooseTeam(t.Context(), 5))

@@ -92,7 +92,7 @@ func testFromTheLinkToTheNewsroom(t *testing.T) {
 	dir := t.TempDir()
 	r.Seal()
 	v := visit(t, r, dir, "https://tips.example/#"+strings.ToUpper(r.Address.String()))
-	v.want(v.settle(""), "your employer", "Begin a conversation")
+	v.want(v.settle(""), "work device", "Begin a conversation", "your employer", "no outside audit", "a guess at your internet address")
 	v.press("begin", "address", r.Address.String())
 	codename := v.now().Entrance.Codename
 	v.want(v.press("check", "codename", string(codename)), "The Daily Example", "Your message", "Documents are sealed")

@@ -24,10 +24,10 @@ func testChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
 
 	first := begin(t, r, t.TempDir())
 	codename := first.noteCodename()
-	first.expect("Sealed to all the editors.")
+	first.expect("Encrypted for all the editors to read.")
 	first.expect("/to 5")
 	first.say("/to Team 5", "a tip")
-	first.expect("Sealed to team 5.")
+	first.expect("Encrypted for team 5 to read.")
 	first.expect("Saved by the newsroom")
 	id := r.Find(codename)
 	if got := office.Editor("cy").Read(id); !slices.Equal(got, []string{"verified: a tip"}) {
@@ -36,7 +36,7 @@ func testChoosingATeamAndReadingAFormerEditorsReply(t *testing.T) {
 	office.Editor("cy").Write(id, lanternpost.FromEditor, "thank you")
 	first.expect("│ thank you")
 	first.say("/to team 5", "/to") // a script may name its team in every run
-	first.expect("Sealed to team 5.")
+	first.expect("Encrypted for team 5 to read.")
 	office.Publish(map[uint16][]string{0: {"ana"}})
 	first.expect("spare key alone")
 	first.say("/to 0")
