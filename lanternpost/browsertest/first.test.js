@@ -25,7 +25,7 @@ function wordsBefore(last) {
 test("a source's first minute", { timeout: 480_000 }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
-  const { robin } = await openSealed(stage, `words.en = "${greeting}"\n`);
+  const { robin } = await openSealed(stage, { masthead: `words.en = "${greeting}"\n` });
   const site = await stage.publish("site");
   const browser = await Browser.launch(stage, "chromium");
   const tab = await browser.open(site.link);
@@ -157,6 +157,19 @@ test("a source's first minute", { timeout: 480_000 }, async (t) => {
     await tab.press("Use it here");
     await tab.unlock(codename);
     assert.deepEqual(await held(), ["Here is the memo.", 'the "final" memo.txt']);
+  });
+
+  await t.test("a codename that was voided elsewhere invites no writing", async () => {
+    const other = await stage.start("lanternpost", ["--dir=other", "chat", "--network=net/network.toml", "--proxy=none", stage.address], /codename/i);
+    other.stdin.end(`${codename}\n/void\nyes\n`);
+    await until(() => `the voiding in:\n${other.output}`, () => other.exitCode === 0);
+    await tab.press("Lock");
+    await tab.unlock(codename);
+    await tab.press("Reconnect");
+    await tab.see("voided on another device, so nothing more can be sent");
+    await picture("11-void");
+    assert.doesNotMatch(await tab.text(), /^Send$|Add documents/m);
+    assert.equal(await page.$eval("#text", (box) => box.checkVisibility() && box.value), "Here is the memo.");
   });
 
   await t.test("no page had an error", () => assert.deepEqual(stage.complaints, []));

@@ -57,8 +57,8 @@ async function choicesSurvive(stage, javaScriptEnabled) {
   const page = await stage.page({ javaScriptEnabled });
   await stage.source(`ticks-${javaScriptEnabled}`, page, stage.address);
   const boxes = [page.locator("[name=constant]"), page.locator("[name=no-history]")];
-  for (const [i, box] of boxes.entries()) {
-    await page.locator("#main summary").nth(i).click();
+  for (const box of boxes) {
+    await page.locator("#main details", { has: box }).locator("summary").click();
     await box.check();
   }
   for (const name of ["Français", "J’ai déjà un nom de code", "English", "Begin a new one instead"]) {

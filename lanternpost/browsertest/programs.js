@@ -6,8 +6,9 @@ import { totp } from "./stage.js";
 import { until } from "./web.js";
 
 // join starts an editor's program, and returns a function that calls its API. That has the program, its pages' address and the sign-in.
-async function join(stage, name, invitation) {
+async function join(stage, name, invitation, via = (desk) => desk) {
   const flags = ["--dir", name, "--passphrase-file", "folder.txt", "run", "--address", stage.address, "--network", "net/network.toml"];
+  const desk = await via(new URL(invitation).origin);
   const headers = {};
   const ask = (route, body, method = body ? "POST" : "GET") =>
     until(`the program to serve ${route}`, async () => {
@@ -17,7 +18,7 @@ async function join(stage, name, invitation) {
       return response.ok && JSON.parse(text || "{}");
     });
   ask.start = async () => {
-    ask.program = await stage.start("lanternpost-editor", [...flags, "--desk", new URL(invitation).origin], /^(?=[^]*api: (\S+)\n)(?=[^]*pages: (\S+)\n)/);
+    ask.program = await stage.start("lanternpost-editor", [...flags, "--desk", desk], /^(?=[^]*api: (\S+)\n)(?=[^]*pages: (\S+)\n)/);
     [, ask.api, ask.pages] = ask.program.match;
   };
   await ask.start();
@@ -29,8 +30,8 @@ async function join(stage, name, invitation) {
   return ask;
 }
 
-// openSealed returns robin, who enrols, and ines. The masthead may be given more lines.
-export async function openSealed(stage, masthead = "") {
+// openSealed returns robin, who enrols, and ines. The masthead may be given more lines, and robin another way to the desk.
+export async function openSealed(stage, { masthead = "", via } = {}) {
   const command = (folder, ...words) => stage.run("lanternpost-editor", "--dir", folder, "--passphrase-file", "folder.txt", ...words);
   writeFileSync(stage.file("folder.txt"), "what unlocks the folder");
   for (const name of ["robin", "ines"]) command(name, "init");
@@ -42,7 +43,7 @@ export async function openSealed(stage, masthead = "") {
     stage.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
     return "";
   });
-  const robin = await join(stage, "robin", stage.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
+  const robin = await join(stage, "robin", stage.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"), via);
   await until("the first list", async () => (await robin("keys")).enrolled);
   const ines = await join(stage, "ines", stage.run("lanternpost-desk", "invite", "desk.toml", "ines"));
   await until("her key to wait", async () => (await robin("keys")).waiting?.length);

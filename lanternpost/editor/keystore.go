@@ -155,7 +155,7 @@ func (s *secrets) retract(earlier, list *sealing.List, personnel *sealing.Person
 }
 
 func (s *secrets) tell(text string) {
-	s.News = append(s.News, news{time.Now().UTC().Truncate(24 * time.Hour), text})
+	s.News = append(s.News, news{Day: time.Now().UTC().Truncate(24 * time.Hour), Text: text})
 }
 
 func describeTeam(team sealing.Team) string {

@@ -12,8 +12,44 @@ import (
 // warnAhead is how long before a list's end every inbox says so.
 const warnAhead = 14 * 24 * time.Hour
 
-// notices are what the inbox says of keys.
-func (p *Program) notices(k *keyring) (notices []string) {
+// notices are what the page of keys says: the faults, and all of the week's news.
+func (p *Program) notices(k *keyring) []string {
+	notices := p.faults(k)
+	for _, n := range p.folder.secrets().News {
+		if n.isRecent() {
+			notices = append(notices, n.String())
+		}
+	}
+	return notices
+}
+
+func (n news) isRecent() bool { return time.Since(n.Day) < newsLasts }
+func (n news) String() string { return n.Day.Format("2 Jan") + ": " + n.Text }
+
+// unacknowledged is the news that the inbox shows.
+func (p *Program) unacknowledged() (all []string) {
+	for _, n := range p.folder.secrets().News {
+		if n.isRecent() && n.Acknowledged != n.Text {
+			all = append(all, n.String())
+		}
+	}
+	return all
+}
+
+// Acknowledge implements [screens.Private]. Each text stands for one piece of news, since the same may have happened again since it was shown.
+func (p *Program) Acknowledge(shown []string) error {
+	return local(p.folder.update(func(s *secrets) {
+		s.News = slices.Clone(s.News)
+		for _, text := range shown {
+			if i := slices.IndexFunc(s.News, func(n news) bool { return n.Acknowledged != n.Text && n.String() == text }); i >= 0 {
+				s.News[i].Acknowledged = s.News[i].Text
+			}
+		}
+	}))
+}
+
+// faults are what is wrong with the keys.
+func (p *Program) faults(k *keyring) (notices []string) {
 	s := p.folder.secrets()
 	me := p.me.Identity()
 	switch err := k.checkReader(me); {
@@ -33,11 +69,6 @@ func (p *Program) notices(k *keyring) (notices []string) {
 		notices = append(notices, errUnpublished.Error())
 	case s.usurped():
 		notices = append(notices, errUsurped.Error())
-	}
-	for _, n := range s.News {
-		if time.Since(n.Day) < newsLasts {
-			notices = append(notices, n.Day.Format("2 Jan")+": "+n.Text)
-		}
 	}
 	return notices
 }

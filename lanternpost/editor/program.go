@@ -11,6 +11,7 @@
 //	conversation.go, cache.go              opening entries, and keeping them
 //	accounts.go, list.go, look.go,
 //	write.go, restrict.go, document.go     the screens' Store
+//	bulkreply.go, saved.go                 one reply to many, and saved replies
 //	revision.go, enrol.go                  changing who the editors are
 //	ledger.go, share.go                    giving readers the keys that they lack
 //	recovery.go, safe.go                   asking the safe, and its answer
@@ -92,6 +93,9 @@ type Program struct {
 	revising turn       // held while a list is made and published
 	keysDue  signal
 	fetches  atomic.Uint64 // numbers them as they begin
+
+	bulkDue      signal
+	tryingCopies atomic.Bool
 }
 
 var _ screens.Store = (*Program)(nil)
@@ -106,7 +110,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 		return nil, err
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	p := &Program{cfg: cfg, desks: cfg.Desks, folder: f, me: f.secrets().Seed.Keys(), index: index, revising: newTurn(), keysDue: newSignal()}
+	p := &Program{cfg: cfg, desks: cfg.Desks, folder: f, me: f.secrets().Seed.Keys(), index: index, revising: newTurn(), keysDue: newSignal(), bulkDue: newSignal()}
 	p.cache.init()
 	p.backlog.init()
 	p.keyring.Store(&keyring{trouble: cfg.Trouble})
@@ -116,7 +120,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 // Run follows the network's view and the desks until ctx ends, or the folder cannot be written.
 func (p *Program) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.keepSharing, p.closeExposed} {
+	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.keepSharing, p.keepReplying, p.closeExposed} {
 		g.Go(func() error { return loop(ctx) })
 	}
 	return g.Wait()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
@@ -40,6 +41,9 @@ type secrets struct {
 	Vouched []sealing.Fingerprint `json:",omitempty"`
 	// News tells of those who have joined this editor's teams.
 	News []news
+
+	SavedReplies []screens.SavedReply `json:",omitempty"`
+	BulkReplies  []bulkReply          `json:",omitempty"`
 }
 
 // An edition is a key list with its personnel.
@@ -67,6 +71,8 @@ type teamSeed struct {
 type news struct {
 	Day  time.Time
 	Text string
+	// Acknowledged is the Text as it was when the editor took it off the inbox.
+	Acknowledged string `json:",omitempty"`
 }
 
 // Settings are what the command remembers from one run to the next.

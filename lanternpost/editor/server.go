@@ -64,7 +64,7 @@ func (s *Server) Serve(ctx context.Context) error {
 
 func (s *Server) handler() http.Handler {
 	p := s.program
-	pages := screens.New(p, screens.Options{Program: true, Cookie: "lanternpost-editor", Hosts: []string{s.host()}, Log: p.cfg.Log})
+	pages := screens.New(p, screens.Options{Program: true, Private: p, Cookie: "lanternpost-editor", Hosts: []string{s.host()}, Log: p.cfg.Log})
 	p.routeKeys(pages)
 	pages.Handle("GET /readyz", http.HandlerFunc(p.sayReady))
 	pages.Handle("GET /healthz", http.HandlerFunc(p.sayReady))

@@ -150,6 +150,6 @@ func (p *Program) closeToTeam(ctx context.Context, row *folder.Row, id string) (
 	text := fmt.Sprintf("The desks showed %s (%s) and its documents to editors outside its team, and do so until they are upgraded. Tell an administrator.", search.Nickname(row.Named()), row.ID)
 	return true, p.folder.update(func(s *secrets) {
 		others := slices.DeleteFunc(slices.Clone(s.News), func(n news) bool { return n.Text == text })
-		s.News = append(others, news{time.Now().UTC().Truncate(24 * time.Hour), text})
+		s.News = append(others, news{Day: time.Now().UTC().Truncate(24 * time.Hour), Text: text})
 	})
 }

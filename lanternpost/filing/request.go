@@ -36,6 +36,8 @@ type Change struct {
 	Spam     *bool     `json:",omitempty"`
 	Label    string    `json:",omitempty"`
 	Unlabel  string    `json:",omitempty"`
+	// Unseen has a mark as spam hold whatever has been added since its maker looked.
+	Unseen bool `json:",omitempty"`
 	// Signed, if set, is the Audience that says what Editors does, and then its Shares. The same commit files them.
 	Signed *[]Message `json:",omitempty"`
 }

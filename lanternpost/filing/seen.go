@@ -66,7 +66,7 @@ func Widens(from, to []string) bool {
 // NeedsAllSeen reports whether a change would give a conversation up as spam, or show it to more than its
 // present editors. Like a deletion, that is made only if nothing has come since its maker looked.
 func (c Change) NeedsAllSeen(editors []string) bool {
-	return c.Spam != nil && *c.Spam || c.Editors != nil && Widens(editors, *c.Editors)
+	return c.Spam != nil && *c.Spam && !c.Unseen || c.Editors != nil && Widens(editors, *c.Editors)
 }
 
 // TakesOff reports whether a change asks that a label, an assignee or a mark be gone, even one that is not there.

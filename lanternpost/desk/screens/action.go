@@ -93,6 +93,12 @@ func (s *Screens) bulkForm(v *visit) error {
 	if name == "delete" {
 		return s.deleteForm(v, q, chosen)
 	}
+	if name == "reply" {
+		return s.bulkReplyPage(v, q, chosen)
+	}
+	if name == "spam" {
+		argument = "" // the field is the label's
+	}
 	if name == "assign" {
 		argument = v.editor.ID
 	}

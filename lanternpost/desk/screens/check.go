@@ -16,7 +16,7 @@ func (a Act) PlainArgument() (string, error) {
 		argument = PlainLabel(argument)
 	}
 	switch {
-	case a.Do == "assign":
+	case a.Do == "assign", a.Do == "spam" && argument == Unseen:
 	case a.Do != "label" && a.Do != "unlabel":
 		return "", nil
 	case a.Do == "label" && argument == "":

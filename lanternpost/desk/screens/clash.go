@@ -22,7 +22,7 @@ func (v *visit) clashes(action string, now filing.Summary) bool {
 	case "label", "unlabel", "unread", "unspam", "back":
 		return false
 	case "assign":
-		return !form.Has("was") || form.Get("was") != now.Assignee
+		return !form.Has("was") || form.Get("was") != now.Assignee && form.Get("argument") != now.Assignee
 	case "restrict":
 		return !form.Has("was") || form.Get("was") != strings.Join(now.Editors, ",")
 	}
@@ -37,6 +37,9 @@ func (s *Screens) finishFiling(v *visit, action string, err error) error {
 	now, err := s.look(v, Looking{From: math.MaxInt32})
 	if err != nil {
 		return err
+	}
+	if v.Seen.Version == now.Version() && action == "spam" && !v.live() {
+		return s.render(v, "spam-anyway", page{Title: "Mark as spam?", Problem: Problem{Status: http.StatusConflict}, Back: v.conversationPath(), Data: v.Seen})
 	}
 	if v.Seen.Version == now.Version() {
 		return Problem{http.StatusConflict, "Nothing was done, because this conversation has entries that the page did not show. Look at it again."}

@@ -85,6 +85,10 @@ type conversationPage struct {
 	ShowsDoubted, Unassigned bool
 }
 
+// Cursor is the conversation's place in the inbox, and Next the address of the next that is unread.
+func (p conversationPage) Cursor() string { return CursorOf(p.Place()) }
+func (p conversationPage) Next() string   { return nextAfter(p.Cursor()) }
+
 // AllDoubted returns the address of this page with every former entry shown, if it hides several.
 func (p conversationPage) AllDoubted() string {
 	isOther := func(e lanternpost.Entry) bool { return e.Seal != sealing.Former || unshown(e.Kind) }
@@ -267,6 +271,9 @@ func (s *Screens) sendForm(v *visit, m filing.Message, box string) error {
 	}
 	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", id, m.Note, m.Text)))
 	_, err := s.send(v, v.r.PostForm.Has("plain"), m)
+	if err == nil && v.r.PostForm.Has("next") && !v.live() {
+		return v.redirect(nextAfter(v.r.PostForm.Get("next")))
+	}
 	return v.finish(err, box)
 }
 

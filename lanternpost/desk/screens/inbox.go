@@ -43,6 +43,8 @@ type inboxPage struct {
 	Query
 	Page
 	Views []View
+	// BulkReplies are those that need their editor.
+	BulkReplies []BulkReply
 	report
 }
 
@@ -80,8 +82,53 @@ func (s *Screens) inboxPage(v *visit) error {
 	if err != nil {
 		return err
 	}
+	if s.cfg.Private != nil {
+		p.BulkReplies = slices.DeleteFunc(s.cfg.Private.BulkReplies(), func(b BulkReply) bool { return !b.NeedsEditor() })
+	}
 	return s.render(v, "inbox", page{Title: q.View.Title, Data: p})
 }
+
+// matches counts what "all that match" takes in, where only a list can say. desk.js asks once a row is ticked.
+func (s *Screens) matches(v *visit) error {
+	q, err := parseQuery(v.r.Form)
+	if err != nil {
+		return err
+	}
+	all, err := s.listAll(v, q)
+	if err != nil {
+		return err
+	}
+	return v.json(http.StatusOK, map[string]any{"count": len(all.Rows), "more": all.Next != "" || !all.Whole()})
+}
+
+func (s *Screens) acknowledge(v *visit) error {
+	if err := s.cfg.Private.Acknowledge(v.r.PostForm["news"]); err != nil {
+		return err
+	}
+	return v.redirect("/")
+}
+
+// nextUnread leads to the first unread conversation below a place in the inbox, or failing that above it. So one that stays unread holds nobody up.
+func (s *Screens) nextUnread(v *visit) error {
+	from := v.r.Form.Get("after")
+	place, err := ParseCursor(from)
+	if err != nil {
+		return err
+	}
+	unread := Query{View: View{Key: ViewUnread}}
+	for _, unread.After = range slices.Compact([]string{from, ""}) {
+		found, err := s.store.List(v.ctx, ListRequest{Query: unread, Limit: 2})
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(found.Rows, func(r Row) bool { return r.ID != place.ID }); i >= 0 {
+			return v.redirect(found.Rows[i].Link() + "#text")
+		}
+	}
+	return v.redirect(unread.URL(""))
+}
+
+func nextAfter(cursor string) string { return "/next?after=" + url.QueryEscape(cursor) }
 
 // news is what desk.js needs for the tab's title and the browser's notice: how many conversations
 // are unread, and when a source last added to one of them, in milliseconds.

@@ -27,6 +27,9 @@ type page struct {
 	Back     string // the page that a problem came from
 	Data     any
 	Masthead lanternpost.Masthead
+	// Private says that there are saved replies and bulk replies.
+	Private bool
+	Saved   []SavedReply
 }
 
 // Opens reports that the page shows sealed entries with their verdicts, and Closed that it cannot open them.
@@ -40,7 +43,7 @@ var templates = func() map[string]*template.Template {
 	layout := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		"clean": func(b []byte) string { return clean(string(b)) }, "marked": marked,
 		"gist": func(b []byte) string { return invisible.Remove(preview(b)) }, "fileName": fileName, "ownName": ownName, "isBundle": isBundle, "exportName": exportName,
-		"pick": PickOf, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
+		"pick": PickOf, "byReason": byReason, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
 		"verdict": verdict, "unshown": unshown, "unopened": unopened, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },
 		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
@@ -57,6 +60,10 @@ var templates = func() map[string]*template.Template {
 func (s *Screens) render(v *visit, name string, p page) error {
 	p.Editor = v.editor
 	p.Program = s.cfg.Program
+	if v.editor != nil && s.cfg.Private != nil {
+		p.Private = true
+		p.Saved = s.cfg.Private.SavedReplies()
+	}
 	if v.editor != nil {
 		p.Masthead, _ = s.store.Masthead(v.ctx) // without it, the page promises nothing
 	}

@@ -8,6 +8,7 @@
 //	login.go, people.go, audit.go    accounts, and the audit log
 //	inbox.go, views.go, labels.go    lists of conversations
 //	action.go, tally.go              acting on many at once
+//	bulkreply.go, saved.go           one reply to many, and saved replies
 //	conversation.go, clash.go        reading, answering and filing one
 //	document.go, export.go           what leaves as a file
 //	marks.go                         what a pasted text could give away
@@ -34,6 +35,8 @@ var files embed.FS
 type Options struct {
 	// Program says that the store is the editors' program, which seals and opens, and has a page at /keys.
 	Program bool
+	// Private is what that program keeps for its editor.
+	Private Private
 	// Cookie names the one that holds a sign-in. The default is a desk's.
 	Cookie string
 	// Hosts are the names that editors reach the screens by. They also answer to localhost and to bare addresses.
@@ -60,8 +63,9 @@ func New(store Store, cfg Options) *Screens {
 	s := &Screens{store: store, cfg: cfg, mux: mux}
 	mux.Handle("GET /look.css", http.FileServerFS(theme.Files))
 	mux.Handle("GET /lantern.svg", http.FileServerFS(theme.Files))
-	mux.Handle("GET /desk.css", http.FileServerFS(static))
-	mux.Handle("GET /desk.js", http.FileServerFS(static))
+	for _, name := range []string{"desk.css", "desk.js", "keys.js", "outbox.js"} {
+		mux.Handle("GET /"+name, http.FileServerFS(static))
+	}
 	route := func(who access, pattern string, fn func(*visit) error) { mux.Handle(pattern, s.serve(who, fn)) }
 
 	route(anyone, "GET /login", s.loginPage)
@@ -71,6 +75,14 @@ func New(store Store, cfg Options) *Screens {
 	route(editors, "POST /logout", s.logoutForm)
 	route(editors, "GET /{$}", s.inboxPage)
 	route(editors, "GET /news", s.news)
+	route(editors, "POST /acknowledge", s.privately(s.acknowledge))
+	route(editors, "GET /next", s.nextUnread)
+	route(editors, "GET /matches", s.matches)
+	route(editors, "GET /saved", s.privately(s.savedPage))
+	route(editors, "POST /saved", s.privately(s.savedForm))
+	route(editors, "POST /replies", s.privately(s.bulkReplyForm))
+	route(editors, "GET /replies/{reply}", s.privately(s.bulkReport))
+	route(editors, "POST /replies/{reply}", s.privately(s.closeBulkReply))
 	route(editors, "POST /bulk", s.inTurn(s.bulkForm))
 	route(editors, "GET /c/{id}", s.conversationPage)
 	route(editors, "POST /c/{id}/send", s.replyForm)
@@ -98,6 +110,9 @@ func New(store Store, cfg Options) *Screens {
 	route(editors, "GET /api/conversations/{id}/documents/{position}", s.download)
 	route(admins, "DELETE /api/conversations/{id}/documents/{position}", s.inTurn(s.deleteDocument))
 	route(editors, "GET /api/conversations/{id}/export", s.export)
+	route(editors, "POST /api/replies", s.privately(withBody(s.apiBulkReply)))
+	route(editors, "GET /api/replies/{reply}", s.privately(s.bulkReport))
+	route(editors, "DELETE /api/replies/{reply}", s.privately(s.closeBulkReply))
 	route(admins, "GET /api/audit", s.apiAudit)
 	route(operators, "POST /api/survey", withBody(s.apiSurvey))
 	route(operators, "POST /api/purge", withBody(s.apiPurge))

@@ -38,8 +38,9 @@ type Page struct {
 	Elsewhere []View `json:",omitempty"`
 	Roster    Roster `json:",omitempty"`
 
-	// Warnings and Progress are the editors' program's own word.
+	// Warnings, News and Progress are the editors' program's own word. News tells of changes of keys, which are no faults.
 	Warnings []string `json:"-"`
+	News     []string `json:"-"`
 	Progress Progress `json:"-"`
 }
 
@@ -140,6 +141,9 @@ type Submission struct {
 	// The desk audits it as any repeat, and files nothing.
 	Repeats *int `json:",omitempty"`
 }
+
+// Unseen, as the argument of "spam", has that hold whatever the source has added since the editor looked.
+const Unseen = "unseen"
 
 // An Act is something that an editor does to one conversation or many.
 type Act struct {

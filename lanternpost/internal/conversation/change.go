@@ -85,8 +85,11 @@ func (s *Step) change(a Asker, c filing.Change, later int) error {
 	}
 	s.Refiled = refiled
 	s.Labels = slices.DeleteFunc(s.Labels, func(l string) bool { return l == c.Unlabel })
-	if c.Assignee != nil {
+	if c.Assignee != nil && *c.Assignee != s.Assignee {
 		s.Assignee = *c.Assignee
+		if s.Assignee != "" {
+			s.alert(a.Editor)
+		}
 	}
 	if c.Spam != nil {
 		s.Spam = *c.Spam

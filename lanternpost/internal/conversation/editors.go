@@ -89,6 +89,15 @@ func (s *Step) markRead(editor string, entries, later int) {
 	}
 }
 
+// alert marks the conversation unread for whoever a colleague's note or assignment concerns: its assignee, or with none all who have read it.
+func (s *Step) alert(colleague string) {
+	for _, editor := range slices.Sorted(maps.Keys(s.Read)) {
+		if colleague != "" && editor != colleague && (s.Assignee == "" || s.Assignee == editor) {
+			s.markRead(editor, 0, 0)
+		}
+	}
+}
+
 // withCount sets an editor's count. If there are too many, the least makes way.
 func withCount(counts map[string]int, editor string, count int) map[string]int {
 	if counts == nil {

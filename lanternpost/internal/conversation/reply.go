@@ -42,6 +42,9 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	if r.Kind == lanternpost.Audience {
 		s.noteAudience(position, m.Editors)
 	}
+	if r.Kind == lanternpost.Note {
+		s.alert(s.asker.Editor)
+	}
 	s.noteShare(m)
 	return position, nil
 }

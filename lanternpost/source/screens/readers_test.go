@@ -100,7 +100,7 @@ func testADocumentIsHeldToTheTeamThatWasTicked(t *testing.T) {
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
 	v := visit(t, r, t.TempDir(), "")
 	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address}.Draw()))
-	v.awaitInThread("Who is to read this?")
+	v.awaitInThread("until you have chosen")
 	office.Publish(map[uint16][]string{0: {"ana"}})
 	v.awaitInThread("Encrypted for all the editors to read.")
 
@@ -126,7 +126,7 @@ func testATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
 	v.awaitInThread("Encrypted for all the editors to read.")
 
 	office.Publish(map[uint16][]string{0: {"ana", "cy"}, 5: {"cy"}})
-	v.awaitInThread("Who is to read this?")
+	v.awaitInThread("until you have chosen")
 	v.want(v.press("send", "text", "a tip"), "Nothing was sent.", `name="team"`, "a tip")
 
 	must.Succeed(t, v.client.ChooseTeam(t.Context(), 5))

@@ -17,11 +17,28 @@ if (editor && sessionStorage.getItem("editor") !== editor) {
 }
 
 // A draft outlasts the desk's own links and forms, but not its tab, or signing out. So the browser asks first.
+// It cannot tell Back from closing the tab. A send outlasts both, and so it asks about one only if the desk is slow, and may fail it.
+const slowAfter = 2000;
+const boxes = []; // each says whether it has a draft, and since when it has been sending
 let mayLeave = false;
+let isSigningOut = false;
+let isDeparting = false;
 window.addEventListener("beforeunload", (event) => {
-  if (unfiled || !mayLeave && [...document.querySelectorAll("textarea")].some((box) => box.value.trim())) event.preventDefault();
-  mayLeave = false;
+  const since = Math.min(outbox?.since ?? Infinity, ...boxes.map((box) => box.since()));
+  const mayFail = Date.now() - since > (isSigningOut ? -1 : slowAfter);
+  const hasDraft = boxes.some((box) => box.hasDraft()) || [...document.querySelectorAll("form:not([data-draft]) textarea")].some((box) => box.value !== box.defaultValue);
+  if (unfiled || !mayLeave && (hasDraft || mayFail)) event.preventDefault();
+  mayLeave = isSigningOut = false;
+  isDeparting = true;
 });
+// The next page has taken over what this one was sending.
+window.addEventListener("pageshow", (event) => {
+  if (!event.persisted || !isHandedOver) return;
+  mayLeave = true;
+  location.reload();
+});
+let isHandedOver = false;
+window.addEventListener("pagehide", () => (isHandedOver = sending.size > 0 || outbox?.since < Infinity));
 document.addEventListener("click", (event) => (mayLeave = Boolean(event.target.closest("a")) && !(event.ctrlKey || event.metaKey || event.shiftKey)));
 
 // ask resolves to the response's text, or rejects with words for the editor.
@@ -36,6 +53,11 @@ async function ask(address, options) {
   if (!response.ok) throw new Error(text, { cause: response.status });
   return text;
 }
+
+// post lets a message's request outlast its page, if it is as short as a browser wants for that.
+const longestKeptAlive = 30000;
+const post = (action, body) => ask(action, { method: "POST", body: new URLSearchParams(body), keepalive: body.length < longestKeptAlive });
+const outbox = editor ? new Outbox(post) : undefined; // in outbox.js
 
 function localTimes(root) {
   for (const time of root.querySelectorAll("time")) {
@@ -81,6 +103,9 @@ async function refresh() {
     const id = region.getAttribute("id"); // a form's .id is its field of that name, if it has one
     if (!(choosing && region.dataset.live === "still")) patch(region, fresh.getElementById(id));
   }
+  // A form in which the editor has begun to choose keeps its version, but not its count of entries, since the new ones are shown.
+  const frozen = $("#restricting:not([data-live]) [name=version]");
+  if (frozen) frozen.value = frozen.value.replace(/_.*/, fresh.getElementById(frozen.id).value.match(/_.*/)[0]);
   if ($("#paused")) $("#paused").hidden = !choosing || rowsOf(document) === rowsOf(fresh);
   if (!choosing && $("#drawn")) $("#drawn").value = fresh.getElementById("drawn").value;
 }
@@ -110,7 +135,31 @@ function compose(form) {
   const key = "draft " + form.action;
   let unanswered = ""; // what was sent under the form's id, and may have been saved
   let typedOn = ""; // that, with what was added while it was on its way
-  const keep = () => sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered, typedOn }));
+  let onItsWay; // the request that waits for an answer, as outbox.js would take it over
+  let goesOn = false; // to the next unread conversation, once all is saved
+  function outgoing(words, messageID) {
+    const body = new URLSearchParams(new FormData(form));
+    body.set(text.name, words);
+    body.set("id", messageID);
+    const what = `Your ${text.name === "note" ? "note on" : "reply to"} ${$("h1").textContent}`;
+    return { action: form.action, body: String(body), what, page: location.pathname + location.search, since: Date.now() };
+  }
+  function rest() {
+    const after = text.value.slice(leaving.length);
+    return onItsWay && after.startsWith(given) ? after.slice(given.length) : after;
+  }
+  function keep() {
+    const going = onItsWay && [onItsWay, ...(given.trim() ? [outgoing(given, crypto.randomUUID())] : [])];
+    sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered, typedOn, going, rest: going && rest() }));
+  }
+  boxes.push({
+    hasDraft: () => Boolean(text.value.slice(leaving.length).trim()),
+    since: () => (onItsWay?.body.length >= longestKeptAlive ? 0 : (onItsWay?.since ?? Infinity)),
+  });
+  function showSending(is) {
+    const bar = Object.assign(document.createElement("progress"), { ariaHidden: "true" });
+    form.querySelector(".sending").replaceChildren(...(is ? [text.name === "note" ? "Saving…" : "Sending…", bar] : []));
+  }
   function beginMessage() {
     unanswered = "";
     typedOn = "";
@@ -123,9 +172,6 @@ function compose(form) {
     unanswered = draft.unanswered ?? "";
     typedOn = draft.typedOn ?? "";
   }
-  text.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
-  });
   // The editor may type on during a send. Text leaves the box only once it is saved.
   let leaving = ""; // the start of the box that is on its way, unless it has been edited since
   let given = ""; // what is to be sent next
@@ -142,14 +188,16 @@ function compose(form) {
   async function sendGiven() {
     // The desk knows a repeat by its id and its text. So what was typed while it was on its way goes as another message.
     const sent = unanswered && given.startsWith(unanswered) ? unanswered : given;
-    const body = new URLSearchParams(new FormData(form));
-    body.set(text.name, sent);
+    onItsWay = outgoing(sent, id.value);
     given = given.slice(sent.length);
     leaving = text.value.startsWith(sent) ? sent : "";
     unanswered = sent;
     typedOn = leaving ? text.value : sent;
     keep();
-    await ask(form.action, { method: "POST", body });
+    const earlier = outbox.after(form.action);
+    if (earlier) await earlier;
+    await post(form.action, onItsWay.body);
+    onItsWay = undefined;
     text.setRangeText("", 0, leaving.length, "preserve");
     beginMessage();
     keep();
@@ -169,34 +217,49 @@ function compose(form) {
     text.focus(); // only now: by the time of the answer, the editor may be typing in the other box
     if (unanswered && !sending.has(form)) repeatOrBegin();
     given = text.value.slice(leaving.length);
-    if (sending.has(form)) return;
+    goesOn = event.submitter?.name === "next";
+    isDeparting = false;
+    if (sending.has(form)) return keep();
     sending.add(form);
+    showSending(true);
     try {
       do await sendGiven();
       while (given.trim());
     } catch (error) {
       if (error.cause === 400) unanswered = ""; // the text itself was refused
-      keep();
+      onItsWay = undefined;
+      goesOn = false;
+      if (error.cause || !isDeparting) keep(); // a browser may break a request off as it leaves, which is no failure
       tell(unsent, error.message);
     }
     leaving = "";
     sending.delete(form);
+    showSending(false);
+    // An editor who has typed on, or has turned to something else here, stays.
+    if (goesOn && !text.value.trim() && document.activeElement === text) $("#next").click();
   });
 }
 
 // Changes to labels and to the assignee go in turn, and the page stays. So none abandons another, or what is being typed.
 let filing = Promise.resolve();
 let unfiled = 0;
+let assigned; // what the last of those that are in line has done
 function file(event) {
   const form = event.target;
   if (!("filing" in form.dataset)) return;
   event.preventDefault();
   const body = new URLSearchParams(new FormData(form, event.submitter));
   const field = form.querySelector("#label, #assignee");
-  if (unfiled++ === 0) tell($("#unfiled"), "");
+  const shown = body.get("was");
+  if (unfiled++ === 0) {
+    tell($("#unfiled"), "");
+    assigned = undefined;
+  }
   filing = filing.then(async () => {
+    if (field?.id === "assignee" && body.get("was") === assigned?.was) body.set("was", assigned.now); // it was pressed before the last was answered
     try {
       await ask(form.getAttribute("action"), { method: "POST", body });
+      if (field?.id === "assignee") assigned = { was: shown, now: body.get("argument") };
       if (field?.id === "assignee") form.elements.was.value = body.get("argument"); // or the editor's next choice would clash with this one
       if (field?.id === "label" && field.value === body.get("argument")) keepLabel((field.value = ""));
     } catch (error) {
@@ -272,7 +335,8 @@ document.addEventListener("input", ({ target }) => target.form?.removeAttribute(
 let pressed = -Infinity;
 document.addEventListener("submit", (event) => {
   if (event.defaultPrevented) return;
-  mayLeave = event.target.getAttribute("action") !== "/logout";
+  isSigningOut = event.target.getAttribute("action") === "/logout";
+  mayLeave = !isSigningOut;
   if (event.timeStamp - pressed < 1000) event.preventDefault();
   pressed = event.timeStamp;
 });
@@ -291,6 +355,14 @@ if ($("#page")) {
     tickAll(target.checked);
     if ($("#all") && !target.checked) $("#all").checked = false;
   });
+  // Under a search only a list can count the matches, so that is made once it is wanted.
+  async function countMatches() {
+    const query = new URLSearchParams(location.search);
+    query.set("after", $("#drawn").value);
+    const { count, more } = JSON.parse(await ask("/matches?" + query));
+    $("#matches").textContent = `: ${count.toLocaleString("en")}${more ? ", and there may be more than this reaches" : ""}`;
+  }
+  if ($("#matches")) $(".list").addEventListener("change", () => countMatches().catch(() => {}), { once: true }); // the label stays true without
   // "All that match" spares a row that has no tick.
   $("#all")?.addEventListener("change", ({ target }) => target.checked && tickAll(true));
 }

@@ -1,0 +1,289 @@
+// An editor clears an inbox from the keyboard, through her own program and a desk that may be slow.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import http from "node:http";
+import path from "node:path";
+import test from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { openSealed } from "./programs.js";
+import { stop } from "./stage.js";
+import { WebStage, until } from "./web.js";
+
+// A SlowDesk passes calls on to a desk, and holds back the answers to those that file messages.
+class SlowDesk {
+  held = 0;
+  hold = () => {};
+
+  async before(desk) {
+    const server = http.createServer((request, response) => {
+      const onward = http.request(desk + request.url, { method: request.method, headers: request.headers }, async (answer) => {
+        if (/\/(Submit|ChangeSeen)$/.test(request.url)) {
+          this.held++;
+          await this.hold();
+          this.held--;
+        }
+        answer.pipe(response.writeHead(answer.statusCode, answer.headers));
+      });
+      request.pipe(onward.on("error", () => response.destroy()));
+    });
+    await once(server.listen(0, "127.0.0.1").unref(), "listening");
+    return `http://127.0.0.1:${server.address().port}`;
+  }
+
+  // during holds the answers until work is over.
+  async during(work) {
+    let release;
+    const released = new Promise((resolve) => (release = resolve));
+    this.hold = () => released;
+    await work().finally(release);
+  }
+}
+
+test("an editor's busy day", { timeout: 480_000 }, async (t) => {
+  const stage = new WebStage();
+  t.after(() => stage.close());
+  const desk = new SlowDesk();
+  const { robin, ines } = await openSealed(stage, { via: (address) => desk.before(address) });
+  await stage.launch();
+  const page = await stage.page();
+  const { keyboard } = page;
+  const questions = [];
+  page.on("dialog", (question) => questions.push(question.type()) && question.accept());
+  const signIn = () => page.context().addCookies([{ name: "lanternpost-editor", value: robin.token, url: robin.pages }]);
+  await signIn();
+
+  const send = (...tips) => promisify(execFile)("go", ["run", "./testdata/tips", `${stage.dir}/net/network.toml`, stage.address, stage.dir, ...tips], { cwd: fileURLToPath(new URL(".", import.meta.url)) });
+  const press = (name) => page.getByRole("button", { name, exact: true }).click();
+  const see = (text) => page.getByText(text).first().waitFor();
+  const picture = (name) => process.env.SCREENSHOTS && page.screenshot({ path: path.join(process.env.SCREENSHOTS, `day-${name}.png`) });
+  const reply = page.getByLabel("Reply to the source");
+  const note = page.getByLabel("Note for editors");
+  const isReady = () => page.waitForFunction(() => document.activeElement.id === "text" && !location.hash);
+  const list = async (query = "", editor = robin) => (await editor(`conversations?${query}`)).conversations ?? [];
+  const said = async (id) => (await robin(`conversations/${id}`)).entries.filter(({ kind }) => kind === "editor").map(({ text }) => text);
+  const open = async (id) => {
+    await page.goto(`${robin.pages}c/${id}`);
+    await isReady();
+  };
+  const opened = async (id) => {
+    await page.waitForURL((url) => url.pathname === `/c/${id}`);
+    await isReady();
+  };
+
+  await send("The harbour contract was rigged.", "The river readings were changed.", "The mayor has a second salary.");
+  const [first, second, third] = await until("three tips", async () => (await list()).length === 3 && (await list()).map(({ id }) => id));
+
+  await t.test("news of a key is no fault, and can be acknowledged", async () => {
+    await page.goto(robin.pages);
+    await see("A key of ines has joined");
+    assert.equal(await page.locator(".notice.bad:visible").count(), 0);
+    await picture("1-inbox");
+    await stage.audit(page, "day-inbox");
+    await press("Got it");
+    await page.locator("#news").waitFor({ state: "detached" });
+    assert.match((await robin("keys")).notices.join(), /ines/);
+  });
+
+  await t.test("a reply is saved in the program", async () => {
+    await page.getByRole("link", { name: "Saved replies" }).click();
+    for (const [name, text] of [["Thanks", "Thank you. We are looking into it."], ["Papers", "Do you have <b>documents</b>?"]]) {
+      await page.getByLabel("Name").first().fill(name);
+      await page.getByLabel("Text").first().fill(text);
+      await page.getByLabel("Text").first().press("Control+Enter");
+      await page.locator("summary", { hasText: name }).waitFor();
+      await page.reload();
+    }
+    await picture("2-saved");
+    await stage.audit(page, "day-saved");
+  });
+
+  await t.test("one key sends a reply, and opens the next unread with its box ready", async () => {
+    await page.goto(robin.pages);
+    await keyboard.press("Control+Shift+Enter");
+    await opened(first);
+    await keyboard.press("Control+Shift+Digit1");
+    await desk.during(async () => {
+      await keyboard.press("Control+Shift+Enter");
+      await see("Sending…");
+      await picture("3-sending");
+    });
+    await opened(second);
+    assert.equal(await reply.inputValue(), "");
+    await stage.audit(page, "day-conversation");
+    await keyboard.type("Which river? ");
+    await keyboard.press("Control+Shift+Digit2");
+    await keyboard.press("Control+Shift+Enter");
+    await opened(third);
+    await keyboard.press("Control+Shift+Enter");
+    await see("Everything has been read.");
+    assert.deepEqual([await said(first), await said(second), await said(third)], [["Thank you. We are looking into it."], ["Which river? Do you have <b>documents</b>?"], []]);
+    await page.goto(robin.pages);
+    await page.getByRole("link", { name: "Next unread" }).focus();
+    for (const key of ["ArrowDown", "ArrowDown", "Enter"]) await keyboard.press(key);
+    await opened(first);
+  });
+
+  await t.test("an editor who types on stays, and the focus with her", async () => {
+    for (const box of [reply, note]) {
+      await open(third);
+      await reply.fill("How do you know?");
+      await desk.during(async () => {
+        await keyboard.press("Control+Shift+Enter");
+        await see("Sending…");
+        await box.focus();
+        await keyboard.type("Ask ");
+      });
+      await page.getByText("Sending…").waitFor({ state: "detached" });
+      await keyboard.type("the clerk");
+      assert.equal(await box.inputValue(), "Ask the clerk");
+      await page.reload();
+      await page.waitForFunction((id) => document.activeElement.id === id, await box.getAttribute("id"));
+      await box.fill("");
+    }
+  });
+
+  await t.test("going back at once neither asks, nor loses a reply, nor keeps it as a draft", async () => {
+    questions.length = 0;
+    for (const lost of [false, true]) {
+      await page.goto(robin.pages);
+      await page.locator(`#c${first} a`).click();
+      await opened(first);
+      const text = `At noon, ${lost}.`;
+      if (lost) await page.route("**/send", () => {}, { times: 1 });
+      await reply.fill(text);
+      await desk.during(async () => {
+        await page.evaluate(() => {
+          document.querySelector("#compose").requestSubmit();
+          history.back();
+        });
+        await page.locator("#outbox", { hasText: "is on its way" }).waitFor();
+      });
+      await page.locator("#outbox:empty").waitFor({ state: "attached" });
+      await open(first);
+      assert.equal(await reply.inputValue(), "");
+      assert.equal((await said(first)).filter((other) => other === text).length, 1);
+    }
+    assert.deepEqual(questions, []);
+  });
+
+  await t.test("a reply that fails after its page was left stays in sight, with what waited behind it", async () => {
+    let fails = false;
+    await page.route("**/send", (route) => fails && route.abort());
+    for (const text of ["One.", "Two."]) {
+      await keyboard.type(text);
+      await keyboard.press("Control+Enter");
+    }
+    await keyboard.type("Thr");
+    fails = true;
+    await page.getByRole("link", { name: "Conversations", exact: true }).click();
+    await page.locator("#outbox .bad", { hasText: "Two." }).waitFor();
+    await picture("4-not-confirmed");
+    await stage.audit(page, "day-outbox");
+    await page.unrouteAll();
+    await open(first);
+    await page.locator("#outbox:empty").waitFor({ state: "attached" });
+    assert.equal(await reply.inputValue(), "Thr");
+    assert.deepEqual((await said(first)).slice(-2), ["One.", "Two."]);
+    await reply.fill("");
+  });
+
+  await t.test("Assign may be pressed again while the first is on its way", async () => {
+    const assign = async (name) => {
+      await page.getByLabel("Assigned to").selectOption(name);
+      await press("Assign");
+    };
+    await ines(`conversations/${first}`, { read: true }, "PATCH");
+    await desk.during(async () => {
+      for (const name of ["robin", "robin", "ines"]) await assign(name);
+      await until("the first", () => desk.held);
+    });
+    await until("the last", async () => (await robin(`conversations/${first}`)).assignee === "ines");
+    assert.equal(await page.locator("#unfiled").textContent(), "");
+    await until("her row to be unread", async () => (await list("view=unread", ines)).some(({ id }) => id === first));
+  });
+
+  await t.test("a note that the live page has shown does not stop Open to all", async () => {
+    await robin(`conversations/${second}?version=${(await robin(`conversations/${second}`)).version}`, { editors: ["robin", "ines"] }, "PATCH");
+    await open(second);
+    await page.locator("#audience").click();
+    await page.getByLabel("ines").uncheck();
+    await ines(`conversations/${second}/messages`, { id: "note", text: "I know this river.", note: true });
+    await see("I know this river.");
+    await press("Open to all");
+    await see("Visible to all editors");
+  });
+
+  await t.test("a conversation that keeps growing can be marked as spam", async () => {
+    await open(third);
+    await page.route(`**/c/${third}?*`, () => {});
+    await page.evaluate(() => document.querySelector("#marking").removeAttribute("data-live"));
+    const grow = (id) => ines(`conversations/${third}/messages`, { id, text: id });
+    await grow("more");
+    await press("Mark as spam");
+    await see("Mark as spam all the same?");
+    await page.unrouteAll();
+    await stage.audit(page, "day-spam");
+    await grow("yet more");
+    await press("Mark it without reading");
+    await see("1 conversation: marked as spam");
+  });
+
+  await t.test("a reply to all that match counts them first, and goes once to each though the program is killed", async () => {
+    await send(...Array.from({ length: 52 }, (_, i) => `My bill ${i} is wrong too.`));
+    await until("the tips", async () => (await list("q=bill")).length >= 50 && (await page.goto(robin.pages)) && page.getByRole("link", { name: "Inbox 54" }).count());
+    await page.goto(`${robin.pages}?q=bill`);
+    await page.locator("#rows input").first().check();
+    await page.getByLabel("All that match: 52").check();
+    const spared = await page.locator("#rows li").nth(2).getAttribute("id");
+    await page.locator(`#${spared} input`).uncheck();
+    await picture("5-ticked");
+    await press("Reply…");
+    await page.getByRole("heading", { name: "Reply to 51 sources" }).waitFor();
+    await see("1 conversation left out, for having no tick.");
+    await page.waitForFunction(() => document.activeElement.id === "text");
+    await keyboard.press("Control+Shift+Digit1");
+    await picture("6-to-many");
+    await stage.audit(page, "day-to-many");
+
+    let answers = 20;
+    desk.hold = () => (answers-- > 0 ? sleep(50) : new Promise(() => {}));
+    await keyboard.press("Control+Enter");
+    await see("20 of 51 so far");
+    await until("more copies to be filed", () => answers < 0);
+    await picture("7-progress");
+    await stage.audit(page, "day-progress");
+    const report = new URL(page.url()).pathname.slice(1);
+    await stop(robin.program, "SIGKILL");
+    desk.hold = () => {};
+    await robin.start();
+    await signIn();
+    await page.goto(robin.pages + report);
+    await see("Sent to 51 of 51 sources.");
+    await picture("8-sent");
+
+    const ids = [];
+    for (let after = "", more = true; more; ) {
+      const { conversations, next } = await robin(`conversations?q=bill&after=${after}`);
+      ids.push(...conversations.map(({ id }) => id));
+      [after, more] = [next, Boolean(next)];
+    }
+    assert.equal(ids.length, 52);
+    for (const id of ids) assert.deepEqual(await said(id), spared === `c${id}` ? [] : ["Thank you. We are looking into it."]);
+  });
+
+  await t.test("with no script, a reply leads to the next unread too", async () => {
+    const plain = await stage.page({ javaScriptEnabled: false });
+    await plain.context().addCookies([{ name: "lanternpost-editor", value: robin.token, url: robin.pages }]);
+    await plain.goto(`${robin.pages}c/${first}`);
+    await plain.getByLabel("Reply to the source").fill("With no script.");
+    await plain.getByRole("button", { name: "Send, then next" }).click();
+    await plain.getByText("My bill").waitFor();
+    assert.equal(await plain.locator("#text:focus").count(), 1);
+    assert.equal((await said(first)).at(-1), "With no script.");
+  });
+
+  await t.test("no page had an error", () => assert.deepEqual(stage.complaints.filter((complaint) => !complaint.includes(".localhost:")), []));
+});
