@@ -37,6 +37,39 @@ func TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem(t *testing.T) {
 	}
 }
 
+// Ada read three messages from 50 to 51.
+func TestOnlyAColleaguesLaterNoteOrAssignmentExcusesOneUnread(t *testing.T) {
+	for _, c := range []struct {
+		act  Event
+		most int
+	}{
+		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "ada"}, 1},
+		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"n001q00001"}}, 1},
+		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"r001q00001"}}, 0},
+		{Event{T0: 60, Who: "ada", Op: "write", Toks: []string{"n001q00001"}}, 0},
+		{Event{T0: 40, Who: "bob", Op: "write", Toks: []string{"n001q00001"}}, 0},
+		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "cyd"}, 0},
+	} {
+		c.act.T, c.act.Kind, c.act.Status = c.act.T0+1, "editor", 200
+		f := &file{events: []*Event{&c.act, {T0: 50, T: 51, Kind: "editor", Who: "ada", Op: "mark read", Arg: "page", Status: 200}}}
+		thread := new(Thread)
+		for pos, tok := range []string{"a", "b", "c"} {
+			f.facts = append(f.facts, fact{tok, pos, 10, 11})
+			thread.Entries = append(thread.Entries, Entry{Kind: "source", Tok: tok, Pos: pos})
+		}
+		if c.act.Op == "assignee" {
+			thread.Assignee = c.act.Arg
+		}
+		for thread.Unread = range 4 {
+			judge := &court{findings: map[string][]string{}, checks: map[string]int{}}
+			judge.filing(f, &Event{T0: 70, T: 71, Who: "ada", Thread: thread})
+			if taken := len(judge.findings) == 0; taken != (thread.Unread <= c.most) {
+				t.Errorf("after %+v, a count of %d gives %v", c.act, thread.Unread, judge.findings)
+			}
+		}
+	}
+}
+
 // A backup begins at 100, and is restored from 200 to 210. An id is written, and then sent with another text, which is read back at 400.
 func TestAClashIsTakenOnlyOnceAndOnlyIfAWipeFreedItsID(t *testing.T) {
 	const tok = "s00r001q00001"

@@ -4,6 +4,7 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { openSealed } from "./programs.js";
+import { timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
 
@@ -22,7 +23,7 @@ function wordsBefore(last) {
   return words;
 }
 
-test("a source's first minute", { timeout: 480_000 }, async (t) => {
+test("a source's first minute", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   const { robin } = await openSealed(stage, { masthead: `words.en = "${greeting}"\n` });

@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { openSealed } from "./programs.js";
-import { stop } from "./stage.js";
+import { stop, timeout } from "./stage.js";
 import { WebStage, until } from "./web.js";
 
 // A SlowDesk passes calls on to a desk, and holds back the answers to those that file messages.
@@ -42,7 +42,7 @@ class SlowDesk {
   }
 }
 
-test("an editor's busy day", { timeout: 480_000 }, async (t) => {
+test("an editor's busy day", { timeout }, async (t) => {
   const stage = new WebStage();
   t.after(() => stage.close());
   const desk = new SlowDesk();

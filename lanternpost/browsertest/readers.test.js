@@ -67,7 +67,7 @@ test("only sending chooses who reads", { timeout }, async (t) => {
   const codename = await laptop.begin(() => {});
   await laptop.see("Encrypted for all the editors to read.");
   await robin("keys/team", { name: "Courts", members: ["ines"] });
-  await laptop.see("until you have chosen");
+  await laptop.see("Courts");
   await laptop.fill("#text", "The second message.");
   await laptop.press("Send");
   await laptop.see("Nothing was sent.");
@@ -80,7 +80,7 @@ test("only sending chooses who reads", { timeout }, async (t) => {
   await robin("keys/team", { name: "Courts", members: [] });
   await laptop.see("Encrypted for all the editors to read.");
   await robin("keys/team", { name: "Harbours", members: ["ines"] });
-  await laptop.see("until you have chosen");
+  await laptop.see("Harbours");
   await laptop.press("Send");
   await laptop.see("no such team");
   await laptop.press("Send");

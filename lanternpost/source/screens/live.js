@@ -89,10 +89,13 @@ async function followThread(ask) {
     const choice = document.getElementById("choice");
     const names = (root) => [...root.querySelectorAll("label")].map((label) => label.textContent + label.firstChild.value).join();
     const ticked = choice.querySelector(":checked");
-    const same = ticked && offered.querySelector(`[value="${ticked.value}"]`);
-    if (names(choice) === names(offered) || (ticked && !same)) return;
     const hadFocus = ticked === document.activeElement;
+    const options = offered.querySelector(".options");
+    if (ticked && !options) return;
+    if (ticked && !options.querySelector(`[value="${ticked.value}"]`)) options.prepend(ticked.parentNode.cloneNode(true), " ");
+    if (names(choice) === names(offered)) return;
     choice.replaceChildren(offered);
+    const same = ticked && choice.querySelector(`[value="${ticked.value}"]`);
     if (same) same.checked = true;
     if (hadFocus) same.focus();
   }
