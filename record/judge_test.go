@@ -44,10 +44,10 @@ func TestOnlyAColleaguesLaterNoteOrAssignmentExcusesOneUnread(t *testing.T) {
 		most int
 	}{
 		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "ada"}, 1},
-		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"n001q00001"}}, 1},
-		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"r001q00001"}}, 0},
-		{Event{T0: 60, Who: "ada", Op: "write", Toks: []string{"n001q00001"}}, 0},
-		{Event{T0: 40, Who: "bob", Op: "write", Toks: []string{"n001q00001"}}, 0},
+		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"s01n001q00001"}}, 1},
+		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"s01r001q00001"}}, 0},
+		{Event{T0: 60, Who: "ada", Op: "write", Toks: []string{"s01n001q00001"}}, 0},
+		{Event{T0: 40, Who: "bob", Op: "write", Toks: []string{"s01n001q00001"}}, 0},
 		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "cyd"}, 0},
 	} {
 		c.act.T, c.act.Kind, c.act.Status = c.act.T0+1, "editor", 200

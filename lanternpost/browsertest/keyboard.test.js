@@ -108,6 +108,7 @@ test("an editor's busy day", { timeout }, async (t) => {
     await desk.during(async () => {
       await keyboard.press("Control+Shift+Enter");
       await see("Sending…");
+      assert(await page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true }))), "closing the tab would ask nothing");
       await picture("3-sending");
     });
     await opened(second);
@@ -155,10 +156,8 @@ test("an editor's busy day", { timeout }, async (t) => {
       if (lost) await page.route("**/send", () => {}, { times: 1 });
       await reply.fill(text);
       await desk.during(async () => {
-        await page.evaluate(() => {
-          document.querySelector("#compose").requestSubmit();
-          history.back();
-        });
+        await keyboard.press("Control+Enter");
+        await page.evaluate(() => history.back());
         await page.locator("#outbox", { hasText: "is on its way" }).waitFor();
       });
       await page.locator("#outbox:empty").waitFor({ state: "attached" });

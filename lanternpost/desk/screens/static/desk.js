@@ -17,19 +17,29 @@ if (editor && sessionStorage.getItem("editor") !== editor) {
 }
 
 // A draft outlasts the desk's own links and forms, but not its tab, or signing out. So the browser asks first.
-// It cannot tell Back from closing the tab. A send outlasts both, and so it asks about one only if the desk is slow, and may fail it.
-const slowAfter = 2000;
-const boxes = []; // each says whether it has a draft, and since when it has been sending
+// A send outlasts Back too, since the next page takes it over.
+const boxes = []; // each says whether it has a draft
 let mayLeave = false;
-let isSigningOut = false;
+let isGoingBack = false;
 let isDeparting = false;
+const isSending = () => sending.size > 0 || Boolean(outbox?.length);
 window.addEventListener("beforeunload", (event) => {
-  const since = Math.min(outbox?.since ?? Infinity, ...boxes.map((box) => box.since()));
-  const mayFail = Date.now() - since > (isSigningOut ? -1 : slowAfter);
-  const hasDraft = boxes.some((box) => box.hasDraft()) || [...document.querySelectorAll("form:not([data-draft]) textarea")].some((box) => box.value !== box.defaultValue);
-  if (unfiled || !mayLeave && (hasDraft || mayFail)) event.preventDefault();
-  mayLeave = isSigningOut = false;
+  const hasDraft = boxes.some((hasDraft) => hasDraft()) || [...document.querySelectorAll("form:not([data-draft]) textarea")].some((box) => box.value !== box.defaultValue);
+  if (unfiled || !mayLeave && (hasDraft || isSending() && !isGoingBack)) event.preventDefault();
+  mayLeave = isGoingBack = false;
   isDeparting = true;
+});
+// A page is not told whether it is being closed or going back. So a send gives it a second entry in the tab's history, and Back passes through the first.
+function watchForBack() {
+  if (history.state === "second") return;
+  history.replaceState("first", "");
+  history.pushState("second", "");
+}
+if (history.state === "first") history.replaceState(null, "");
+window.addEventListener("popstate", ({ state }) => {
+  if (state !== "first") return;
+  isGoingBack = Boolean(document.referrer); // or it leads out of the desk
+  history.back();
 });
 // The next page has taken over what this one was sending.
 window.addEventListener("pageshow", (event) => {
@@ -38,7 +48,7 @@ window.addEventListener("pageshow", (event) => {
   location.reload();
 });
 let isHandedOver = false;
-window.addEventListener("pagehide", () => (isHandedOver = sending.size > 0 || outbox?.since < Infinity));
+window.addEventListener("pagehide", () => (isHandedOver = isSending()));
 document.addEventListener("click", (event) => (mayLeave = Boolean(event.target.closest("a")) && !(event.ctrlKey || event.metaKey || event.shiftKey)));
 
 // ask resolves to the response's text, or rejects with words for the editor.
@@ -142,7 +152,7 @@ function compose(form) {
     body.set(text.name, words);
     body.set("id", messageID);
     const what = `Your ${text.name === "note" ? "note on" : "reply to"} ${$("h1").textContent}`;
-    return { action: form.action, body: String(body), what, page: location.pathname + location.search, since: Date.now() };
+    return { action: form.action, body: String(body), what, page: location.pathname + location.search };
   }
   function rest() {
     const after = text.value.slice(leaving.length);
@@ -152,10 +162,7 @@ function compose(form) {
     const going = onItsWay && [onItsWay, ...(given.trim() ? [outgoing(given, crypto.randomUUID())] : [])];
     sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered, typedOn, going, rest: going && rest() }));
   }
-  boxes.push({
-    hasDraft: () => Boolean(text.value.slice(leaving.length).trim()),
-    since: () => (onItsWay?.body.length >= longestKeptAlive ? 0 : (onItsWay?.since ?? Infinity)),
-  });
+  boxes.push(() => Boolean(rest().trim()));
   function showSending(is) {
     const bar = Object.assign(document.createElement("progress"), { ariaHidden: "true" });
     form.querySelector(".sending").replaceChildren(...(is ? [text.name === "note" ? "Saving…" : "Sending…", bar] : []));
@@ -203,7 +210,7 @@ function compose(form) {
     keep();
     tell(unsent, "");
     $(".scroll").scrollTop = 0;
-    if (new URLSearchParams(location.search).has("from")) history.replaceState(null, "", location.pathname); // the latest page has it
+    if (new URLSearchParams(location.search).has("from")) history.replaceState(history.state, "", location.pathname); // the latest page has it
     refresh().catch(() => {}); // stayLive reports it
   }
   // After a failure, a box that still says the same is a repeat. Any other goes whole, as a new message.
@@ -222,6 +229,7 @@ function compose(form) {
     if (sending.has(form)) return keep();
     sending.add(form);
     showSending(true);
+    watchForBack();
     try {
       do await sendGiven();
       while (given.trim());
@@ -335,8 +343,7 @@ document.addEventListener("input", ({ target }) => target.form?.removeAttribute(
 let pressed = -Infinity;
 document.addEventListener("submit", (event) => {
   if (event.defaultPrevented) return;
-  isSigningOut = event.target.getAttribute("action") === "/logout";
-  mayLeave = !isSigningOut;
+  mayLeave = event.target.getAttribute("action") !== "/logout";
   if (event.timeStamp - pressed < 1000) event.preventDefault();
   pressed = event.timeStamp;
 });

@@ -55,6 +55,6 @@
   const isAgain = navigation?.type !== "navigate" || new URL(document.referrer || "about:blank").pathname === location.pathname;
   for (const field of [box, note]) field.addEventListener("focus", () => sessionStorage.setItem(key, field.id));
   const ready = isAgain && sessionStorage.getItem(key) === note.id ? note : box;
-  if (location.hash === "#text") history.replaceState(null, "", location.pathname + location.search);
+  if (location.hash === "#text") history.replaceState(history.state, "", location.pathname + location.search);
   if (document.activeElement === document.body) ready.focus({ preventScroll: true });
 })();

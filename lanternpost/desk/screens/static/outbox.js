@@ -9,7 +9,6 @@
  * @property {string} body its form's fields
  * @property {string} what such as "Your reply to Quiet Heron"
  * @property {string} page the address of its conversation
- * @property {number} since when it was given to be sent
  * @property {string} [refusal] if set, it goes again only if the editor asks
  */
 
@@ -38,9 +37,8 @@ class Outbox {
     this.#show();
   }
 
-  /** @returns {number} when the oldest was given to be sent: zero if one has failed, and Infinity if there is none */
-  get since() {
-    return this.#failures.size ? 0 : Math.min(...this.#waiting.map(({ since }) => since));
+  get length() {
+    return this.#waiting.length;
   }
 
   /**
