@@ -166,6 +166,7 @@ test("a source's first minute", { timeout }, async (t) => {
     await until(() => `the voiding in:\n${other.output}`, () => other.exitCode === 0);
     await tab.press("Lock");
     await tab.unlock(codename);
+    await tab.press("Leave these out");
     await tab.press("Reconnect");
     await tab.see("voided on another device, so nothing more can be sent");
     await picture("11-void");
