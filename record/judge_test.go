@@ -50,7 +50,9 @@ func TestOnlyAColleaguesLaterNoteOrAssignmentExcusesOneUnread(t *testing.T) {
 		{Event{T0: 40, Who: "bob", Op: "write", Toks: []string{"s01n001q00001"}}, 0},
 		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "cyd"}, 0},
 	} {
-		c.act.T, c.act.Kind, c.act.Status = c.act.T0+1, "editor", 200
+		c.act.T = c.act.T0 + 1
+		c.act.Kind = "editor"
+		c.act.Status = 200
 		f := &file{events: []*Event{&c.act, {T0: 50, T: 51, Kind: "editor", Who: "ada", Op: "mark read", Arg: "page", Status: 200}}}
 		thread := new(Thread)
 		for pos, tok := range []string{"a", "b", "c"} {

@@ -81,7 +81,7 @@ async function choicesSurvive(stage, javaScriptEnabled) {
   await press(page, "Français");
   await page.locator("#connection.bad").waitFor();
   await page.locator("#text").fill("Trop tard.");
-  await page.locator("#compose button").click();
+  await page.locator("#compose .primary").click();
   await page.getByRole("alert").waitFor();
   const reconnect = page.locator("#connection button");
   await reconnect.click({ trial: true });

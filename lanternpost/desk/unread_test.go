@@ -16,7 +16,9 @@ func TestAColleagueMakesARowUnreadForWhoeverItConcerns(t *testing.T) {
 func testAColleagueMakesARowUnreadForWhoeverItConcerns(t *testing.T) {
 	o := open(t)
 	names := []string{"ada", "bob", "cyd"}
-	ada, bob, cyd := o.withToken("ada"), o.withToken("bob"), o.withToken("cyd")
+	ada := o.withToken("ada")
+	bob := o.withToken("bob")
+	cyd := o.withToken("cyd")
 	s := o.Begin()
 	s.Say("a tip")
 	must.Succeed(t, s.WaitSent(t.Context()))

@@ -343,9 +343,15 @@ func (r *round) sendCopy(ctx context.Context, i int) func(*bulkCopy) {
 	})
 	switch {
 	case err == nil || screens.Untold(err):
-		return func(c *bulkCopy) { c.Sent, c.Why = true, "" }
+		return func(c *bulkCopy) {
+			c.Sent = true
+			c.Why = ""
+		}
 	case r.isFinal(err):
-		return func(c *bulkCopy) { c.Tries, c.Why = c.Tries-1, r.whyRefused(err) }
+		return func(c *bulkCopy) {
+			c.Tries--
+			c.Why = r.whyRefused(err)
+		}
 	}
 	r.silent.Store(r.cellOf(i), true)
 	return func(*bulkCopy) {}

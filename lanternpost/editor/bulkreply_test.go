@@ -67,7 +67,9 @@ func (k *killer) Submit(ctx context.Context, s screens.Submission) ([]int, error
 func (k *killer) arm(moments int) (keys []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	keys, k.keys, k.moments = k.keys, nil, moments
+	keys = k.keys
+	k.keys = nil
+	k.moments = moments
 	return keys
 }
 
@@ -172,12 +174,14 @@ func testABulkReplyReachesEachSourceOnce(t *testing.T) {
 	for _, s := range sources {
 		w.hears(s, "last")
 		for text, report := range reports {
-			least, most := 1, 1
+			least := 1
+			most := 1
 			for _, missed := range report.Missed {
 				if missed.ID == s.ID && missed.Perhaps {
 					least = 0
 				} else if missed.ID == s.ID {
-					least, most = 0, 0
+					least = 0
+					most = 0
 				}
 			}
 			if n := w.copies(s, text); n < least || n > most {
@@ -198,7 +202,10 @@ func TestABulkReplySaysWhoIsLeftOut(t *testing.T) { virtual.Test(t, testABulkRep
 
 func testABulkReplySaysWhoIsLeftOut(t *testing.T) {
 	w, mara := sealed(t)
-	ticked, unticked, deleted, void := w.tip(0, "one"), w.tip(0, "two"), w.tip(0, "three"), w.tip(0, "four")
+	ticked := w.tip(0, "one")
+	unticked := w.tip(0, "two")
+	deleted := w.tip(0, "three")
+	void := w.tip(0, "four")
 	must.Succeed(t, void.Void(t.Context()))
 	mara.awaits("the voiding", func() bool { return strings.Contains(string(mara.call(200, "GET", path(void), nil)), `"void":true`) })
 	mara.lists("", "four", "one", "three", "two")

@@ -24,7 +24,9 @@ func (p *Program) SaveReply(was string, reply screens.SavedReply) (err error) {
 		named := func(name string) int {
 			return slices.IndexFunc(all, func(r screens.SavedReply) bool { return r.Name == name })
 		}
-		switch i, other := named(was), named(reply.Name); {
+		i := named(was)
+		other := named(reply.Name)
+		switch {
 		case other >= 0 && all[other] == reply: // a repeat
 		case other >= 0 && other != i:
 			err = conflict("Another saved reply has that name. Choose another.")

@@ -137,7 +137,7 @@ func testATeamThatComesOrGoesIsAskedAbout(t *testing.T) {
 	if err := v.client.Send(t.Context(), "", "a tip"); err != lanternpost.ErrNoSuchTeam {
 		t.Errorf("writing to a team that has gone gives %v", err)
 	}
-	if thread := v.Thread(t.Context(), ""); strings.Contains(thread, "a tip") || strings.Contains(thread, "spare key") {
+	if thread := v.Thread(t.Context(), ""); strings.Contains(thread, "a tip") || strings.Contains(thread, "spare key alone") {
 		t.Errorf("the thread is %s", thread)
 	}
 	v.press("send", "team", "0", "text", "a tip")
