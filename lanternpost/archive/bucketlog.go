@@ -31,7 +31,9 @@ func (l bucketLog) List(ctx context.Context, folder, after string) (names []stri
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		names = append(names, object.Key)
+		if object.Key > after { // a store that starts from the beginning is only slower
+			names = append(names, object.Key)
+		}
 	}
 	return names, ctx.Err()
 }
