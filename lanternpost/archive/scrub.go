@@ -26,6 +26,7 @@ const (
 	// Every part is read once in readCycle, but each pass reads at least readLeast, and none reads more than one in each readGap.
 	readCycle = 7 * 24 * time.Hour
 	readLeast = 4
+	readBatch = 16
 	readGap   = 100 * time.Millisecond
 	// Between two passes, each node reads the findings so often.
 	followsPerRest = 6
@@ -48,13 +49,15 @@ func (c *Client) Scrub(ctx context.Context, keeper Keeper, every time.Duration) 
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { c.followFindings(ctx, every, urgent) })
-	s := &scrubber{Client: c, keeper: keeper, copies: Copies(timed{c.store}), every: every, rest: every}
+	s := &scrubber{Client: c, keeper: keeper, copies: Copies(timed{c.store}), every: every, rest: every, readAt: time.Now()}
 	for failures := 0; ; {
+		least := (s.rest - every) / 4 // or a fault that lasts would have passes follow each other with no pause
+		when.Sleep(ctx, least)
 		select {
 		case <-ctx.Done():
 			return
 		case <-urgent:
-		case <-time.After(s.rest):
+		case <-time.After(s.rest - least):
 		}
 		var err error
 		if c.node.Leads() {
@@ -110,6 +113,7 @@ type scrubber struct {
 	copies      []Archive
 	every, rest time.Duration
 	read        Part // the last that was read in its turn
+	readAt      time.Time
 }
 
 // An inventory has every part that the cell needs, by name.
@@ -154,14 +158,23 @@ func (s *scrubber) pass(ctx context.Context) error {
 			return err
 		}
 	}
-	due := min(int(float64(parts)*s.rest.Seconds()/readCycle.Seconds()), int(s.rest/readGap)) + readLeast
-	for _, turn := range s.nextToRead(all, min(due, parts)) {
-		if err := m.examine(ctx, []suspect{turn}, false); err != nil {
+	for batch := range slices.Chunk(s.nextToRead(all, m.due(parts)), readBatch) {
+		if err := m.examine(ctx, batch, false); err != nil {
 			return err
 		}
-		when.Sleep(ctx, readGap)
+		when.Sleep(ctx, time.Duration(len(batch))*readGap)
 	}
 	return m.end(ctx, earlier.Reported)
+}
+
+// due returns how many parts are to be read now. None is while an archive waits to be marked as filled.
+func (m *mending) due(parts int) int {
+	if len(m.unfilled) > 0 {
+		return 0
+	}
+	share := time.Since(m.readAt).Seconds() / readCycle.Seconds()
+	m.readAt = time.Now()
+	return min(parts, readLeast+min(int(float64(parts)*share), int(m.rest/readGap)))
 }
 
 func (s *scrubber) takeInventory(ctx context.Context) (all inventory, parts int, err error) {
