@@ -9,8 +9,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"slices"
 
@@ -58,13 +58,8 @@ func (h *Head) entryID(m Message) format.EntryID {
 // A mark from before the spool's level 5 has a checksum of its text, where the entry's ID would be.
 const checksumFlag = 1 << 63
 
-func checksumOf(m Message) format.EntryID {
-	sum := crc32.ChecksumIEEE(m.Text)
-	if m.Note {
-		sum = ^sum
-	}
-	return checksumFlag | format.EntryID(sum)
-}
+// ErrCompare means that a message has the id of such a mark. Only the history can tell whether it is a retry.
+var ErrCompare = errors.New("an earlier message has this id: compare their texts")
 
 // marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
 func (h *Head) marksMoved() int {
@@ -100,8 +95,10 @@ func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
 	for found := range s.marks() {
 		switch {
 		case found.id != wanted.id:
-		case found.entry == wanted.entry, found.entry == checksumOf(m):
+		case found.entry == wanted.entry:
 			return found.position, nil
+		case found.entry&checksumFlag != 0:
+			return -1, ErrCompare
 		default:
 			return -1, filing.ErrIDTaken
 		}

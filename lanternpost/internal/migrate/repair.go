@@ -36,8 +36,8 @@ var flaws = map[string]func(*thread) bool{
 		"once one of those editors, as a member, sets the readers, or once a member does after they have all left:": (*thread).holdsNotes,
 	"These conversations withhold their history, and have a reply waiting from before level 5. " +
 		"Whoever has the codename can count the earlier replies by it, and its source may be shown it twice:": (*thread).withholdsLegacyReply,
-	"These conversations are from before level 5. Each changes its ID if its codename is voided, and tells a retry of an earlier reply " +
-		"by a checksum. If two cells name one ID, export one of the two, and delete it through a desk of its own cell:": (*thread).hasLegacyID,
+	"These conversations are from before level 5. Each changes its ID if its codename is voided. " +
+		"If two cells name one ID, export one of the two, and delete it through a desk of its own cell:": (*thread).hasLegacyID,
 }
 
 func repairConversations(w *rewrite.Rewrite) error {
