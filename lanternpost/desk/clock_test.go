@@ -83,6 +83,9 @@ func TestOneClockDeletesNothingAndDatesNothingWrongly(t *testing.T) {
 			if err != nil || len(events) != 2 || time.Since(events[0].Time).Abs() > 5*time.Minute || time.Since(active).Abs() > 5*time.Minute {
 				t.Errorf("the reply is dated %v, and the log has %+v, %v", active, events, err)
 			}
+			if guessed := must.Get(r.Rooms[0].Look(ctx, id))(t).Guessed; guessed != c.restarts {
+				t.Errorf("its dates are called a guess: %v", guessed)
+			}
 		})
 	}
 }
@@ -262,4 +265,23 @@ func testClocksThatAgreeOnALaterYearDeleteNothing(t *testing.T) {
 	if events, _, err := d.events(ctx, ""); len(events) != 1 || events[0].Action != "replied" {
 		t.Errorf("the audit log has %+v, %v", events, err)
 	}
+}
+
+func TestOnlyADateThatWasGuessedIsCalledSo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := openCells(t, 1, 1)
+		ada := c.program("ada", true)
+		s := c.Begin()
+		page, api := c.tip(s, "the harbour")
+		for _, behind := range []time.Duration{0, 10 * time.Minute} {
+			setAuthorityBack(t, c.Rig, behind)
+			c.restart(0)
+			c.at(0)
+			must.Get(c.Rooms[0].Send(t.Context(), s.ID, newsroom.Message{Text: []byte("Go on")}))(t)
+			setAuthorityBack(t, c.Rig, 0)
+			ada.await(page, "Go on", true)
+			ada.await(page, "Dates may be wrong", behind > 0)
+			ada.await(api, `"dates_guessed":true`, behind > 0)
+		}
+	})
 }

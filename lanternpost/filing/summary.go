@@ -47,6 +47,8 @@ type Summary struct {
 	Aside bool `json:",omitempty"`
 	// Refiled says that an editor has asked to take off or replace a label, an assignee or a mark: see [Change.MayUndo].
 	Refiled bool `json:",omitempty"`
+	// Guessed says that some of its dates are a guess, which no majority of the authorities bore out.
+	Guessed bool `json:",omitempty"`
 	// Returns counts the times that the source has come back by codename.
 	Returns int `json:",omitempty"`
 	// Apart says that no codename leads to it. It has a note from Lanternpost that says why.

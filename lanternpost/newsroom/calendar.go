@@ -17,6 +17,8 @@ const (
 	consultCalendarEvery = time.Second
 	// calendarPatience outlasts an election.
 	calendarPatience = 2 * time.Second
+	// clocksPatience is longer than authorities take to tell a node the time, so that an ordinary start dates nothing by a guess.
+	clocksPatience = 3 * time.Second
 )
 
 // Date returns the date for a record that is made now. It is not counted if the node has yet to learn a time
@@ -27,6 +29,11 @@ func (n *Newsroom) Date() (date time.Time, counted bool) {
 	}
 	network, agreed := n.node.AgreedTime()
 	return n.calendar.Load().Date(time.Now(), calendar.Clocks{Network: network, Agreed: agreed})
+}
+
+func (n *Newsroom) guessing() bool {
+	_, counted := n.Date()
+	return !counted
 }
 
 // A consulted calendar has the instant at which it was made.
@@ -100,6 +107,8 @@ func (n *Newsroom) startCalendar() {
 	now := time.Now()
 	n.calendar.Store(&consulted{calendar.Guess(now, n.clocks()), now})
 	n.consultCalendar(n.ctx)
+	for n.guessing() && time.Since(now) < clocksPatience && sleep(n.ctx, askAgain) == nil {
+	}
 }
 
 func (n *Newsroom) keepCalendar() {

@@ -37,6 +37,7 @@ type conversationJSON struct {
 	Version   string         `json:"version"`
 	// Restored is set once the conversation has come back from a backup.
 	Restored *restoredJSON `json:"restored,omitempty"`
+	Guessed  bool          `json:"dates_guessed,omitempty"`
 	// The editors' program adds these.
 	Team        string         `json:"team,omitempty"`
 	Fingerprint lanternpost.ID `json:"fingerprint,omitzero"`
@@ -53,7 +54,7 @@ func conversationOf(s Row, editor string) conversationJSON {
 		restored = &restoredJSON{s.Restored.UTC().Truncate(24 * time.Hour), s.RestoredAt}
 	}
 	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Aside, s.Void, s.Returns, s.AllSeen().String(), restored, s.Team, s.Fingerprint}
+		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Aside, s.Void, s.Returns, s.AllSeen().String(), restored, s.Guessed, s.Team, s.Fingerprint}
 }
 
 type entryJSON struct {

@@ -58,6 +58,7 @@ func (h *Head) timeOf(position int, r Run) (t time.Time, dayOnly bool) {
 
 // stamp returns the time for something that the conversation is to record, and notes that it has one to blur.
 func (s *Step) stamp() time.Time {
+	s.Guessed = s.Guessed || s.world.Guessing != nil && s.world.Guessing()
 	now := s.world.Now()
 	today := DayOf(now)
 	if s.Sharp.IsZero() {

@@ -170,7 +170,7 @@ func (c *codec) summary(s *Summary) {
 	numbers(c, &s.Filed, &s.Mark)
 	numbers(c, &s.Last)
 	positions := len(s.ReadTo) > 0
-	c.flags(&s.Over, &s.Seen, &s.Spam, &s.Apart, &s.Void, &s.NoHistory, &s.Keyed, &positions, &s.Aside, &s.Refiled)
+	c.flags(&s.Over, &s.Seen, &s.Spam, &s.Apart, &s.Void, &s.NoHistory, &s.Keyed, &positions, &s.Aside, &s.Refiled, &s.Guessed)
 	if positions {
 		c.counts(&s.ReadTo)
 	}

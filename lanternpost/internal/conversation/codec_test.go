@@ -34,6 +34,7 @@ func TestGoldenHead(t *testing.T) {
 			h.ReadTo = nil
 			h.Aside = false
 			h.Refiled = false
+			h.Guessed = false
 			h.FiledMessage = false
 			h.FiledDocument = false
 			h.Poll = nil

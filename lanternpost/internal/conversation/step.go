@@ -59,6 +59,8 @@ type World struct {
 	Uploads int
 	// Now gives the time for everything that a step stamps.
 	Now func() time.Time
+	// Guessing, if set, reports that this is only a guess.
+	Guessing func() bool
 	// Era is the cell's, and is never zero. Restored is when that began, if it is known.
 	Era      uint32
 	Restored time.Time
