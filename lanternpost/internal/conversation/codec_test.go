@@ -84,7 +84,7 @@ func TestAMarkOfLevelFourStillFindsItsMessage(t *testing.T) {
 	wanted := s.markOf(m)
 	sum := crc32.ChecksumIEEE(m.Text)
 	s.Recent = slices.Concat(wanted.id[:], []byte{0x80, 0, 0, 0, byte(sum >> 24), byte(sum >> 16), byte(sum >> 8), byte(sum), 0, 0, 0, 7})
-	if position, err := s.findMessage(m, wanted); position != 7 || err != nil {
+	if position, err := s.findMessage(m, wanted); position != 7 || err != ErrCompare {
 		t.Errorf("a retry gives %d, %v", position, err)
 	}
 	for _, other := range []Message{{ID: "1", Text: []byte("other")}, {ID: "1", Text: m.Text, Note: true}} {

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"slices"
 
@@ -58,8 +59,16 @@ func (h *Head) entryID(m Message) format.EntryID {
 // A mark from before the spool's level 5 has a checksum of its text, where the entry's ID would be.
 const checksumFlag = 1 << 63
 
-// ErrCompare means that a message has the id of such a mark. Only the history can tell whether it is a retry.
+// ErrCompare means that a message has the id and the checksum of such a mark. Only the history can tell whether it is a retry.
 var ErrCompare = errors.New("an earlier message has this id: compare their texts")
+
+func checksumOf(m Message) format.EntryID {
+	sum := crc32.ChecksumIEEE(m.Text)
+	if m.Note {
+		sum = ^sum
+	}
+	return checksumFlag | format.EntryID(sum)
+}
 
 // marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
 func (h *Head) marksMoved() int {
@@ -97,8 +106,8 @@ func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
 		case found.id != wanted.id:
 		case found.entry == wanted.entry:
 			return found.position, nil
-		case found.entry&checksumFlag != 0:
-			return -1, ErrCompare
+		case found.entry == checksumOf(m):
+			return found.position, ErrCompare
 		default:
 			return -1, filing.ErrIDTaken
 		}
