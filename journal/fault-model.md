@@ -83,6 +83,21 @@ An argument had to cover the whole row. **Three rows left the list: 279, K56 and
 **The page itself** was wrong in four places, now mended. It said that one authority down costs nothing (K110), and that a cell which is down delays only its own (K98). It said that two old disks always catch up, where the cell
 may now [be refused](refusing-old-disks.md#the-outside-test). And limit 5 said that a source sees only what the service answers, which is untrue of its loops.
 
+## Put again, and not yet challenged
+
+[Old data](old-data.md) has the arguments about what earlier releases stored. K152 was struck: it named no screen, and the note that it came from is lost.
+
+| row | limit | the argument | weakest point |
+| --- | --- | --- | --- |
+| K17 | 1 | The guide now makes two keys for documents, on two sticks, and `open` says which keys could work. A lost root loses no data. | The root's spare is still only advice, and a masthead may have one recipient. |
+| K34 | 3 | A starved cell cannot be told from a dead one. The search says that it is incomplete, which is true, and none missed a tip. | The 2 s limit of another question can mark a cell silent for a search that had time. |
+| K40 | 2 | A cell that starts with no agreed time has no witness of how long it was down. It deletes nothing early, and the conversation says that its dates may be wrong. | Lines of the audit log are not marked. The dates could be put right once the time is agreed. |
+| 159 | 3 | A connection that is made during the interrupt crosses it. Its client gets a reset, and is never told of success. Exit 0 speaks of those that were made before. | Linux closes the gap, so another system might. |
+| 221 | 3 | Green says how old it is, and so claims nothing about the present. | `wick network status` still has no such figure. |
+| 278 | 3 | A request with no answer is sent again, so `Method.Ask` promises at least once. A line that is on its way crosses a deletion, and loses the name at the next sweep, as the lines that were there do. | A request ID, saved with the write, would give exactly once. |
+| 2034 | 3 | A document and a message travel apart, and can cross. The sender shows the order in which they were written, and the others that in which they arrived. Both are true. | The newsroom could state each position, unless the history is withheld. |
+| K27, 694 | none | Neither is a wrong answer. The page of results says that near words count, and no act on them destroys a tip. The desk says "Not seen", which is true, and the source asked for all to be erased. | Each is a choice, so it belongs in the manual and not on that page. |
+
 ## Not candidates
 
 - Whatever a log in the archive, or a second archive, would end: K5, K6, K7, K9 to K14, K16, K38, K54, K68, K69, K107, K108, K163, 103, 119, 120, 216, 318, 409, 655, 1231, 1456, 1459, 1504, 1651, 1821 and 1841. Limits 1 and 2 do not excuse them, since the design chose to have no other copy or witness.

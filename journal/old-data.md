@@ -9,6 +9,7 @@ Each was looked at again, with the question whether *anything* stored, with any 
 | --- | --- | --- |
 | 2032 | the editors' program | It opens a history again for the serials that its folder did not keep. |
 | 1401, 1641 | the safe | The program finds an audience with no wrap for a source that had a key, and says so on the page. `--hand-over` then signs one that the source accepts, for the team that the source last wrote to. Before, the safe signed nothing for an editor who was in the audience already. |
+| 772 | the desk | A retry whose checksum matches is compared with the history. |
 | K146 | the desk | It tries the passphrase with its accents decomposed too. |
 
 `TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen` makes both kinds of audience with the sealing code itself. It failed before.

@@ -9,9 +9,7 @@ So the name of a paused document stayed in the spool and in each backup, and the
 
 **Test.** `TestSealingWhatIsStoredDoesNotWaitForAPausedDocument`, which failed before.
 
-**Still open: the texts.** Before the fix that test found only the name, and no message or reply. Two guesses are left, and neither is shown.
+**The texts.** There were two guesses: that a reply or a history waited for its source, which is K45, or that the `marker` which a seizure reports beside each `name` was read as a text.
 
-- A reply or a history waited for its source at the last `seal-stored`, which is K45. A history has both texts and names, and a device that closes as soon as it is welcomed can leave one waiting. The record does not run the command again before its seizures.
-- A seizure reports `marker` beside each `name`, and that may have been read as a text.
-
-By the code, a conversation that is set aside still has a card, and a declined document has a verdict, so both are sealed. Run the seed again with `KEEP`, and read what `seal stored` printed.
+The seed was run again on 29643fcd, and kept. It broke P98 alone, with "backup marker, backup name, spool marker, spool name", and no message, reply or note. The last `seal-stored` had failed, with one conversation waiting.
+So that run had the names, and no texts. The same seed then held every promise once, with the fix. The first run's record is gone, so K45 cannot be ruled out there. It is listed by itself, and the command fails while it holds.

@@ -28,4 +28,7 @@ To forget it sooner would keep such a batch from ever being answered.
 
 **Found by** a tester of clients and connectors, on the real programs.
 
-**Mended** with [permanent names](../permanent-names.md). A mark has a keyed hash of 62 bits, so the archive is not read. `TestAnIDIsTakenByATextWithTheSameChecksumWhileTheArchiveIsDown` has lost its mark. A message from before level 5 still has only its CRC-32.
+**Mended** with [permanent names](../permanent-names.md). A mark has a keyed hash of 62 bits, so the archive is not read. `TestAnIDIsTakenByATextWithTheSameChecksumWhileTheArchiveIsDown` has lost its mark.
+
+**A message from before level 5** has only its CRC-32. If that matches, the desk that was asked reads the history and compares the texts, and fails if the archive is down.
+`TestAMarkFromBeforeLevelFiveTakesOnlyItsOwnText` failed before that. The converter could not do it, since the texts are in the archive.
