@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"net"
 
 	"github.com/minio/minio-go/v7"
 
@@ -46,6 +47,10 @@ func (l bucketLog) Delete(ctx context.Context, name string) error {
 	return l.bucket.deleteVersions(ctx, name)
 }
 
-func (bucketLog) Local() bool { return false }
+// Local takes a store on this machine for the operator's own, as a folder is.
+func (l bucketLog) Local() bool {
+	host := l.bucket.client.EndpointURL().Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
 
 func (l bucketLog) String() string { return l.bucket.String() }

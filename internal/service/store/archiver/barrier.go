@@ -120,7 +120,7 @@ func (r *run) await(ctx context.Context, revision int64, excused func(*lane) boo
 		if !waits {
 			return nil
 		}
-		if r.local {
+		if r.local && r.replica.Lone() {
 			signal(r.hurry)
 		}
 		select {

@@ -38,7 +38,7 @@ type run struct {
 	end   context.CancelCauseFunc
 	tasks sync.WaitGroup
 	lanes []*lane
-	local bool          // no provider sees the beats, so they may come early
+	local bool          // no provider sees the beats, so a lone node's may come early
 	hurry chan struct{} // asks for one that does
 
 	mu      sync.Mutex // for the rest, and for the lanes'
