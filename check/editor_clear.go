@@ -122,7 +122,7 @@ func (c *editorCmd) erase(ctx context.Context, id string) {
 
 // purge deletes every conversation. Then the bucket must let go of all their history and documents, whatever
 // was cut short on the way there. What has the number 0 stays: it is the audit log, or the archive's mark.
-// So do memos, which keep a restore from undoing a deletion (P56, and docs/secrets.md).
+// So does the cell's log.
 func (c *editorCmd) purge(ctx context.Context) error {
 	var deleting errgroup.Group
 	deleting.SetLimit(editors)
@@ -136,7 +136,7 @@ func (c *editorCmd) purge(ctx context.Context) error {
 	var left []string
 	await(ctx, recovery, func() bool {
 		left = slices.DeleteFunc(append(c.bucketKeys(bucketName), c.bucketKeys(mirrorName)...), func(key string) bool {
-			return partNumber(key) == 0 || strings.Contains(key, "-memo/")
+			return partNumber(key) == 0 || strings.Contains("/"+key, "/log/")
 		})
 		return len(left) == 0
 	})

@@ -212,8 +212,8 @@ func (o *operator) salvage(from *machine) error {
 }
 
 // restore follows "Back up and restore", once every node has stopped.
-func (o *operator) restore(to *machine, backup string) error {
-	if err := o.layBackup(to, backup); err != nil {
+func (o *operator) restore(to *machine, backup string, flags ...string) error {
+	if err := o.layBackup(to, backup, flags...); err != nil {
 		return err
 	}
 	startAll(o.members())
@@ -221,12 +221,26 @@ func (o *operator) restore(to *machine, backup string) error {
 	return nil
 }
 
-func (o *operator) layBackup(to *machine, backup string) error {
+func (o *operator) layBackup(to *machine, backup string, flags ...string) error {
 	for _, m := range o.members() {
 		o.putBack(m, diskCopy{})
 	}
-	o.restored = o.work.atDesk()
-	return command(o.mark.Wick, "cluster", "restore", to.file(), backup)
+	if !o.work.atDesk() {
+		return command(o.mark.Wick, "cluster", "restore", to.file(), backup)
+	}
+	folder := backup + "-folder"
+	o.must(shell(`mkdir -p $2 && cp $1 $2/spool.backup`, backup, folder))
+	return o.restoreDesk(to, folder, flags...)
+}
+
+// restoreDesk takes the end of the log for the time at which the cell stopped, if it is asked.
+func (w *world) restoreDesk(to *machine, folder string, flags ...string) error {
+	args := append([]string{"restore", to.deskFile(), folder, "--root", filepath.Join(w.mark.Plan, rootFile)}, flags...)
+	err := command(deskBeside(w.mark.Wick), args...)
+	if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(fmt.Sprint(err)); died != nil {
+		return command(deskBeside(w.mark.Wick), append(args, "--died", died[1])...)
+	}
+	return err
 }
 
 // mend waits for every node to serve. It steps in only where the status asks for that: to put the peers

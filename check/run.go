@@ -117,7 +117,6 @@ type world struct {
 	visits   int // how many have been ordered
 	cuts     atomic.Int32
 	whole    atomic.Bool // every intake node has caught up since a disk was last lost
-	restored bool        // the desks have been restored, and have yet to take their archive over
 }
 
 func (w *world) must(err error) {
@@ -265,11 +264,6 @@ func (w *world) equip(m *machine) (err error) {
 func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 	if err := w.mark.await(ctx); err != nil {
 		return err
-	}
-	if w.restored {
-		if err := command(deskBeside(w.mark.Wick), "take-over", w.find("intake")[0].deskFile()); err != nil {
-			return err
-		}
 	}
 	layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
 	w.write(line{Kind: fault, Text: "the last outage, which ends with " + layer[0].name})

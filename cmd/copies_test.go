@@ -91,9 +91,8 @@ func TestADeskThatARestoreHasSupersededStopsServingEditors(t *testing.T) {
 
 	heir := w.layDesk(1, 0)
 	w.run("wick", "key", "certify", "root.key", "service.key", "--add", heir.identity)
-	w.run("lanternpost-desk", "restore", heir.file, "backup")
+	w.restore(heir)
 	w.start(heir)
-	w.run("lanternpost-desk", "take-over", heir.file)
 
 	must.Succeed(t, old.child.Resume())
 	refuses := func() bool {
@@ -108,7 +107,7 @@ func TestADeskThatARestoreHasSupersededStopsServingEditors(t *testing.T) {
 	}
 }
 
-func TestASweepRemovesNothingForAnotherCellThatHasNotTakenOver(t *testing.T) {
+func TestASweepRemovesNothingThatARestoredCellHasFromItsLog(t *testing.T) {
 	t.Parallel()
 	w := openSite(t, 2)
 	first := w.desks[0]
@@ -117,15 +116,10 @@ func TestASweepRemovesNothingForAnotherCellThatHasNotTakenOver(t *testing.T) {
 	conversation := w.tip(0)
 	ada.do("GET", conversation+"/documents/0", nil)
 	w.loseSpool()
-	w.run("lanternpost-desk", "restore", first.file, "backup")
+	w.restore(first)
 	w.start(first)
 	testnet.Eventually(t, "both cells to serve", func() bool { return w.try("wick", "cluster", "backup", w.desks[1].intakeFile, "both") == nil })
-	w.try("lanternpost-desk", "sweep", w.desks[1].file, "swept") // it may refuse
-
-	first.stop()
-	must.Succeed(t, os.RemoveAll(w.path("spool-0")))
-	must.Succeed(t, os.Rename(w.path("spool-lost"), w.path("spool-0")))
-	w.start(first)
+	w.run("lanternpost-desk", "sweep", w.desks[1].file, "swept")
 	ada.await(conversation, `(minutes)`)
 	ada.want(conversation+"/documents/0", 200, 400, "the sweep has removed the document")
 }

@@ -28,7 +28,7 @@ func TestANamesNextHolderInheritsNothingAfterARevocationAndARestore(t *testing.T
 
 	w.loseSpool()
 	w.revoke()
-	w.run("lanternpost-desk", "restore", "--take-over", d.file, "backup")
+	w.restore(d)
 	w.start(d)
 	// Until it is ready it may yet suspend everyone, which voids all earlier invitations.
 	testnet.Eventually(t, "the desk to be ready", func() bool { return ada.status("GET", "/readyz") == http.StatusOK })

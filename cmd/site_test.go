@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,17 @@ func (w *site) awaitWell() {
 }
 
 func (w *site) backUp() { w.run("lanternpost-desk", "backup", w.desks[0].file, "backup") }
+
+// restore rebuilds a desk's cell from the log, and takes its end for the time at which the cell stopped.
+func (w *site) restore(d *desk) {
+	args := []string{"restore", "--root", "root.key", d.file}
+	said, _ := w.command("lanternpost-desk", args...).CombinedOutput()
+	died := regexp.MustCompile(`--died (\S+Z)`).FindSubmatch(said)
+	if died == nil {
+		w.t.Fatalf("the restore says: %s", said)
+	}
+	w.run("lanternpost-desk", append(args, "--died", string(died[1]))...)
+}
 
 // loseSpool stops the first desk, and moves its spool to spool-lost.
 func (w *site) loseSpool() {

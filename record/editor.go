@@ -115,7 +115,7 @@ func ask(e *Event, n *node, method, path string, body any, take func(*http.Respo
 		}
 	}
 	if e.Status == 401 && slices.Contains(staff, e.Who) && (hiring%2 == 1 || hiring != rehired.Load()) {
-		err = errors.New("suspended by a restore that found no memo")
+		err = errors.New("suspended by a stale restore")
 	}
 	if err != nil {
 		e.Status = 0

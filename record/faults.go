@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"example.org/wick/internal/base/when"
 )
@@ -265,6 +266,9 @@ func (s *storm) backUp(r *rand.Rand) bool {
 
 const archiveToo = "and the archive"
 
+// logLag is the most seconds that a restore from the log may lose.
+const logLag = 2
+
 // disaster loses every disk of one cell or of all, and perhaps the archive, and restores them as the manual says.
 func (s *storm) disaster(r *rand.Rand) {
 	sleep(s.storm * 0.2)
@@ -289,12 +293,9 @@ func (s *storm) disaster(r *rand.Rand) {
 	}
 	within(60, s.well)
 	e := Event{Kind: "fault", Op: "disaster", Node: names(lost), T0: now()}
+	died := time.Now()
 	s.stop(syscall.SIGKILL, lost...)
 	backup := filepath.Join(s.dir, "backup")
-	if s.upgrades {
-		s.convert(r, first, "backup", "desk.toml", backup, backup+"-converted")
-		backup += "-converted"
-	}
 	if s.salvages {
 		backup = s.salvage(first, e.T0)
 	}
@@ -308,6 +309,12 @@ func (s *storm) disaster(r *rand.Rand) {
 		s.bucket.mu.Lock()
 		must(os.RemoveAll(s.bucket.dir))
 		s.bucket.mu.Unlock()
+	} else if !s.salvages {
+		note(Event{Kind: "fault", Op: "backup", Arg: "the log", T0: e.T0 - logLag, T: e.T0})
+	}
+	if s.upgrades {
+		s.convert(r, first, "backup", "desk.toml", backup, backup+"-converted")
+		backup += "-converted"
 	}
 	if left := slices.DeleteFunc(slices.Clone(s.desks), func(n *node) bool { return slices.Contains(lost, n) }); len(left) > 0 {
 		var mu sync.Mutex // what the other cell can still show must lose nothing
@@ -319,15 +326,14 @@ func (s *storm) disaster(r *rand.Rand) {
 			}
 		})
 	}
-	late := slices.DeleteFunc(slices.Clone(lost), func(n *node) bool {
-		if n.cell != first.cell {
-			s.start(n)
-		}
-		return n.cell != first.cell
-	})
 	sleep(3)
-	s.operator("restore", first, "lanternpost-desk", "restore", "desk.toml", backup)
-	each(late, s.start)
+	for cell := range s.cells {
+		if desks := s.cell(cell); slices.Contains(lost, desks[0]) {
+			s.operator("restore", pick(r, desks), "lanternpost-desk", "restore", "desk.toml", backup,
+				"--root", filepath.Join(s.dir, "root.key"), "--died", died.UTC().Format(time.RFC3339))
+		}
+	}
+	each(lost, s.start)
 	within(60, s.well)
 	if e.Arg == archiveToo {
 		for _, name := range staff {
@@ -343,11 +349,6 @@ func (s *storm) disaster(r *rand.Rand) {
 	for _, p := range s.people {
 		if p.withheld.Load() {
 			p.hurry.Store(true)
-		}
-	}
-	for _, n := range lost {
-		if n == s.cell(n.cell)[0] {
-			s.operator("restore", n, "lanternpost-desk", "take-over", "desk.toml")
 		}
 	}
 }

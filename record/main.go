@@ -484,10 +484,10 @@ func (w *world) inspect() {
 
 var alarming = regexp.MustCompile(`(?m)^(panic:|fatal error:).*|^.*: panic: .*|^.*"level":"(?i:error|fatal|panic)".*is damaged.*`)
 
-// belongsToNoConversation reports whether a file of the archive is part of a memo, or else a part 0:
+// belongsToNoConversation reports whether a file of the archive is of the log or of an earlier release's memos, or else a part 0:
 // a mark, a probe or a bundle of the audit log.
 func belongsToNoConversation(file string) bool {
-	return strings.Contains(file, "/log/") || filepath.Base(file) == "0" || strings.HasSuffix(filepath.Dir(file), "-memo")
+	return strings.Contains(file, "/log/") || filepath.Base(file) == "0" || strings.HasSuffix(filepath.Dir(file), "-memo") || strings.Contains("/"+file, "/log/")
 }
 
 // clearUp looks for what is left in the archive, for plain text on any disk, and for crashes in the logs.

@@ -103,9 +103,6 @@ func (m *oneProcess) deskKey(n *node) desk.Key {
 
 func (m *oneProcess) runDesk(ctx context.Context, c invocation) error {
 	n := c.machine
-	if err := archive.ForgetLostCluster(n.spool()); err != nil {
-		return err
-	}
 	file := m.w.log(n.name)
 	defer file.Close()
 	log := slog.New(slog.NewJSONHandler(file, nil))
@@ -121,7 +118,7 @@ func (m *oneProcess) runDesk(ctx context.Context, c invocation) error {
 		return err
 	}
 	defer listener.Close()
-	room, err := newsroom.Open(ctx, newsroom.Config{Intake: m.intakes[n], Archive: store, FoldAfter: time.Duration(m.w.fold) * time.Second, Watched: true, Log: log})
+	room, err := newsroom.Open(ctx, newsroom.Config{Intake: m.intakes[n], Archive: store, FoldAfter: time.Duration(m.w.fold) * time.Second, Log: log})
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}

@@ -38,7 +38,6 @@ var left struct {
 	sync.Once
 	key, empty, full, emptied []byte
 	archive                   fstest.MapFS // has a document, a segment of a conversation that is packed, and a bundle
-	deletions                 fstest.MapFS // has the memos of deleting the document, and the conversation
 }
 
 func runNewsroom(t *testing.T) {
@@ -68,12 +67,12 @@ func runNewsroom(t *testing.T) {
 	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Archive().Keep(ctx, []byte("lines")))(t)}))(t)
 	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Value: bundle}))
 	testnet.Eventually(t, "it is folded and packed", func() bool {
-		paths, _ := filepath.Glob(folder + "/*/*/[0-9]*")
+		paths, _ := filepath.Glob(folder + "/??/*/[0-9]*")
 		return len(paths) == 3 && packed.Load()
 	})
 	left.full = backUp()
 	left.archive = fstest.MapFS{}
-	for _, path := range must.Get(fs.Glob(os.DirFS(folder), "*/*/*"))(t) {
+	for _, path := range must.Get(fs.Glob(os.DirFS(folder), "??/*/*"))(t) {
 		left.archive[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
 	}
 
@@ -81,13 +80,6 @@ func runNewsroom(t *testing.T) {
 	must.Succeed(t, errors.Join(room.DeleteDocument(ctx, id, 0), room.Delete(ctx, id)))
 	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Version: must.Get(room.Node().Get(ctx, "audit-bundle/1"))(t).Version}))
 	left.emptied = backUp()
-	left.deletions = fstest.MapFS{}
-	testnet.Eventually(t, "both deletions have their memos", func() bool {
-		for _, path := range must.Get(fs.Glob(os.DirFS(folder), "*/[A-Z2-7]*-memo/[0-9]*"))(t) {
-			left.deletions[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
-		}
-		return len(left.deletions) == 2
-	})
 }
 
 // layFolders makes a desk's file for a folder that has a part, old.toml, and one for an empty folder, new.toml.
@@ -130,7 +122,7 @@ func TestRestoringToAnotherFolder(t *testing.T) {
 func testRestoringToAnotherFolder(t *testing.T) {
 	ctx := t.Context()
 	desk := layFolders(t, "old")
-	must.Succeed(t, backUp(t, left.empty, ""))
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
 	const user = 4242
 	asRoot := os.Chown("spool", user, user) == nil
 	check := func() error {
@@ -152,7 +144,7 @@ func testRestoringToAnotherFolder(t *testing.T) {
 	must.Succeed(t, os.RemoveAll("new"))
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", ArchiveOnly: true}.Run(ctx))
 	must.Succeed(t, check())
-	if part := must.Get(os.Stat("new/mi/minutes/7"))(t); asRoot && part.Sys().(*syscall.Stat_t).Uid != user {
+	if part := must.Get(os.Stat("new/ma/mark/0"))(t); asRoot && part.Sys().(*syscall.Stat_t).Uid != user {
 		t.Error("the desk's user cannot read what root has restored")
 	}
 }
@@ -214,22 +206,6 @@ func testSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
 		if err := restore.Run(t.Context()); err != nil {
 			t.Errorf("after %s had rotted in the backup: %v", path, err)
 		}
-	}
-}
-
-// The desks would let in whoever was removed after the backup.
-func TestARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
-	virtual.Test(t, testARestoreDoesNotLetItsOldMemosPassForAll)
-}
-
-func testARestoreDoesNotLetItsOldMemosPassForAll(t *testing.T) {
-	layFolders(t, "old")
-	memo := must.Get(loadConfig("old.toml"))(t).key.MemoName()
-	must.Succeed(t, newsroom.Folder("old").Put(t.Context(), memo, 0, []byte("nobody is removed")))
-	must.Succeed(t, backUp(t, left.empty, ""))
-	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
-	if names := must.Get(archive.ListNames(t.Context(), newsroom.Folder("new")))(t); !names["gaps-memo"] || !names["minutes"] {
-		t.Errorf("the new folder has %v", names)
 	}
 }
 
@@ -366,19 +342,6 @@ func backUpTwoCells(t *testing.T) *testservice.Service {
 	return service
 }
 
-// Cell 1 still serves as the restore begins, and is emptied while the parts are copied.
-func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
-	service := backUpTwoCells(t)
-	service.Stop(0)
-	standIn(t, must.Get(os.ReadFile("backup/"+spoolBackup))(t), "touch copied; until [ -e emptied ]; do sleep 0.1; done")
-	restored := make(chan error, 1)
-	go func() { restored <- restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()) }()
-	testnet.Eventually(t, "the parts are copied", func() bool { return exists("copied") })
-	service.Stop(1)
-	must.Succeed(t, errors.Join(os.WriteFile("emptied", nil, 0o600), <-restored))
-	must.Get(newsroom.Folder("new").Get(t.Context(), bundle(1, 0).Name(), 0))(t)
-}
-
 // Cell 0 is lost, and so is the bucket.
 func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	virtual.Test(t, testARestoreBringsBackNothingForACellThatItLeavesAlone)
@@ -389,7 +352,7 @@ func testARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	ctx := testservice.Context(t)
 	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx))
 	names := must.Get(archive.ListNames(ctx, newsroom.Folder("new")))(t)
-	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false, bundle(1, 1): true} {
+	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false} {
 		if names[key.Name()] != want {
 			t.Errorf("bundle %d of cell %d is in the archive: %t", key[2], key[1], !want)
 		}
@@ -475,23 +438,6 @@ func testABackupMayHaveADiskOfItsOwn(t *testing.T) {
 	must.Succeed(t, backUp(t, left.empty, ""))
 }
 
-// Cell 0 is lost, and so is the bucket.
-func TestARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
-	virtual.Test(t, testARestoreNamesWhatACellThatItLeavesAloneHasLost)
-}
-
-func testARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
-	service := backUpTwoCells(t)
-	ctx := testservice.Context(t)
-	entry := intake.Entry{Key: "audit-bundle/2", Value: must.Get(json.Marshal(map[string]any{"Key": bundle(1, 2)}))(t)}
-	must.Succeed(t, service.Nodes[1].Swap(ctx, entry))
-	service.Stop(0)
-	err := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx)
-	if err == nil || !strings.Contains(err.Error(), bundle(1, 2).Name()) {
-		t.Errorf("it gives %v", err)
-	}
-}
-
 func TestAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
 	virtual.Test(t, testAWholeBackupClearsAwayWhatAKilledOneLeft)
 }
@@ -508,7 +454,6 @@ func testAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
 	}
 }
 
-// The stand-in for `wick cluster restore` would agree, and is run only after the parts are copied.
 func TestARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
 	virtual.Test(t, testARestoreBesideAPeerWithDataIsRefusedAtOnce)
 }
@@ -520,15 +465,10 @@ func testARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
 	defer admin.Close()
 	var spool bytes.Buffer
 	must.Succeed(t, admin.Backup(t.Context(), &spool))
-	standIn(t, spool.Bytes(), "")
-	must.Succeed(t, errors.Join(
-		os.WriteFile(spoolBackup, spool.Bytes(), 0o600),
-		os.WriteFile("service.key", must.Get(os.ReadFile(peer.Key))(t), 0o600),
-		os.WriteFile("intake.toml", fmt.Appendf(must.Get(os.ReadFile("intake.toml"))(t), "\ncluster = '127.0.0.1:1'\npeers = [%q]", peer.Cluster), 0o600),
-		os.WriteFile("desk.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\none_archive = true\n[bucket]\nurl = 'http://127.0.0.1:3/tips'\ncredentials = 'keys'"), 0o600),
-		os.WriteFile("keys", []byte("access\nsecret\n"), 0o600),
-	))
-	if err := (restoreCmd{configArg: configArg{"desk.toml"}, Folder: "."}).Run(t.Context()); !errors.Is(err, replica.ErrHasData) {
+	must.Succeed(t, os.WriteFile(spoolBackup, spool.Bytes(), 0o600))
+	store := newsroom.Folder("new")
+	cfg := config{node: intake.Config{Key: peer.Key, Dir: "spool", Cluster: "127.0.0.1:1", Peers: []string{peer.Cluster}, Archives: store.Logs()}}
+	if err := (restoreCmd{Folder: "."}).restore(t.Context(), cfg, store, intake.Recovery{}); !errors.Is(err, replica.ErrHasData) {
 		t.Errorf("it gives %v", err)
 	}
 }
@@ -548,10 +488,6 @@ func testDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) 
 	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}
 	must.Succeed(t, restore.Run(t.Context()))
 	must.Get(newsroom.Folder("new").Get(t.Context(), bundle(0, 0).Name(), 0))(t)
-	service.Stop(1)
-	if restore.Run(t.Context()) == nil {
-		t.Error("the damaged cell is restored too")
-	}
 }
 
 func TestASurveyGivesUpOnAFrozenDesk(t *testing.T) {
@@ -565,56 +501,6 @@ func testASurveyGivesUpOnAFrozenDesk(t *testing.T) {
 	if err := (surveyCmd{configArg: configArg{"old.toml"}}).Run(testservice.Context(t)); err == nil || !strings.Contains(err.Error(), "handshake timeout") {
 		t.Errorf("it gives %v", err)
 	}
-}
-
-// The other cell has new machines too, and so does not answer where the backup has it.
-func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
-	virtual.Test(t, testARestoreOfOnlyItsOwnCellStillTellsOfTakingOver)
-}
-
-func testARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
-	service := backUpTwoCells(t)
-	service.Stop(0)
-	service.Stop(1)
-	spool := must.Get(os.ReadFile("backup/" + spoolBackup))(t)
-	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}
-	for i, script := range []string{"exit 1", "mkdir -p spool/member/wal; exit 1"} {
-		standIn(t, spool, script)
-		err := restore.Run(t.Context())
-		if restored := i == 1; err == nil || strings.Contains(err.Error(), "take-over") != restored {
-			t.Errorf("after %q it gives %v", script, err)
-		}
-	}
-}
-
-func TestARestoreTakesOverOnlyIfItIsToldTo(t *testing.T) {
-	virtual.Test(t, testARestoreTakesOverOnlyIfItIsToldTo)
-}
-
-func testARestoreTakesOverOnlyIfItIsToldTo(t *testing.T) {
-	layFolders(t, "old").Close()
-	must.Succeed(t, backUp(t, left.empty, ""))
-	for _, told := range []bool{true, false} { // the second must not inherit the first's word
-		must.Succeed(t, os.RemoveAll("spool/member"))
-		standIn(t, left.empty, "mkdir -p spool/member/wal")
-		must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", TakeOver: told}.Run(t.Context()))
-		if exists("spool/archive-is-to-be-taken") != told {
-			t.Errorf("told %t, it does otherwise", told)
-		}
-	}
-}
-
-func TestARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
-	virtual.Test(t, testARehearsalRefusesAnArchiveThatHasBeenUsed)
-}
-
-func testARehearsalRefusesAnArchiveThatHasBeenUsed(t *testing.T) {
-	layFolders(t, "old").Close()
-	must.Succeed(t, backUp(t, left.empty, ""))
-	if (restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Rehearse: true}).Run(t.Context()) == nil {
-		t.Error("it takes the live one")
-	}
-	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", Rehearse: true}.Run(t.Context()))
 }
 
 // The second would write its spool under the name that the first is about to put in place, without the parts that it needs.
@@ -647,7 +533,7 @@ func TestAFolderTakesOneBackupAtATime(t *testing.T) {
 
 // A link to itself cannot be read, even by root.
 func TestWhatCannotBeReadIsNotTakenForNothing(t *testing.T) {
-	for _, path := range []string{"backup/" + archiveBackup, "backup/" + deletedList, "spool/member"} {
+	for _, path := range []string{"backup/" + archiveBackup, "spool/member"} {
 		virtual.Run(t, path, func(t *testing.T) {
 			layFolders(t, "old")
 			must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll(path), os.Symlink(filepath.Base(path), path)))

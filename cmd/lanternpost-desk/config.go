@@ -36,9 +36,8 @@ type config struct {
 	// nobody keeps the desk open. See journal/reminders.md.
 	Reminders *reminders `toml:"reminders"`
 
-	node        intake.Config
-	key         desk.Key
-	revokedKeys [][32]byte
+	node intake.Config
+	key  desk.Key
 }
 
 func loadConfig(path string) (c config, err error) {
@@ -64,11 +63,7 @@ func loadConfig(path string) (c config, err error) {
 	if len(c.Folders()) > 0 && (len(c.node.Peers) > 0 || c.node.Cell != 0) {
 		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], and a [[mirror]] that is a bucket too", path)
 	}
-	const purpose = "lanternpost desk"
-	c.key, err = intake.DeriveKey(c.node.Key, purpose)
-	if err == nil {
-		c.revokedKeys, err = intake.RevokedKeys(c.node.Key, purpose)
-	}
+	c.key, err = intake.DeriveKey(c.node.Key, "lanternpost desk")
 	return c, err
 }
 

@@ -19,7 +19,6 @@ import (
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/cli"
 	"example.org/wick/internal/command/garbage"
-	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -32,9 +31,8 @@ type commands struct {
 	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that messages and documents are sealed to. Run it where the root key is."`
 	SealStored  sealStoredCmd  `cmd:"" help:"Seal the messages from before the newsroom sealed them."`
 	Link        linkCmd        `cmd:"" help:"Print the link for sources, and write its QR code or a landing page."`
-	Backup      backupCmd      `cmd:"" help:"Save the whole newsroom, while it runs: every cell's spool, and the documents and history in its folder or bucket."`
-	Restore     restoreCmd     `cmd:"" help:"Bring all that back."`
-	TakeOver    takeOverCmd    `cmd:"" help:"After a restore, say that this cell's earlier desks are gone for good, so that these may delete from its folder or bucket. Never in a rehearsal."`
+	Backup      backupCmd      `cmd:"" help:"Save an offline copy of the whole newsroom, while it runs: every cell's spool, and the documents and history in its folder or bucket."`
+	Restore     restoreCmd     `cmd:"" help:"Rebuild this desk's cell, to its last second, from its archives. Failing that, use a backup."`
 	Sweep       sweepCmd       `cmd:"" help:"Make a backup, and then remove from the folder or bucket whatever no cell knows of. Run it after a restore, or after one was put back."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
 	Purge       purgeCmd       `cmd:"" help:"Clear away those of one stretch of time, after an attack."`
@@ -56,9 +54,6 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := archive.ForgetLostCluster(cfg.node.Dir); err != nil {
-		return err
-	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.node.Log}))
 	store, err := cfg.archive()
 	if err != nil {
@@ -78,7 +73,7 @@ func (c runCmd) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 	opened := garbage.Opening(ctx)
-	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: store, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Watched: true, Log: log})
+	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: store, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Log: log})
 	opened()
 	if err != nil && ctx.Err() != nil { // it was stopped while it waited, which is no failure
 		return nil
@@ -90,7 +85,7 @@ func (c runCmd) Run(ctx context.Context) error {
 		return errors.Join(err, room.Close())
 	}
 	go garbage.Bound(ctx, room.Node().LogMemory)
-	d := desk.New(room, desk.Config{Key: cfg.key, RevokedKeys: cfg.revokedKeys, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
+	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 	if masthead, err := room.Masthead(); !masthead.Seals() {
 		log.Warn("documents are not sealed, so this server can read them: see `lanternpost-desk masthead`", "err", err)

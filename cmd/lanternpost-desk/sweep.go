@@ -17,11 +17,15 @@ import (
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/archive"
-	"example.org/wick/lanternpost/desk"
+	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/newsroom"
 )
 
-// eraPatience is how long a cell has to say which cluster it is.
-const eraPatience = 15 * time.Second
+// archivedPatience is how long a cell has to show that the archives have its writes.
+const archivedPatience = 30 * time.Second
+
+// barrier is replaced by tests that run no desk.
+var barrier = awaitArchived
 
 // A sweep makes a backup, to learn what every cell needs. That also copies all that the sweep then removes, so
 // `restore --archive-only` can bring back a part that a stalled desk had yet to name.
@@ -32,12 +36,6 @@ func (c sweepCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if store == nil {
-		return errors.New("the desk's file has no folder or bucket, so there is nothing to sweep")
-	}
-	if err := checkTenancies(ctx, cfg, store); err != nil {
-		return err
-	}
 	listed, err := archive.ListNames(ctx, store)
 	if err != nil {
 		return err
@@ -46,11 +44,10 @@ func (c sweepCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing is removed, since the backup is not whole: %w", err)
 	}
 	spool := filepath.Join(c.Folder, spoolBackup)
-	// Again, since a cell may have been restored meanwhile.
-	if err := errors.Join(checkAllSaved(cfg, spool, listed), checkTenancies(ctx, cfg, store)); err != nil {
+	if err := errors.Join(checkAllSaved(cfg, spool, listed), barrier(ctx, cfg)); err != nil {
 		return err
 	}
-	unnamed, err := archive.Unnamed(listed, cfg.node, spool, desk.KeptBy)
+	unnamed, err := archive.Unnamed(listed, cfg.node, spool, archive.KeptBy)
 	if err != nil {
 		return err
 	}
@@ -61,46 +58,42 @@ func (c sweepCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// checkTenancies fails unless every cell may remove from the archive. One that was restored, and has not taken over,
-// knows nothing of what its earlier desks have added.
-func checkTenancies(ctx context.Context, cfg config, store archive.Archive) error {
-	if err := archive.CheckTenancy(ctx, store, cfg.node.Dir, cfg.node.Cell); err != nil {
-		return err
-	}
-	for _, cell := range cells.Load(cfg.node.Dir) {
-		if cell.Emptied || wick.Cell(cell.Number) == cfg.node.Cell {
+// awaitArchived fails unless every cell's log has all that the cell has saved. A restore could otherwise need a part that the
+// cell has dropped. A cluster that has been replaced fails too, since it knows nothing of what its successor has added.
+func awaitArchived(ctx context.Context, cfg config) error {
+	for _, cell := range cells.Load(cfg.node.Dir).With(cells.Cell{Number: uint8(cfg.node.Cell)}) {
+		if cell.Emptied {
 			continue
 		}
-		era, err := askEra(ctx, cfg, cell)
-		if err == nil {
-			err = archive.CheckTenant(ctx, store, wick.Cell(cell.Number), era)
-		} else if cell.Lost() {
-			err = cells.ErrLost
-		}
-		if err != nil {
+		if err := askArchived(ctx, cfg, cell); err != nil {
 			return fmt.Errorf("nothing is removed, because of cell %d: %w", cell.Number, err)
 		}
 	}
 	return nil
 }
 
-func askEra(ctx context.Context, cfg config, cell cells.Cell) (uint64, error) {
+func askArchived(ctx context.Context, cfg config, cell cells.Cell) error {
 	spool, err := spoolconfig.OfCell(cfg.node, cell)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	client, err := replica.NewClient(spool)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, eraPatience)
+	ctx, cancel := context.WithTimeout(ctx, archivedPatience)
 	defer cancel()
-	return cells.MethodEra.Ask(ctx, peer.NewRemote(client).Any(cell.Addresses()), peer.None{})
+	nodes := peer.NewRemote(client).Any(append([]string{spool.Address}, spool.Peers...))
+	archived, err := peer.Method[fanout.None, bool](newsroom.ArchivedMethod).Ask(ctx, nodes, fanout.None{})
+	if err == nil && !archived {
+		return newsroom.ErrUnconfirmed
+	}
+	return err
 }
 
 // checkAllSaved fails unless a spool's backup has every cell that this desk or the archive knows of, and no other:
-// the tenancy of that would not have been checked.
+// the log of that would not have been checked.
 func checkAllSaved(cfg config, spool string, listed map[string]bool) error {
 	keys, err := keyfile.Load(cfg.node.Key)
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -15,10 +16,13 @@ import (
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 func sweep(t *testing.T, file string, spool []byte, script string) error {
 	standIn(t, spool, script)
+	defer func() { barrier = awaitArchived }()
+	barrier = func(context.Context, config) error { return nil }
 	return sweepCmd{configArg{file}, "swept"}.Run(t.Context())
 }
 
@@ -40,7 +44,8 @@ func testASweepRemovesWhatWasPutBackOrRestored(t *testing.T) {
 	for name, leave := range map[string]func() (folder string){
 		"put back": func() string { return "old" },
 		"restored to": func() string {
-			must.Get(archive.Copy(t.Context(), archive.Folder("new"), archive.Folder("old"), true))(t)
+			must.Get(archive.Copy(t.Context(), archive.Folder("new"), archive.Folder("old")))(t)
+			must.Succeed(t, os.CopyFS("new", left.archive))
 			return "new"
 		},
 	} {
@@ -51,7 +56,7 @@ func testASweepRemovesWhatWasPutBackOrRestored(t *testing.T) {
 			folder := leave()
 			must.Succeed(t, sweep(t, folder+".toml", left.emptied, ""))
 			names := must.Get(archive.ListNames(t.Context(), archive.Folder(folder)))(t)
-			if held(folder) > 0 || !names[memo] || !names["mark"] || !names["minutes"] {
+			if held(folder) > 0 || !names["mark"] || folder == "old" && (!names[memo] || !names["minutes"]) {
 				t.Errorf("the archive has %v", names)
 			}
 
@@ -75,9 +80,9 @@ func testASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
 	if sweep(t, "old.toml", left.emptied, "exit 1") == nil {
 		t.Error("it succeeds while a cell is down")
 	}
-	must.Succeed(t, errors.Join(archive.ForgetCluster("spool"), archive.Reserve(t.Context(), archive.Folder("old"), []wick.Cell{0})))
-	if sweep(t, "old.toml", left.emptied, "") == nil {
-		t.Error("it succeeds in a rehearsal")
+	standIn(t, left.emptied, "")
+	if (sweepCmd{configArg{"old.toml"}, "swept"}).Run(t.Context()) == nil {
+		t.Error("it succeeds with no word that the log has the deletions")
 	}
 	if held("old") != len(left.archive) {
 		t.Errorf("%d parts are left", held("old"))
@@ -103,7 +108,7 @@ func TestASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
 
 func testASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
 	layFolders(t, "old")
-	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), archive.Folder("old").Put(t.Context(), "mark-1", 0, nil)))
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), archive.Folder("old").Put(t.Context(), "marked-by-1", 0, nil)))
 	if err := sweep(t, "old.toml", left.empty, ""); err == nil || held("old") != len(left.archive) {
 		t.Errorf("it gives %v, and leaves %d parts", err, held("old"))
 	}
@@ -111,19 +116,25 @@ func testASweepWaitsForACellThatOnlyTheArchiveKnowsOf(t *testing.T) {
 	must.Succeed(t, sweep(t, "old.toml", left.empty, ""))
 }
 
-func TestASweepWaitsForAnotherCellToTakeOver(t *testing.T) {
-	virtual.Test(t, testASweepWaitsForAnotherCellToTakeOver)
+func TestASweepWaitsForEveryCellsLog(t *testing.T) {
+	virtual.Test(t, testASweepWaitsForEveryCellsLog)
 }
 
-func testASweepWaitsForAnotherCellToTakeOver(t *testing.T) {
+func testASweepWaitsForEveryCellsLog(t *testing.T) {
 	ctx := testservice.Context(t)
-	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	s := testservice.New(t, testnet.Options{Cells: 2}, intake.Config{})
+	folder := t.TempDir()
+	for _, node := range s.Configs {
+		defer must.Get(newsroom.Open(ctx, newsroom.Config{Intake: node, Archive: archive.Folder(folder)}))(t).Close()
+	}
 	cfg := config{node: s.Configs[0]}
-	store := archive.Folder(t.TempDir())
-	must.Succeed(t, store.Put(ctx, "mark", 0, nil))
-	testnet.Eventually(t, "the other cell to answer", func() bool { return len(cells.Load(cfg.node.Dir)) == 2 && checkTenancies(ctx, cfg, store) == nil })
-	must.Succeed(t, archive.Reserve(ctx, store, []wick.Cell{1})) // so the tenancy is some earlier cluster's
-	if err := checkTenancies(ctx, cfg, store); err == nil || !strings.Contains(err.Error(), "take-over") {
-		t.Errorf("it gives %v", err)
+	testnet.Eventually(t, "the other cell to answer", func() bool { return len(cells.Load(cfg.node.Dir)) == 2 })
+	must.Succeed(t, awaitArchived(ctx, cfg))
+	other := s.Configs[1]
+	other.Dir = t.TempDir()
+	other.Archives = archive.Folder(folder).Logs()
+	must.Get(intake.Recover(ctx, other, intake.Recovery{Force: true}))(t)
+	if err := awaitArchived(testservice.Context(t), cfg); err == nil || !strings.Contains(err.Error(), "cell 1") {
+		t.Errorf("once that has been replaced, it gives %v", err)
 	}
 }

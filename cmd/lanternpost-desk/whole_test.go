@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick"
-	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
@@ -28,8 +26,8 @@ func testARehearsalCallsNoDeskAndLeavesNothingToServeFrom(t *testing.T) {
 	if exists("called") || exists("spool/member") {
 		t.Error("it has called the desks, or left a spool")
 	}
-	if held("new") != len(left.archive) || archive.CheckMark(t.Context(), archive.Folder("new"), "spool") == nil {
-		t.Errorf("its folder has %d parts, or a desk would take it", held("new"))
+	if files, _ := os.ReadDir("new"); len(files) > 0 {
+		t.Errorf("it has written %v", files)
 	}
 	for path := range left.archive {
 		must.Succeed(t, os.Remove("backup/archive/"+path))
@@ -75,47 +73,9 @@ func testABackupKeepsOutOfAFolderThatAnotherMachineWritesTo(t *testing.T) {
 	must.Succeed(t, backUp(t, left.empty, ""))
 }
 
-func TestARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
-	virtual.Test(t, testARestoreNamesACellThatIsNewerThanItsBackup)
-}
-
-func testARestoreNamesACellThatIsNewerThanItsBackup(t *testing.T) {
-	layFolders(t, "old").Close()
-	for _, name := range []string{"marked-by", "marked-by-0"} {
-		must.Succeed(t, archive.Folder("old").Put(t.Context(), name, 0, nil))
-	}
-	must.Succeed(t, backUp(t, left.empty, ""))
-	must.Succeed(t, intake.ListCells("service.key", intake.CellOrder{Add: []wick.Cell{1}}))
-	must.Succeed(t, archive.Folder("old").Put(t.Context(), "marked-by-1", 0, nil))
-	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup"}.Run(t.Context()))
-	if err := (restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "cell 1") {
-		t.Errorf("onto an empty folder it gives %v", err)
-	}
-}
-
 func TestSealingFailsWhileAnythingWaitsInTheClear(t *testing.T) {
 	var said strings.Builder
 	if err := printStored(&said, newsroom.Stored{Sealed: 1, Waiting: 1}); err == nil || strings.Contains(said.String(), "destroy") {
 		t.Errorf("it gives %v, and says %s", err, &said)
-	}
-}
-
-func TestADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster(t *testing.T) {
-	virtual.Test(t, testADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster)
-}
-
-func testADeskWhoseDataHasGoneDoesNotSpeakForItsEarlierCluster(t *testing.T) {
-	layFolders(t, "old").Close()
-	must.Succeed(t, archive.Reserve(t.Context(), archive.Folder("old"), []wick.Cell{0}))
-	tenancy := must.Get(archive.Folder("old").Get(t.Context(), "mark-0", 0))(t)
-	must.Succeed(t, errors.Join(os.WriteFile("spool/archive-is-marked", tenancy, 0o600), os.MkdirAll("spool/member/wal", 0o700)))
-	check := func() error { return archive.CheckTenancy(t.Context(), archive.Folder("old"), "spool", 0) }
-	must.Succeed(t, errors.Join(archive.ForgetLostCluster("spool"), check(), os.RemoveAll("spool/member")))
-	if check() == nil {
-		t.Error("before it starts, it may move the live archive")
-	}
-	must.Succeed(t, errors.Join(archive.ForgetLostCluster("spool"), os.MkdirAll("spool/member/wal", 0o700)))
-	if check() == nil {
-		t.Error("while it copies a restored spool, it may move the live archive")
 	}
 }

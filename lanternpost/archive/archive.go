@@ -2,13 +2,14 @@
 // those for a backup or a restore.
 //
 // It promises that a part counts as stored only once the newsroom's own archive has given it back; that a part is called
-// lost only on that archive's own word; and that no cluster removes a part which another may still need.
+// lost only on that archive's own word; and that no part is removed until the log has the commit that dropped it.
 //
 //	archive.go   what an archive is; folder.go and bucket.go are the two kinds, and mirror.go makes one of several
-//	client.go    how a node uses one; memo.go, for what a restore must not undo; health.go, whether it works
+//	client.go    how a node uses one; health.go, whether it works
 //	scrub.go     comparing the archives with holding.go, what the spool needs; mend.go, findings.go and filled.go, what comes of that
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
 //	copy.go      backing up and restoring; needed.go, what a spool refers to; sweep.go, removing the rest
+//	memos.go     what earlier releases left for a restore
 package archive
 
 import (
@@ -60,7 +61,7 @@ const maxMemo = 256 << 20
 
 // maxStored returns how much is read of a part with this name.
 func maxStored(name string) int64 {
-	if strings.HasSuffix(name, conversation.MemoSuffix) {
+	if strings.HasSuffix(name, MemoSuffix) {
 		return maxMemo
 	}
 	return maxPart

@@ -6,10 +6,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -42,9 +45,10 @@ type Client struct {
 	dir   string // the spool's
 	log   *slog.Logger
 
-	health health
-	alarm  alarm
-	losses rate.Sometimes
+	archivedBy atomic.Pointer[time.Time] // when the latest wait for the log began that has succeeded
+	health     health
+	alarm      alarm
+	losses     rate.Sometimes
 }
 
 // NewClient returns that of the node whose spool is in dir. If a is nil, every request fails.
@@ -89,23 +93,6 @@ func (c *Client) PutLike(ctx context.Context, name string, number int, sealed []
 	})
 	if !errors.Is(ctx.Err(), context.Canceled) { // as when the session has moved
 		c.health.putFailed.Store(err != nil)
-	}
-	return err
-}
-
-// CheckReplaceable fails for a guest, before it puts a part that may be under a key of its own. After a revocation each
-// copy of a spool draws one for an upload, and the tenant may put the same part at any moment.
-func (c *Client) CheckReplaceable(ctx context.Context) error {
-	err := c.use(ctx, func(ctx context.Context, _ Archive) error {
-		s, err := c.checkMark(ctx)
-		if err != nil || !s.guest {
-			return err
-		}
-		c.health.heldBack.Store(true)
-		return errNotTenant
-	})
-	if err != nil && !errors.Is(err, errNotTenant) {
-		c.health.putFailed.Store(true)
 	}
 	return err
 }
@@ -170,26 +157,42 @@ func (c *Client) lost(name string, number int) error {
 	return err
 }
 
-// Remove takes all that has a name out of the archive.
+// Archived returns once the log has all that the cell had saved by some time, or gives [ErrFailed].
+func (c *Client) Archived(ctx context.Context, by time.Time) error {
+	if last := c.archivedBy.Load(); last != nil && last.After(by) {
+		return nil
+	}
+	began := time.Now()
+	if err := c.node.Archived(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrFailed, err)
+	}
+	c.archivedBy.Store(&began) // if that replaces a later one, somebody only waits again
+	return nil
+}
+
+// Remove takes all that has a name out of the archive, once the log has the commit that dropped it.
 func (c *Client) Remove(ctx context.Context, name string) error {
+	return c.RemoveDropped(ctx, name, time.Now())
+}
+
+// RemoveDropped is Remove, for a name that had been dropped by some time. Many then share one wait.
+func (c *Client) RemoveDropped(ctx context.Context, name string, by time.Time) error {
+	if err := c.Archived(ctx, by); err != nil {
+		return err
+	}
 	return c.use(ctx, func(ctx context.Context, a Archive) error {
-		s, err := c.checkMark(ctx)
-		if err != nil {
+		if _, err := c.checkMark(ctx); err != nil {
 			return err
-		}
-		if s.guest {
-			c.health.heldBack.Store(true)
-			return errNotTenant
 		}
 		if err := a.Delete(ctx, name); err != nil {
 			return err
 		}
-		_, err = c.checkMark(ctx) // or the parts are elsewhere, and still to be removed
+		_, err := c.checkMark(ctx) // or the parts are elsewhere, and still to be removed
 		return err
 	})
 }
 
-// A Key seals what [Client.Keep] or [Client.WriteMemo] is given. Forgetting it erases that, wherever copies may linger.
+// A Key seals what [Client.Keep] is given. Forgetting it erases that, wherever copies may linger.
 type Key [32]byte
 
 // Name returns the name of that in the archive, which does not give the key away.
@@ -228,4 +231,16 @@ func (c *Client) Keep(ctx context.Context, plain []byte) (Key, error) {
 // Fetch returns what Keep was given, or [ErrLost] or [ErrFailed].
 func (c *Client) Fetch(ctx context.Context, key Key) ([]byte, error) {
 	return c.GetSealed(ctx, key.Name(), key, 0)
+}
+
+// KeptPrefix begins the shared entries that lead to what Keep was given. Each is JSON, with a field Key.
+const KeptPrefix = "audit-bundle/"
+
+// KeptBy returns the key that such an entry has, or none: see [Needed].
+func KeptBy(e intake.Entry) Key {
+	var kept struct{ Key Key }
+	if strings.HasPrefix(e.Key, KeptPrefix) {
+		json.Unmarshal(e.Value, &kept) // one that cannot be read leads nowhere
+	}
+	return kept.Key
 }

@@ -9,13 +9,9 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-
-	"example.org/wick/internal/base/when"
-	"example.org/wick/lanternpost/internal/conversation"
 )
 
 const (
@@ -29,57 +25,53 @@ const (
 
 // A copying is one pass over an archive.
 type copying struct {
-	to, from Archive
-	// partial says that it is not to count as whole, and so gets no cell's signature.
-	partial bool
-	// noteLoss, if set, is called before to is given a memo or a mark that it lacks: see gap.go.
-	noteLoss      func() error
+	to, from      Archive
 	count, unread atomic.Int64
 	lost          chan error
 }
 
-// Copy gives one archive the parts of another that it lacks, and reads each back. Those that are needed it also
-// reads if they are there already, and replaces if they have rotted. If the copy is to count as whole it gives it
-// the mark too. It refuses to copy from one that has no mark, or to another newsroom's. Either may be nil, for none.
+// Copy gives an archive those of some parts that it lacks or that have rotted, from another, and reads each back.
+// It then gives it the other's signatures and mark. It refuses to copy from one that has no mark, or to another newsroom's.
 //
-// A part that is damaged or cannot be read, or is needed and nowhere, is left out. Copy then finishes the rest,
+// A part that is damaged, cannot be read or is nowhere is left out. Copy then finishes the rest,
 // and names some in an error that is [ErrLost].
-func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
-	c := &copying{partial: !whole}
-	if whole {
-		var turn when.Mutex
-		once := sync.OnceValue(func() error { return leaveGap(ctx, to) })
-		c.noteLoss = func() error {
-			turn.Lock() // to wait here, and not in once
-			defer turn.Unlock()
-			return once()
+func Copy(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
+	c := new(copying)
+	for _, one := range Copies(to) {
+		m, err := c.run(ctx, one, from, needed, isSignature)
+		if err == nil {
+			err = writeMark(ctx, one, markName, m)
+		}
+		if err != nil {
+			return c.outcome(err)
 		}
 	}
-	m, err := c.run(ctx, to, from, needed)
-	if err != nil || !whole || from == nil {
-		return c.outcome(err)
-	}
-	var had mark
-	marked, err := readMark(ctx, to, markName, &had)
-	if err == nil && (!marked || had.Backup) {
-		err = c.noteLoss()
-	}
-	if err == nil {
-		err = writeMark(ctx, to, markName, m)
-	}
-	return c.outcome(err)
+	return c.outcome(nil)
 }
 
-// BackUp is [Copy], to an archive that no desk is to use.
+// Verify reads some parts, and names those that it cannot, as [Copy] does.
+func Verify(ctx context.Context, a Archive, needed ...Part) error {
+	c := &copying{lost: make(chan error, maxNamed)}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(maxCopying)
+	for _, part := range needed {
+		g.Go(func() error {
+			_, _, err := c.read(ctx, timed{a}, part, true)
+			return err
+		})
+	}
+	_, err := c.outcome(g.Wait())
+	return err
+}
+
+// BackUp is [Copy], to an archive that no desk is to use. That gets every document and history that it lacks, needed or not.
 func BackUp(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
-	if to != nil && from != nil {
-		if err := checkApart(ctx, to, from); err != nil {
-			return 0, err
-		}
+	if err := checkApart(ctx, to, from); err != nil {
+		return 0, err
 	}
 	c := new(copying)
-	m, err := c.run(ctx, to, from, needed)
-	if err == nil && from != nil {
+	m, err := c.run(ctx, to, from, needed, func(p Part) bool { return !isLocal(p) })
+	if err == nil {
 		err = writeMark(ctx, to, markName, mark{Address: m.Address, Backup: true})
 	}
 	return c.outcome(err)
@@ -102,12 +94,6 @@ func ListNames(ctx context.Context, a Archive) (map[string]bool, error) {
 
 // markFor returns the mark that a whole copy is to have. It fails if there may be no copy.
 func markFor(ctx context.Context, to, from Archive) (mark, error) {
-	if from == nil {
-		return mark{}, nil
-	}
-	if to == nil {
-		return mark{}, errors.New("there are documents or history to keep: give the desk's file a folder or a bucket")
-	}
 	var present mark
 	if _, err := readMark(ctx, to, markName, &present); err != nil {
 		return mark{}, err
@@ -116,19 +102,18 @@ func markFor(ctx context.Context, to, from Archive) (mark, error) {
 	return mark{Address: cmp.Or(m.Address, present.Address)}, cmp.Or(err, m.agrees(present))
 }
 
-// run copies the parts, and returns the mark that is to go with them.
-func (c *copying) run(ctx context.Context, to, from Archive, needed []Part) (mark, error) {
-	if from == nil && len(needed) > 0 {
-		return mark{}, ErrOtherArchive
-	}
+// run copies the parts that are needed or wanted, and returns the mark that is to go with them.
+func (c *copying) run(ctx context.Context, to, from Archive, needed []Part, wanted func(Part) bool) (mark, error) {
 	m, err := markFor(ctx, to, from)
-	if err != nil || from == nil {
+	if err != nil {
 		return m, err
 	}
 	c.to = timed{to}
 	c.from = timed{from}
-	c.lost = make(chan error, maxNamed)
-	if err := c.all(ctx, needed); err != nil {
+	if c.lost == nil {
+		c.lost = make(chan error, maxNamed)
+	}
+	if err := c.all(ctx, needed, wanted); err != nil {
 		return m, err
 	}
 	_, err = findMark(ctx, from) // or what seemed to be deleted has gone with all the rest
@@ -146,7 +131,7 @@ func (c *copying) outcome(failure error) (copied int64, err error) {
 	return c.count.Load(), err
 }
 
-func (c *copying) all(ctx context.Context, needed []Part) error {
+func (c *copying) all(ctx context.Context, needed []Part, wanted func(Part) bool) error {
 	seen := map[Part]bool{}
 	for part, err := range c.to.Parts(ctx) {
 		if err != nil {
@@ -164,10 +149,7 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 		if err != nil {
 			return errors.Join(g.Wait(), err)
 		}
-		if c.partial && isSignature(part) {
-			continue
-		}
-		if !seen[part] && !isMark(part) {
+		if !seen[part] && wanted(part) {
 			g.Go(func() error { return c.one(ctx, part, false) })
 		}
 	}
@@ -176,47 +158,25 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 
 // mend copies a needed part unless it can be read in its new place.
 func (c *copying) mend(ctx context.Context, part Part) error {
-	if sealed, err := c.to.Get(ctx, part.Name, part.Number); err == nil {
-		c.checkKey(part, sealed)
+	if sealed, err := c.to.Get(ctx, part.Name, part.Number); err == nil && part.opens(sealed) {
 		return nil
 	}
 	return c.one(ctx, part, true)
 }
 
-// checkKey names a part that the spool could not open. After a revocation each copy of a spool draws its own
-// key for an upload. The part is not replaced, since another copy may need it as it is.
-func (c *copying) checkKey(p Part, sealed []byte) {
+// opens is false of a part that the spool has no key to. After a revocation, a spool that was put back draws another key for an upload.
+func (p Part) opens(sealed []byte) bool {
 	if p.of == nil {
-		return
+		return true
 	}
-	if _, err := p.of.Open(startOf(p.Number), sealed); err != nil {
-		c.leaveOut(fmt.Errorf("%s/%d %w: it is under the key of another copy of the spool. "+
-			"Back up to a new folder, or restore to an empty folder or bucket", p.Name, p.Number, ErrLost))
-	}
+	_, err := p.of.Open(startOf(p.Number), sealed)
+	return err == nil
 }
 
 func (c *copying) one(ctx context.Context, p Part, needed bool) error {
-	sealed, err := c.from.Get(ctx, p.Name, p.Number)
-	missing := errors.Is(err, fs.ErrNotExist)
-	switch {
-	case missing && !needed:
-		return nil // it has just been deleted
-	case missing || errors.Is(err, ErrLost):
-		c.leaveOut(fmt.Errorf("%s/%d %w", p.Name, p.Number, ErrLost))
-		return nil
-	case err != nil:
-		unread := c.unread.Add(1)
-		if unread > maxUnread || ctx.Err() != nil {
-			return err
-		}
-		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))
-		return nil
-	}
-	c.checkKey(p, sealed)
-	if c.noteLoss != nil && strings.HasSuffix(p.Name, conversation.MemoSuffix) {
-		if err := c.noteLoss(); err != nil {
-			return err
-		}
+	sealed, ok, err := c.read(ctx, c.from, p, needed)
+	if !ok {
+		return err
 	}
 	if !isSignature(p) {
 		c.count.Add(1)
@@ -224,9 +184,32 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 	return putAndReadBack(ctx, c.to, p.Name, p.Number, sealed)
 }
 
+// read names a part that is lost. It fails only if the fault seems to be the whole archive's.
+func (c *copying) read(ctx context.Context, a Archive, p Part, needed bool) (sealed []byte, ok bool, err error) {
+	sealed, err = a.Get(ctx, p.Name, p.Number)
+	missing := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case missing && !needed: // it has just been deleted
+	case missing || errors.Is(err, ErrLost) || err == nil && !p.opens(sealed):
+		c.leaveOut(fmt.Errorf("%s/%d %w", p.Name, p.Number, ErrLost))
+	case err != nil && (c.unread.Add(1) > maxUnread || ctx.Err() != nil):
+		return nil, false, err
+	case err != nil:
+		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))
+	default:
+		return sealed, true, nil
+	}
+	return nil, false, nil
+}
+
 func (c *copying) leaveOut(why error) {
 	select {
 	case c.lost <- why:
 	default:
 	}
+}
+
+// isLocal reports that a part belongs to its archive, and so to no backup: the mark, and what earlier releases put beside it.
+func isLocal(p Part) bool {
+	return p.Name == markName || strings.HasPrefix(p.Name, markName+"-") || strings.HasSuffix(p.Name, MemoSuffix)
 }

@@ -43,7 +43,7 @@ func (u user) hasFilled(ctx context.Context, a Archive) (bool, error) {
 	if err := m.agrees(mark{Address: u.Address}); err != nil {
 		return false, err
 	}
-	return readMark(ctx, a, signatureName(u.Cell), new(tenancy))
+	return readMark(ctx, a, signatureName(u.Cell), new(signature))
 }
 
 func (u user) markFilled(ctx context.Context, a Archive) error {

@@ -7,7 +7,6 @@ import (
 )
 
 func TestGoldenMark(t *testing.T) {
-	golden.Record[tenancy](t, "tenancy", markFormat)
 	golden.Record[user](t, "archive-user", markFormat)
 	m := golden.Filled[mark]()
 	for _, sample := range golden.Samples(t, "mark", markFormat, func() []byte { return encodeMark(m) }) {

@@ -36,7 +36,6 @@ type health struct {
 	probeFailed atomic.Bool // the latest probe
 	apart       atomic.Bool // it failed only in that another cell has another archive
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
-	heldBack    atomic.Bool // a removal, or a part that would replace another, waits for the tenancy
 	errors      atomic.Int64
 	lost        atomic.Int64
 }
@@ -62,9 +61,6 @@ func (h *health) trouble() string {
 
 // Troubles returns what waits for the operator's word. The node itself is told of an archive that fails.
 func (c *Client) Troubles() (troubles []string) {
-	if c.health.heldBack.Load() {
-		troubles = append(troubles, errNotTenant.Error())
-	}
 	if err := checkDeletes(c.store); err != nil {
 		troubles = append(troubles, ErrKeepsVersions.Error())
 	}
@@ -74,11 +70,8 @@ func (c *Client) Troubles() (troubles []string) {
 // Failing reports that the archive has failed the latest write, reading or probe.
 func (c *Client) Failing() bool { return c.health.failing() }
 
-// Unreadable reports that it has failed the latest reading, by which the node would learn of a take-over.
+// Unreadable reports that it has failed the latest reading.
 func (c *Client) Unreadable() bool { return c.health.readFailed.Load() }
-
-// HeldBack reports that a removal, or a part that would replace another, waits for the tenancy.
-func (c *Client) HeldBack() bool { return c.health.heldBack.Load() }
 
 // Probe keeps trying the archive until ctx ends. A wrong key or a forgetful bucket then
 // shows before any source has sent a document.
@@ -117,9 +110,6 @@ func (c *Client) keepReading(ctx context.Context) {
 		when.Sleep(ctx, readEvery)
 		brief, cancel := context.WithTimeout(ctx, fetchTimeout)
 		_, err := c.store.Get(brief, markName, 0)
-		if err == nil {
-			c.heedTakeOver(brief)
-		}
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -148,21 +138,8 @@ func (c *Client) readEach(ctx context.Context) {
 	}
 }
 
-// heedTakeOver tells the node if the operator has said, by a take-over elsewhere, that its cluster is gone. The probe reports all else.
-func (c *Client) heedTakeOver(ctx context.Context) {
-	s, err := c.checkMark(ctx)
-	if err == nil {
-		c.node.Supersede("")
-	} else if err == errOtherCluster && s.tenancy.Era != someEra {
-		c.node.Supersede(err.Error())
-	}
-}
-
 func (c *Client) probe(ctx context.Context) error {
 	err := c.Claim(ctx)
-	if err == errOtherCluster {
-		c.heedTakeOver(ctx)
-	}
 	if err == nil && c.store != nil {
 		err = c.use(ctx, tryArchive)
 	}

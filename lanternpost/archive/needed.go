@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"strings"
 
 	"example.org/wick"
@@ -10,11 +11,24 @@ import (
 
 // Needed returns the parts that a newsroom would look for in its archive, if it were restored from a backup of
 // its spool. kept returns the key from [Client.Keep] that a shared entry has, or none.
-func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (needed []Part, err error) {
+func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) ([]Part, error) {
+	return neededBy(func(record func(intake.Record), entry func(intake.Entry)) error {
+		return intake.ReadBackup(cfg, backup, record, entry)
+	}, kept)
+}
+
+// NeededOnDisk is [Needed], for the spool of a node that is stopped.
+func NeededOnDisk(ctx context.Context, cfg intake.Config) ([]Part, error) {
+	return neededBy(func(record func(intake.Record), entry func(intake.Entry)) error {
+		return intake.ReadSpool(ctx, cfg, record, entry)
+	}, KeptBy)
+}
+
+func neededBy(read func(func(intake.Record), func(intake.Entry)) error, kept func(intake.Entry) Key) (needed []Part, err error) {
 	holdings := map[wick.SessionID][]holding{}
 	spooled := map[string]bool{}
 	void := map[wick.SessionID]bool{} // their records are on the way out
-	err = intake.ReadBackup(cfg, backup, func(r intake.Record) {
+	err = read(func(r intake.Record) {
 		var h holding
 		switch {
 		case r.Key == conversation.HeadKey:

@@ -20,7 +20,7 @@ import (
 var ownName = regexp.MustCompile(`^[A-Z2-7]{24,26}$`)
 
 // Unnamed returns those of an archive's names that a backup of every cell's spool knows nothing of. It passes over
-// marks, memos, and whatever no desk has put there. kept is as for [Needed].
+// marks, and whatever no desk has put there. kept is as for [Needed].
 func Unnamed(listed map[string]bool, cfg intake.Config, backup string, kept func(intake.Entry) Key) (unnamed []string, err error) {
 	named := map[string]bool{}
 	var unread error

@@ -11,12 +11,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"example.org/wick"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost/archive"
 )
 
 // partialSuffix names the copy until it is whole.
@@ -32,7 +35,7 @@ const (
 type backupCmd struct {
 	nodeArgs
 	Backup string `arg:"" help:"A file from wick cluster backup or salvage, or a folder from lanternpost-desk backup."`
-	Copy   string `arg:"" help:"A new name, for the converted backup."`
+	Copy   string `arg:"" help:"A new name, for the converted backup. A newsroom's is a folder."`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
@@ -55,6 +58,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	convert := n.convertFile
 	if original.IsDir() {
 		convert = n.convertFolder
+	} else if n.desk != nil {
+		convert = n.convertToFolder
 	}
 	if err := convert(ctx, c.Backup, partial); err != nil {
 		return fmt.Errorf("%s: %w", c.Backup, err)
@@ -112,6 +117,7 @@ func (n *node) convertCells(ctx context.Context, in *zip.Reader, out *zip.Writer
 	if err != nil {
 		return fmt.Errorf("its list of cells is damaged: %w", err)
 	}
+	n.memos.Cells = len(list)
 	for _, cell := range list {
 		if err := n.convertPart(ctx, cell.Number, in, out); err != nil {
 			return fmt.Errorf("cell %d: %w", cell.Number, err)
@@ -145,19 +151,21 @@ func (n *node) convertFolder(ctx context.Context, from, to string) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.Mkdir(to, 0o700); err != nil {
+	kept := archive.Folder(filepath.Join(from, archiveBackup))
+	if slices.ContainsFunc(files, func(file fs.DirEntry) bool { return file.Name() == archiveBackup }) {
+		n.memos.Kept = kept
+	}
+	if n.memos.Spent, err = spentMemos(from); err != nil {
 		return err
 	}
-	if err := n.convertFile(ctx, filepath.Join(from, spoolBackup), filepath.Join(to, spoolBackup)); err != nil {
+	if err := n.convertToFolder(ctx, filepath.Join(from, spoolBackup), to); err != nil {
 		return err
 	}
 	for _, file := range files {
 		switch name := file.Name(); name {
-		case spoolBackup, "lost+found":
+		case spoolBackup, deletedList, "lost+found":
 		case archiveBackup:
 			err = copyTree(ctx, filepath.Join(from, name), filepath.Join(to, name))
-		case deletedList:
-			err = copyDeletedList(from, to)
 		default:
 			fmt.Printf("%s is left out. If it is another backup of the spool, and is wanted, convert it by itself.\n", filepath.Join(from, name))
 		}
@@ -165,21 +173,57 @@ func (n *node) convertFolder(ctx context.Context, from, to string) error {
 			return err
 		}
 	}
-	return durable.SyncDir(to)
+	if n.desk == nil {
+		return durable.SyncDir(to)
+	}
+	return errors.Join(n.checkParts(ctx, filepath.Join(to, spoolBackup), kept), durable.SyncDir(to))
 }
 
-// copyDeletedList has the list name the converted spool wherever it named the original, which it does by its hash.
-func copyDeletedList(from, to string) error {
-	list, err := os.ReadFile(filepath.Join(from, deletedList))
-	if err != nil {
+// convertToFolder makes a newsroom's backup of a spool's, with word of the memos that it has acted on.
+func (n *node) convertToFolder(ctx context.Context, from, to string) error {
+	if err := durable.Mkdir(to, 0o700); err != nil {
 		return err
 	}
-	was, errWas := hashOf(filepath.Join(from, spoolBackup))
-	is, errIs := hashOf(filepath.Join(to, spoolBackup))
-	if err := errors.Join(errWas, errIs); err != nil {
+	if err := n.convertFile(ctx, from, filepath.Join(to, spoolBackup)); err != nil {
 		return err
 	}
-	return durable.Create(filepath.Join(to, deletedList), bytes.ReplaceAll(list, was, is), 0o600)
+	return errors.Join(durable.Create(filepath.Join(to, archive.HeededFile), n.memos.Digest(), 0o600), durable.SyncDir(to))
+}
+
+// checkParts reads every document and history that a converted spool refers to, in the backup's copy.
+func (n *node) checkParts(ctx context.Context, spool string, kept archive.Archive) error {
+	if n.OldArchive != "" { // those of level 1 have just been copied
+		return nil
+	}
+	needed, err := archive.Needed(n.intake, spool, archive.KeptBy)
+	if err == nil {
+		err = archive.Verify(ctx, kept, needed...)
+	}
+	switch {
+	case !errors.Is(err, archive.ErrLost):
+		return err
+	case n.AcceptLoss:
+		_, err = fmt.Printf("The backup lacks these parts of documents and history:\n%v\n", err)
+		return err
+	}
+	return fmt.Errorf("it lacks these parts of documents and history. Copy the whole folder. Only if they are lost for good, or are in the newsroom's own folder or bucket, add --accept-loss:\n%w", err)
+}
+
+// spentMemos returns the names that the archive had lost before a folder's spool was saved. Its list names that spool by its hash.
+func spentMemos(folder string) (map[string]bool, error) {
+	list, err := os.ReadFile(filepath.Join(folder, deletedList))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	digits, unread := hashOf(filepath.Join(folder, spoolBackup))
+	if err := errors.Join(err, unread); err != nil || !bytes.Contains(list, digits) {
+		return nil, err
+	}
+	spent := map[string]bool{}
+	for name := range strings.FieldsSeq(string(list)) {
+		spent[name] = true
+	}
+	return spent, nil
 }
 
 func hashOf(path string) (digits []byte, err error) {

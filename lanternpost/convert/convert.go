@@ -36,8 +36,11 @@ func (n *node) convert(ctx context.Context, image *replica.Image, spool *rewrite
 		if err != nil {
 			return err
 		}
+		if err := n.findMemos(); err != nil {
+			return err
+		}
 		w.PackTables = conversation.PackTables
-		steps = migrate.Steps(ctx, archive)
+		steps = migrate.Steps(ctx, archive, n.memos)
 	} else if migrate.IsNewsroom(w) {
 		return errors.New("this is a newsroom's: give the desk's file, such as /etc/wick/desk.toml")
 	}

@@ -21,6 +21,7 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/lanternpost/archive"
 )
 
 func expectRefusal(t *testing.T, err error, want string) {
@@ -83,14 +84,12 @@ func filesIn(t *testing.T, folder string) map[string]string {
 	return files
 }
 
-func TestABackupsFolderKeepsItsPartsAndItsListNamesTheCopy(t *testing.T) {
+func TestABackupsFolderKeepsItsPartsButNotItsList(t *testing.T) {
 	t.Parallel()
 	w := fixture.Open(t, fixture.Level6)
 	backup := w.Path("backup")
-	list := func(folder string) string {
-		return fmt.Sprintf("a-memo\nspool-sha256-%s", must.Get(hashOf(filepath.Join(folder, spoolBackup)))(t))
-	}
-	must.Succeed(t, os.WriteFile(filepath.Join(backup, deletedList), []byte(list(backup)), 0o600))
+	w.StartBucket()
+	must.Succeed(t, os.WriteFile(filepath.Join(backup, deletedList), []byte("a-memo"), 0o600))
 	c := &backupCmd{deskOf(w, 0), backup, w.Path("copy")}
 	must.Succeed(t, c.Run(t.Context()))
 	was := filesIn(t, backup)
@@ -100,7 +99,7 @@ func TestABackupsFolderKeepsItsPartsAndItsListNamesTheCopy(t *testing.T) {
 			t.Errorf("%s has changed", name)
 		}
 	}
-	if len(is) != len(was) || len(is) < 10 || is[deletedList] != list(c.Copy) {
+	if len(is) != len(was) || len(is) < 10 || is[deletedList] != "" || is[archive.HeededFile] == "" {
 		t.Errorf("of %d files the copy has %d, and the list %q", len(was), len(is), is[deletedList])
 	}
 	expectRefusal(t, c.Run(t.Context()), "exists")
@@ -109,6 +108,7 @@ func TestABackupsFolderKeepsItsPartsAndItsListNamesTheCopy(t *testing.T) {
 func TestABackupThatCannotBeReadLeavesNoCopy(t *testing.T) {
 	t.Parallel()
 	w := fixture.Open(t, fixture.Level6)
+	w.StartBucket()
 	whole := must.Get(os.ReadFile(w.Path("backup", spoolBackup)))(t)
 	several := must.Get(zip.NewReader(bytes.NewReader(whole), int64(len(whole))))(t)
 	first := must.Get(fs.ReadFile(several, fmt.Sprintf(cells.BackupName, 0)))(t)
@@ -166,4 +166,15 @@ func TestAFolderOfLevelOneIsCopied(t *testing.T) {
 	if copied := filesIn(t, w.Path("documents")); len(copied) != len(old) || len(filesIn(t, w.Path("tips"))) != len(old) || len(old) < 5 {
 		t.Errorf("of %d parts, %d were copied", len(old), len(copied))
 	}
+}
+
+func TestABackupThatLacksItsPartsIsNotCalledRestorable(t *testing.T) {
+	t.Parallel()
+	w := fixture.Open(t, fixture.Level6)
+	w.StartBucket()
+	must.Succeed(t, os.RemoveAll(w.Path("backup", archiveBackup)))
+	c := &backupCmd{deskOf(w, 0), w.Path("backup"), w.Path("copy")}
+	expectRefusal(t, c.Run(t.Context()), "--accept-loss")
+	c.AcceptLoss = true
+	must.Succeed(t, c.Run(t.Context()))
 }

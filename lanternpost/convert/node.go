@@ -24,7 +24,7 @@ import (
 type nodeArgs struct {
 	File       string `arg:"" help:"The file that the node is started with: a desk's, or for any other service an intake node's."`
 	OldArchive string `placeholder:"FILE" help:"For level 1, whose documents must be copied to a new folder or bucket: a desk's file that names the old one."`
-	AcceptLoss bool   `help:"For level 1: go on without the documents that the old folder or bucket has lost."`
+	AcceptLoss bool   `help:"Go on without the documents that a backup lacks, or that level 1's old folder or bucket has lost."`
 }
 
 // A node is the one whose key and settings a conversion goes by.
@@ -33,6 +33,7 @@ type node struct {
 	intake      intake.Config
 	revocations int
 	desk        *deskFile // nil unless it is a newsroom's
+	memos       *migrate.Memos
 }
 
 // deskFile is as much of a desk's file as a conversion needs.
@@ -77,6 +78,7 @@ func (a nodeArgs) load() (n *node, err error) {
 		return nil, err
 	}
 	n.revocations = int(keys.Charter.Revocations)
+	n.memos = &migrate.Memos{Cells: 1}
 	return n, nil
 }
 
@@ -139,4 +141,26 @@ func sameFolder(a, b string) bool {
 	first, _ := os.Stat(a) // one that is not there is no other
 	second, _ := os.Stat(b)
 	return os.SameFile(first, second)
+}
+
+// findMemos gives the conversion the newsroom's archive, and the keys to the editors' memos there.
+func (n *node) findMemos() (err error) {
+	if n.memos.Live != nil {
+		return nil
+	}
+	var noDeskKeys, noStoreKeys error
+	n.memos.Live, err = n.desk.Open()
+	n.memos.DeskKeys, noDeskKeys = n.everyKey("lanternpost desk")
+	n.memos.StoreKeys, noStoreKeys = n.everyKey("lanternpost key store")
+	return errors.Join(err, noDeskKeys, noStoreKeys)
+}
+
+// everyKey returns the present key for a purpose, and those from before each revocation.
+func (n *node) everyKey(purpose string) ([][32]byte, error) {
+	present, err := intake.DeriveKey(n.intake.Key, purpose)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := intake.RevokedKeys(n.intake.Key, purpose)
+	return append(revoked, present), err
 }

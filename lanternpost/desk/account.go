@@ -204,7 +204,7 @@ func (d *Desk) enrol(v *visit, inv invitee, passphrase, secret, code string) (er
 	case inv.old.Hash != nil:
 		return d.void(v.ctx, inv.entry.Key, a)
 	}
-	d.tryUpdatingMemo(v.ctx) // or the invitation would work again after a restore
+	d.room.Archived(v.ctx) // or the invitation would work again after a restore
 	return nil
 }
 

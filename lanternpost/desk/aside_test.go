@@ -89,7 +89,7 @@ func (s *floodStory) backUpOrRestore() {
 		return
 	}
 	held := slices.Clone(s.order)
-	restore := s.backUp(0)
+	restore := s.endLog(0)
 	s.restore = func() {
 		restore()
 		for source := range s.tips {

@@ -11,7 +11,7 @@ func TestGoldenRecords(t *testing.T) {
 	golden.Record[account](t, "account", replica.SpoolFormat)
 	golden.Record[login](t, "login", replica.SpoolFormat)
 	golden.Record[invitationNote](t, "invitation", replica.SpoolFormat)
-	golden.Record[eraNote](t, "era", replica.SpoolFormat)
+	golden.Record[suspension](t, "suspension", replica.SpoolFormat)
 	golden.Record[bundle](t, "bundle", replica.SpoolFormat)
 	golden.Record[event](t, "audit", replica.SpoolFormat)
 	golden.Record[dispatch](t, "dispatch", replica.SpoolFormat)

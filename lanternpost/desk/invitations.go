@@ -50,7 +50,6 @@ func (d *Desk) invite(v *visit, asked screens.Invitation) (string, error) {
 	if err := d.publishOver(v.ctx, d.noteKey(inv), note); err != nil {
 		return "", err
 	}
-	d.tryUpdatingMemo(v.ctx) // failing that, the note goes with whatever ends its maker's role
 	return path, nil
 }
 

@@ -10,9 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/known"
-	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
-	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestAnInvitationOpensNoRestrictedConversationToAnAdministrator(t *testing.T) {
@@ -78,27 +76,4 @@ func testARemovalHoldsInACellThatIsCutOff(t *testing.T) {
 	if _, text := bo.do("GET", api, nil); strings.Contains(text, "the minister") {
 		t.Error("the removed editor reads a tip")
 	}
-}
-
-func TestARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore(t *testing.T) {
-	virtual.Test(t, testARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore)
-}
-
-func testARemovalDuringAnOutageOfTheArchiveHoldsAfterARestore(t *testing.T) {
-	if known.Bug(t, "K68", "the removed editor is signed in again") {
-		return
-	}
-	folder := &overtakenFolder{Folder: newsroom.Folder(t.TempDir())}
-	c := openCellsOn(t, 1, 1, folder)
-	ada := c.program("ada", true)
-	bo := c.program("bo", false)
-	restore := c.backUp(0)
-	testnet.Eventually(t, "the cell leaves a memo", func() bool { return c.all[0].updateMemo(t.Context()) == nil })
-	folder.lost.Store(true)
-	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}})
-	bo.want(401, "GET", "/api/conversations", nil)
-	c.Stop(0)
-	c.SetArchive(0, folder.Folder)
-	restore()
-	bo.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
 }

@@ -49,9 +49,6 @@ const (
 	staleAfter = 5 * time.Second
 	// voidTime is how long a cell has to take a removal or a sign-out.
 	voidTime = screens.Patience / 2
-	// memoTime is how long the archive has to take one, and memoEvery how often it is then tried again.
-	memoTime  = screens.Patience / 4
-	memoEvery = 10 * time.Second
 )
 
 // Guesses at a sign-in: see guesses.go.

@@ -15,7 +15,6 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
-	"example.org/wick/lanternpost/newsroom"
 )
 
 // outcomes returns those of the lines that a filter takes, oldest first.
@@ -181,7 +180,7 @@ func TestAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {
 }
 
 func testAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {
-	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	folder := newFailingFolder(t)
 	c := openCellsOn(t, 1, 1, folder)
 	c.Seal()
 	c.openDesk(0)
@@ -192,7 +191,7 @@ func testAFileThatCannotBeHadIsRefusedInWords(t *testing.T) {
 	upload(t, s, "ledger.csv", strings.Repeat("a line\n", 10_000))
 	page := "/c/" + s.ID.String()
 	ada.lack(page, " download>")
-	folder.down.Store(true)
+	folder.Down.Store(true)
 	ada.await(page+"/documents/0", "documents are kept is down", true) // once the last part has left the spool
 	ada.want(503, "GET", page+"/export", nil, "documents are kept is down", "Back to the conversation")
 	ada.wantOutcomes("action=exported", "failed")

@@ -26,7 +26,7 @@ func testAPurgeDestroysNothingThatEditorsMayHaveRescuedSinceTheBackup(t *testing
 	c.tip(c.Begin(), "cheap watches")
 	must.Succeed(t, c.Rooms[0].Change(ctx, spam.ID, newsroom.Change{Spam: new(true)}))
 	must.Succeed(t, unread.End(ctx)) // so that it takes no step after the restore
-	restore := c.backUp(0)
+	restore := c.endLog(0)
 	must.Succeed(t, c.Rooms[0].Change(ctx, unread.ID, newsroom.Change{Label: "keep"}))
 	must.Succeed(t, c.Rooms[0].Change(ctx, spam.ID, newsroom.Change{Label: "keep", Spam: new(false)}))
 	restore()

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"net/url"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,35 +16,42 @@ import (
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// A failingFolder reads nothing while it is down.
-type failingFolder struct {
-	newsroom.Folder
-	down atomic.Bool
+// A failingFolder reads nothing while it is down, and its log takes nothing.
+type failingFolder struct{ rig.DownLog }
+
+func newFailingFolder(t *testing.T) *failingFolder {
+	return &failingFolder{rig.DownLog{Folder: newsroom.Folder(t.TempDir())}}
 }
 
 func (f *failingFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
-	if f.down.Load() {
+	if f.Down.Load() {
 		return nil, errors.New("it is down")
 	}
 	return f.Folder.Get(ctx, name, n)
 }
 
-// backUp returns a way to restore a node, and open its desk. It waits until the cell has noted its era.
-func (c *campus) backUp(node int) (restore func()) {
-	testnet.Eventually(c.t, "the era is noted", func() bool {
-		e, _ := c.Rooms[node].Node().Get(c.t.Context(), "conversation-era")
-		return e.Value != nil
-	})
-	restoreSpool := c.BackUp(node)
+// reopening opens a node's desk after a restore.
+func (c *campus) reopening(node int, restore func()) func() {
 	return func() {
-		restoreSpool()
-		must.Succeed(c.t, archive.TakeOverAtStart(c.Dir(node)))
+		restore()
 		c.openDesk(node)
 		c.at(node)
 	}
+}
+
+// backUp returns a restore that is stale.
+func (c *campus) backUp(node int) (restore func()) { return c.reopening(node, c.BackUp(node)) }
+
+// endLog returns one that loses what follows, as if that had been the cell's last second.
+func (c *campus) endLog(node int) (restore func()) { return c.reopening(node, c.EndLog(node)) }
+
+// fromLog returns one that has all that the log has.
+func (c *campus) fromLog(node int) (restore func()) {
+	return c.reopening(node, func() { c.Recover(node) })
 }
 
 // people returns the names on that page.
@@ -66,49 +71,37 @@ func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 }
 
 func testWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
-	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	folder := newFailingFolder(t)
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)
 	removed := c.program("bo", false)
 	signedOut := c.program("cy", false)
 	replaced := c.program("di", false)
-	restore := c.backUp(0)
+	restore := c.fromLog(0)
 
 	invitation := must.Get(Key{1}.Invite("ed", false, c.now()))(t)
 	c.editor("ed", false)
 	ada.want(200, "POST", "/people", url.Values{"remove": {"ed"}})
 	signedOut.want(204, "POST", "/api/logout", nil)
 	c.editor("di", false)
-	folder.down.Store(true)
-	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}}, "a restore from a backup would undo it")
-	folder.down.Store(false)
-	testnet.Eventually(t, "the memo has caught up", func() bool {
-		memo, _ := c.all[0].readMemo(t.Context())
-		return decoded[account](memo[c.all[0].accountKey("bo")]).Removed
-	})
+	folder.Down.Store(true)
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}}, "a restore would undo it")
+	folder.Down.Store(false)
+	testnet.Eventually(t, "the log has caught up", func() bool { return c.Rooms[0].Archived(t.Context()) == nil })
 
-	folder.down.Store(true)
 	restore()
-	removed.want(503, "GET", "/api/conversations", nil, "restored from a backup")
-	folder.down.Store(false)
 	for _, editor := range []*client{removed, signedOut, replaced} {
 		editor.want(401, "GET", "/api/conversations", nil)
 	}
 	c.pass(time.Minute)
 	removed.login(401, "bo", passphrase, c.code())
-	replaced.login(401, "di", passphrase, c.code())
 	signedOut.login(200, "cy", passphrase, c.code())
 	c.stranger().want(403, "GET", invitation, nil)
-	if people := ada.people(); people != "ada, cy, di (suspended)" {
+	if people := ada.people(); people != "ada, cy, di" {
 		t.Errorf("the people are %s", people)
 	}
-	c.editor("di", false)
 
-	testnet.Eventually(t, "every memo is heeded", func() bool {
-		wait, err := c.Rooms[0].MemosWait(t.Context())
-		return err == nil && !wait
-	})
-	folder.down.Store(true)
+	folder.Down.Store(true)
 	c.restart(0)
 	c.at(0)
 	ada.want(200, "GET", "/api/conversations", nil)
@@ -122,7 +115,7 @@ func TestAnInvitationThatWasJustUsedStaysUsedAfterARestore(t *testing.T) {
 func testAnInvitationThatWasJustUsedStaysUsedAfterARestore(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	c.program("ada", true)
-	restore := c.backUp(0)
+	restore := c.fromLog(0)
 	invitation := must.Get(Key{1}.Invite("bo", true, c.now()))(t)
 	c.editor("bo", true)
 	restore()
@@ -136,7 +129,7 @@ func TestARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
 func testARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
 	c := openCellsOn(t, 2, 1, newsroom.Folder(t.TempDir()))
 	c.program("bo", false)
-	restore := c.backUp(0)
+	restore := c.fromLog(0)
 	bo := c.program("bo", false)
 	restore()
 	bo.want(200, "GET", "/api/conversations", nil)
@@ -144,27 +137,19 @@ func testARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
 	bo.want(200, "GET", "/api/conversations", nil)
 }
 
-func TestARestoreThatFindsNoMemoSuspendsEveryAccount(t *testing.T) {
+func TestAStaleRestoreSuspendsEveryAccount(t *testing.T) {
 	for name, lose := range map[string]func(folder string) error{
-		"the archive is lost": func(folder string) error { return os.Rename(folder, folder+"-lost") },
-		"there is no archive": nil,
-		"only the memo is lost": func(folder string) error {
-			memos, _ := filepath.Glob(folder + "/*/" + Key{1}.MemoName())
-			return os.RemoveAll(memos[0])
-		},
+		"the archive is lost":  func(folder string) error { return os.Rename(folder, folder+"-lost") },
+		"the archive is there": nil,
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			folder := t.TempDir() + "/archive"
-			var store newsroom.Archive
-			if lose != nil {
-				store = newsroom.Folder(folder)
-			}
-			c := openCellsOn(t, 1, 1, store)
+			c := openCellsOn(t, 1, 1, newsroom.Folder(folder))
 			kept := c.program("ada", true)
 			removed := c.program("bo", false)
 			_, api := c.tip(c.Begin(), "a tip")
 			kept.want(204, "PATCH", api, map[string]any{"editors": []string{"ada"}})
-			testnet.Eventually(t, "the archive is marked", func() bool { return lose == nil || archive.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
+			testnet.Eventually(t, "the archive is marked", func() bool { return archive.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
 			restore := c.backUp(0)
 			invitation := must.Get(Key{1}.Invite("cy", true, c.now()))(t)
 			kept.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
@@ -198,7 +183,7 @@ func TestMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testin
 }
 
 func testMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testing.T) {
-	c := openCellsWith(t, 2, 1, newsroom.Config{Watched: true})
+	c := openCellsWith(t, 2, 1, newsroom.Config{})
 	ctx := t.Context()
 	ada := c.program("ada", true)
 	beginIn := func(cell wick.Cell, text string) string {
@@ -216,7 +201,7 @@ func testMarkingWhatARestoreBroughtBackLeavesAnotherConversationUnread(t *testin
 	beginIn(0, "the new tip")
 	c.Stop(0)
 	restore()
-	ada.want(401, "GET", "/api/conversations", nil) // there is no archive
+	ada.want(401, "GET", "/api/conversations", nil) // it is stale
 	c.pass(time.Minute)
 	ada = c.program("ada", true)
 	ada.await("/api/conversations", "the old tip", true)
@@ -243,7 +228,7 @@ func testEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
 			t.Errorf("%s tells of a restore before there is any", path)
 		}
 	}
-	restore := c.backUp(0)
+	restore := c.endLog(0)
 	ada.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "Do not come on Friday"})
 	restore()
 	ada.await("/", "restored from a backup", true)

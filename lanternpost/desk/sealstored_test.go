@@ -8,6 +8,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -35,7 +36,7 @@ func testSealingTellsOfSearchesThatABackupMayBringBack(t *testing.T) {
 	if done := must.Get(operator.SealStored(ctx))(t); done.LostBundles != 1 {
 		t.Errorf("with the bundle lost it has done %+v", done)
 	}
-	must.Get(archive.Copy(ctx, folder, backup, true))(t)
+	must.Get(rig.CopyAll(ctx, folder, backup))(t)
 	if done := must.Get(operator.SealStored(ctx))(t); done.LostBundles != 0 {
 		t.Errorf("with the bundle back it has done %+v", done)
 	}

@@ -15,9 +15,9 @@ func testASecondRestoreGivesAnotherVersion(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	_, api := c.tip(c.Begin(), "a tip")
-	c.backUp(0)()
+	c.endLog(0)()
 	first := ada.asSeen(api)
-	c.backUp(0)()
+	c.endLog(0)()
 	if ada.asSeen(api) == first {
 		t.Errorf("both restores give %s", first)
 	}

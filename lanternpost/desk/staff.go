@@ -125,7 +125,7 @@ func (d *Desk) fetchStaff(ctx context.Context, cells *fanout.Cells, limit time.D
 var errRevoked = screens.Refusal(http.StatusUnauthorized, "This desk's keys are revoked, and so is every sign-in and invitation that it knows. Use another desk, and tell your operator.")
 
 // awaitRound returns once this node has made a round that began no longer ago than age, whichever cells answered it.
-// After a restore it waits for the archive's copy too.
+// After a stale restore it suspends the accounts too.
 func (d *Desk) awaitRound(ctx context.Context, age time.Duration) error {
 	if d.retired() {
 		return errRetired
@@ -141,7 +141,7 @@ func (d *Desk) awaitRound(ctx context.Context, age time.Duration) error {
 			return ctx.Err()
 		}
 	}
-	return d.awaitMemo(ctx)
+	return d.suspendAccounts(ctx)
 }
 
 // publish replaces an entry of the staff with v, unless it has changed since it was loaded.
@@ -179,17 +179,17 @@ func (d *Desk) void(ctx context.Context, key string, v any) error {
 	if err := d.mergeEntry(ctx, key, encoded(v)); err != nil {
 		return err
 	}
-	memo := make(chan error, 1)
-	go func() { memo <- d.tryUpdatingMemo(ctx) }()
 	_, silent := fanout.Gather(ctx, d.cells.Insisting(), d.cells.Others(), mergeMethod, staff{key: encoded(v)}, voidTime)
+	archived := make(chan error, 1)
+	go func() { archived <- d.room.Archived(ctx) }()
 	outwaitChecks()
-	unsaved := <-memo
+	unsaved := <-archived
 	if len(silent) > 0 {
 		return screens.Refusal(screens.StatusUntold, "That is done here, but "+silent.Names()+" did not answer. A desk there accepts the old sign-ins until it "+
 			"reaches this one again, and then refuses them by itself. If that cannot wait, do the same on that desk, or have your operator stop it.")
 	}
 	if unsaved != nil {
-		return errNoMemo
+		return errUnconfirmed
 	}
 	return nil
 }

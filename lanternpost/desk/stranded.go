@@ -165,12 +165,12 @@ func (d *Desk) reassign(v *visit, h screens.HandOver) (t screens.Tally, err erro
 	if err := d.record(v, "handed over from removed editors", screens.NameOf(h.Heir), idsOf(picks)...); err != nil {
 		return t, err
 	}
-	err = v.confirmed(func() (err error) {
+	err = d.confirmed(v, func() (err error) {
 		t, err = v.onEach(picks, func(ctx context.Context, p screens.Pick) error { return d.room.HandOver(ctx, p.ID, p.Version, h.Heir) })
 		return err
 	})
-	if err == errUnrecorded { // an error takes the tally's place
-		err = screens.Refusal(screens.StatusUntold, fmt.Sprintf("Handed over: %d of %d. %s", t.Done, len(picks), errUnrecorded))
+	if err == errUnconfirmed { // an error takes the tally's place
+		err = screens.Refusal(screens.StatusUntold, fmt.Sprintf("Handed over: %d of %d. %s", t.Done, len(picks), errUnconfirmed))
 	}
 	return t, err
 }

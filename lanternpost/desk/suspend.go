@@ -1,63 +1,67 @@
 package desk
 
-// If a restore finds no memo, or one that may not be whole, nothing says who has been removed since its backup. So every account is suspended, and
-// every earlier invitation is void. Each editor stays the same person, and comes back with a new invitation.
+// After a stale restore, nothing says who has been removed since. So every account is suspended, and every earlier
+// invitation is void. Each editor stays the same person, and comes back with a new invitation.
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
+
+	"example.org/wick/intake"
 )
 
-const eraKey = "desk-era"
+const suspensionKey = "desk-suspension"
 
-// An eraNote names the latest era whose accounts are known to be sound.
-type eraNote struct {
-	Era uint64 // zero in a spool from before there were memos
-	// Suspended is when a restore last found no memo, if one has.
-	Suspended time.Time `json:",omitzero"`
+// A suspension is the latest.
+type suspension struct {
+	// Restore is the [newsroom.Newsroom.Suspended] that it answers.
+	Restore time.Time
+	// Since is the time before which no account or invitation is good.
+	Since time.Time
 }
 
-// restoredSince reports whether the cell has been restored since its accounts were last known to be sound. The
-// newsroom's word stands in for a note that an earlier release did not leave.
-func (d *Desk) restoredSince(ctx context.Context, memosWait bool) (bool, error) {
-	note, e, err := load[eraNote](ctx, d, eraKey)
-	if e.Value == nil {
-		return memosWait, err
-	}
-	return note.Era != 0 && note.Era != d.node.Era(), err
-}
-
-// noteEra saves that the present era has been seen to, unless another node has.
-func (d *Desk) noteEra(ctx context.Context, suspend bool) error {
-	note, e, err := load[eraNote](ctx, d, eraKey)
-	if err != nil || e.Value != nil && note.Era == d.node.Era() {
-		return err
-	}
-	note.Era = d.node.Era()
-	if suspend {
-		note.Suspended = d.now()
-	}
-	e.Value = encoded(note)
-	return d.swap(ctx, e)
-}
-
-// suspended returns the time before which no account or invitation is good. It is mostly zero.
+// suspended returns that time. It is mostly zero.
 func (d *Desk) suspended(ctx context.Context) (time.Time, error) {
-	note, _, err := load[eraNote](ctx, d, eraKey)
-	return note.Suspended, err
+	last, _, err := load[suspension](ctx, d, suspensionKey)
+	return last.Since, err
 }
 
-// suspendAccounts takes their secrets from the accounts that are older than the latest suspension. Any node may do so, at any time.
+// noteSuspension saves one for the last stale restore, unless another node has. It is later than every account, whatever the clocks say.
+func (d *Desk) noteSuspension(ctx context.Context, here staff) (suspension, error) {
+	last, e, err := load[suspension](ctx, d, suspensionKey)
+	if err != nil || last.Restore.Equal(d.room.Suspended()) {
+		return last, err
+	}
+	last = suspension{d.room.Suspended(), d.now()}
+	for key, value := range here {
+		if changed := decoded[account](value).Changed; strings.HasPrefix(key, accountPrefix) && !changed.Before(last.Since) {
+			last.Since = changed.Add(time.Nanosecond)
+		}
+	}
+	e.Value = encoded(last)
+	err = d.node.Swap(ctx, e)
+	if errors.Is(err, intake.ErrConflict) {
+		return d.noteSuspension(ctx, here)
+	}
+	return last, err
+}
+
+// suspendAccounts takes their secrets from the accounts that are older than the latest suspension, before this node lets anyone in.
 func (d *Desk) suspendAccounts(ctx context.Context) error {
-	since, err := d.suspended(ctx)
-	if err != nil || since.IsZero() {
-		return err
+	if d.room.Suspended().IsZero() || d.suspensionMade.Load() {
+		return nil
 	}
 	here, err := d.staffHere(ctx)
 	if err != nil {
 		return err
 	}
+	last, err := d.noteSuspension(ctx, here)
+	if err != nil {
+		return err
+	}
+	since := last.Since
 	news := staff{}
 	for key, value := range here {
 		if a := decoded[account](value); strings.HasPrefix(key, accountPrefix) && a.held() && a.Changed.Before(since) {
@@ -66,9 +70,10 @@ func (d *Desk) suspendAccounts(ctx context.Context) error {
 		}
 	}
 	if len(news) > 0 {
-		d.cfg.Log.Warn("this cell was restored, and no memo says who was removed since its backup, so every account is suspended: " +
+		d.cfg.Log.Warn("this cell was restored from a stale copy, so every account is suspended: " +
 			"run `lanternpost-desk invite` for an administrator, who can then invite the others")
 	}
 	_, err = d.merge(ctx, news)
+	d.suspensionMade.Store(err == nil)
 	return err
 }

@@ -264,7 +264,7 @@ func testWhatARestoreLosesIsPutBack(t *testing.T) {
 	omar := w.laptop("omar").join()
 	lena := w.laptop("lena").join()
 	s := w.tip(0, "kept")
-	restore := w.BackUp(0)
+	restore := w.EndLog(0)
 	for _, l := range []*laptop{lena, omar} {
 		mara.call(204, "POST", "/api/keys/enrol", object{"name": l.editor, "code": l.keys().Code, "earlier": true})
 		lena.stop()

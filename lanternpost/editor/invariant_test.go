@@ -96,7 +96,7 @@ func newSaga(t *testing.T, seed int) *saga {
 	mara.staff("Courts", "lena", "omar")
 	s.awaitList()
 	s.begin(uint16(min(seed%3, 1)))
-	s.restore = w.BackUp(0)
+	s.restore = w.EndLog(0)
 	return s
 }
 
@@ -389,7 +389,7 @@ func (s *saga) act(do string) {
 		s.restored = true
 		fallthrough
 	case "back up":
-		s.restore = s.BackUp(0)
+		s.restore = s.EndLog(0)
 	}
 	s.noteMeant()
 }

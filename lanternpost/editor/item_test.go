@@ -6,13 +6,14 @@ import (
 
 	"example.org/wick/lanternpost"
 	desks "example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/migrate"
 )
 
 func TestARestoresNotesKeepTheirMeaningWhenReworded(t *testing.T) {
 	for note, want := range map[string]string{
 		desks.NoteDoubted:  "may not be your source",
 		desks.NoteWithheld: "write them again",
-		desks.NoteSpared:   "deleted before a restore",
+		migrate.NoteSpared: "deleted before a restore",
 	} {
 		got := string(reworded(lanternpost.Entry{Kind: lanternpost.Note, Text: []byte(note)}))
 		if !strings.Contains(got, want) || strings.Contains(got, "has voided") {

@@ -61,7 +61,7 @@ func testABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	c.fold(room)
 
 	backup := newsroom.Folder(t.TempDir())
-	must.Get(archive.Copy(ctx, backup, bucket, true))(t)
+	must.Get(rig.CopyAll(ctx, backup, bucket))(t)
 	for _, part := range list() {
 		if !strings.HasPrefix(part.Name, "mark") {
 			must.Succeed(t, bucket.Delete(ctx, part.Name))
@@ -82,7 +82,7 @@ func testABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	for n := range many {
 		must.Succeed(t, os.Link(filepath.Join(dir, "0"), filepath.Join(dir, fmt.Sprint(n+1))))
 	}
-	must.Get(archive.Copy(ctx, bucket, backup, true))(t)
+	must.Get(rig.CopyAll(ctx, bucket, backup))(t)
 	if got := len(list()); got < many {
 		t.Errorf("the bucket lists %d parts", got)
 	}
@@ -91,8 +91,7 @@ func testABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 
 	must.Succeed(t, bucket.Delete(ctx, "many"))
 	must.Succeed(t, room.Delete(ctx, c.ID))
-	testnet.Eventually(t, "only the mark, the tenancy, its spare, the signatures and memos are left", func() bool {
-		left := slices.DeleteFunc(list(), func(p archive.Part) bool { return strings.HasSuffix(p.Name, "-memo") })
-		return slices.Equal(left, []archive.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
+	testnet.Eventually(t, "only the mark and the signatures are left", func() bool {
+		return slices.Equal(list(), []archive.Part{{Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
 	})
 }

@@ -210,14 +210,13 @@ func testAReturnToAnEmptyConversationWaitsForNoOtherCell(t *testing.T) {
 
 // backUpAConversation starts two cells, and makes a backup of cell 1, which has one.
 func backUpAConversation(t *testing.T) (r *rig.Rig, old *rig.Source, restore func()) {
-	r = rig.StartCells(t, 2, 1, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
+	r = rig.StartCells(t, 2, 1, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	watch(t, r.Rooms[0])
 	watch(t, r.Rooms[1])
 	old = r.BeginIn(1)
 	old.Say("old")
 	must.Succeed(t, old.WaitSent(t.Context()))
-	testnet.Eventually(t, "the cell has made its first checks", r.Rooms[1].HasChecked)
-	return r, old, r.BackUp(1)
+	return r, old, r.EndLog(1)
 }
 
 // Nor does a restart bring the wait back.
@@ -260,7 +259,6 @@ func testAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *te
 	ctx := testservice.Context(t)
 	restore()
 	watch(t, r.Rooms[1])
-	must.Succeed(t, r.Rooms[1].AwaitMemos(ctx))
 	testnet.Eventually(t, "the deleted one is set apart", func() bool { return must.Get(r.Rooms[1].Look(ctx, old.ID))(t).Apart })
 	agree(t, r.Rooms[1], inUse, []string{"new"}, nil)
 	must.Succeed(t, inUse.Void(ctx))

@@ -98,7 +98,7 @@ type changesPage struct {
 }
 
 func (n *Newsroom) changesHere(ctx context.Context, q changesQuestion) (changesPage, error) {
-	if n.salvaging.Load() || !n.catalogue.isWhole() {
+	if !n.catalogue.isWhole() {
 		return changesPage{}, errUnsure
 	}
 	ctx, cancel := context.WithTimeout(ctx, fanout.Patience)

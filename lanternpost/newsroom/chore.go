@@ -41,7 +41,7 @@ func (n *Newsroom) dropParts(ctx context.Context, box wick.SessionID, prefix str
 func (n *Newsroom) watchChores() {
 	for {
 		err := n.node.Watch(n.ctx, tableOf(conversation.ChoreTable), func(r intake.Record) {
-			n.rota.note(choreID{r.Session, strings.TrimPrefix(r.Key, choreKey(""))}, r.Value != nil)
+			n.rota.note(choreID{r.Session, strings.TrimPrefix(r.Key, choreKey(""))}, conversation.Chore(r.Value))
 		})
 		if sleep(n.ctx, maxRetry) != nil {
 			return
@@ -51,81 +51,67 @@ func (n *Newsroom) watchChores() {
 	}
 }
 
-// doChores returns nil once a document has no chore.
-func (n *Newsroom) doChores(ctx context.Context, box wick.SessionID, document string) error {
+// doChores returns nil once a name has no chore. seen is one that was saved before some time.
+func (n *Newsroom) doChores(ctx context.Context, id choreID, seen sighting) error {
 	for {
-		noted, err := n.node.Record(ctx, box, choreKey(document))
+		noted, err := n.node.Record(ctx, id.box, choreKey(id.name))
 		if err != nil || noted == nil {
 			return err
 		}
-		if !n.node.Owns(box) {
+		if !n.node.Owns(id.box) {
 			return errNotOurs
 		}
-		if err := n.doChore(ctx, box, document, conversation.Chore(noted)); err != nil {
+		if conversation.Chore(noted) != seen.chore {
+			seen = sighting{conversation.Chore(noted), time.Now()}
+		}
+		if err := n.doChore(ctx, id.box, id.name, seen); err != nil {
 			return err
 		}
-		if err := callDone.tell(ctx, n, box, conversation.Errand{Name: document, Chore: conversation.Chore(noted)}); err != nil {
+		if err := callDone.tell(ctx, n, id.box, conversation.Errand{Name: id.name, Chore: seen.chore}); err != nil {
 			return err
 		}
+		seen = sighting{}
 	}
 }
 
-func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string, c conversation.Chore) error {
-	if c == conversation.ChoreMove {
+func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string, seen sighting) error {
+	c := seen.chore
+	switch c {
+	case conversation.ChoreMove:
 		return n.moveSpooled(ctx, box, name)
-	}
-	if c.Deletes() {
-		return n.archive.AddAsTenant(ctx, name, c.Part())
-	}
-	if part := c.Part(); part != nil {
-		return n.archive.AddToMemo(ctx, name, part)
-	}
-	decision, isMemo := c.Memo()
-	if decision != nil && strings.HasSuffix(name, conversation.RepeatSuffix) {
-		return n.recordForEveryCell(ctx, *decision)
-	}
-	if decision != nil {
-		if err := n.recordDecision(ctx, box, name, *decision); err != nil {
-			return err
-		}
-	}
-	if isMemo {
-		return n.archive.Put(ctx, name, 0, nil)
+	case conversation.ChoreConfirm:
+		return n.archive.Archived(ctx, time.Now()) // the same chore may have been noted again
 	}
 	spool, err := wick.ParseSessionID(string(c))
 	if err == nil && spool != (wick.SessionID{}) {
 		if spool != box { // it may be moving parts even now. This takes that chore's place, and so comes after it.
 			err = unlessAbsent(callOwe.tell(ctx, n, spool, conversation.Errand{Name: name, Chore: c}))
-			defer n.awaitChores(ctx, spool, passedOnPatience) // or a deletion would return before that one is done
+			defer n.awaitChores(ctx, passedOnPatience, spool) // or a deletion would return before that one is done
 		}
 		err = cmp.Or(err, n.dropParts(ctx, spool, conversation.PartPrefix(name)))
 	}
 	switch {
-	case err != nil || !n.HasArchive():
+	case err != nil:
 		return err
 	case n.isMoving(box):
 		return errMoving
 	}
-	return n.archive.Remove(ctx, name)
+	return n.archive.RemoveDropped(ctx, name, seen.at)
 }
 
-// awaitChores waits a while for a box's chores to be done, unless the archive is known to fail.
-func (n *Newsroom) awaitChores(ctx context.Context, box wick.SessionID, patience time.Duration) {
+// awaitChores waits a while for some boxes' chores to be done, unless the archive is known to fail.
+func (n *Newsroom) awaitChores(ctx context.Context, patience time.Duration, boxes ...wick.SessionID) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for left := true; left && !n.archive.Failing() && !n.archive.HeldBack(); {
-		left = false
-		for range n.node.Records(ctx, box, choreKey("")) {
-			left = sleep(ctx, askAgain) == nil
-			break
-		}
+	for _, box := range boxes {
+		n.outwait(ctx, box, func(conversation.Chore) bool { return true })
 	}
 }
 
 // moveSpooled moves a document's parts from a box's records to the archive.
 func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document string) error {
-	status, err := n.node.Status(ctx, box)
-	if err != nil {
+	// For the document's verdict, and for the parts' keys: a cluster that replaces this one must not draw others.
+	if err := n.archive.Archived(ctx, time.Now()); err != nil {
 		return err
 	}
 	prefix := conversation.PartPrefix(document)
@@ -138,11 +124,6 @@ func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document
 			return err
 		}
 		number := conversation.PartNumber(from, len(part.Value)-format.SealOverhead)
-		if status.Revocations > 0 { // until the first, every copy of the spool has the same key for it
-			if err := n.archive.CheckReplaceable(ctx); err != nil {
-				return err
-			}
-		}
 		if err := n.archive.Put(ctx, document, number, part.Value); err != nil {
 			return err
 		}
@@ -151,4 +132,23 @@ func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document
 		}
 	}
 	return nil
+}
+
+// awaitChore waits a while until a box has no chore of one kind, unless the archive is known to fail.
+func (n *Newsroom) awaitChore(ctx context.Context, box wick.SessionID, kind conversation.Chore, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	n.outwait(ctx, box, func(c conversation.Chore) bool { return c == kind })
+}
+
+func (n *Newsroom) outwait(ctx context.Context, box wick.SessionID, awaited func(conversation.Chore) bool) {
+	for left := true; left && !n.archive.Failing(); {
+		left = false
+		for r, err := range n.node.Records(ctx, box, choreKey("")) {
+			if err != nil || awaited(conversation.Chore(r.Value)) {
+				left = sleep(ctx, askAgain) == nil
+				break
+			}
+		}
+	}
 }

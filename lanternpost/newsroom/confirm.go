@@ -1,62 +1,80 @@
 package newsroom
 
-// An editor's deletion or restriction holds at once, and is confirmed only once the archive has its memo.
+// Whatever takes access away holds at once, and is confirmed only once the archives have its commit, so that no restore undoes it.
 
 import (
 	"context"
-	"sync/atomic"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/fanout"
 )
 
-// memoPatience is how long an editor waits for that.
-const memoPatience = 10 * time.Second
+// confirmPatience is how long an editor waits for that.
+const confirmPatience = 10 * time.Second
 
-// asEditor is the frame of an editor's request, within a step.
-func (n *Newsroom) asEditor(s *step, request func() error) error {
-	if n.cfg.Watched && n.replaying.Load() {
-		return errNotNow
-	}
-	defer s.RecordRestriction(s.Restriction())
-	return request()
+// ArchivedMethod has a cell wait until its archives have all that it has saved, and say whether they do.
+const ArchivedMethod = intake.Method[fanout.None, bool]("newsroom.archived/1")
+
+// ErrUnconfirmed means that an act is done, and that a restore could still undo it.
+var ErrUnconfirmed = errors.New("the archives do not have that yet")
+
+// An acts is the deletions and restrictions that wait to be confirmed together.
+type acts struct {
+	mu      sync.Mutex
+	cells   map[wick.Cell]bool
+	deleted []wick.SessionID
 }
 
-type unrecordedKey struct{}
+type actsKey struct{}
 
-// Recording returns a context for deletions and restrictions. The function reports whether any of them has returned
-// before the archive had its memo, so that a restore could still undo it. The newsroom goes on trying.
-func Recording(ctx context.Context) (_ context.Context, unrecorded func() bool) {
-	flag := new(atomic.Bool)
-	return context.WithValue(ctx, unrecordedKey{}, flag), flag.Load
-}
-
-// awaitMemo waits a while for a box's memos, unless the archive is known not to take them.
-func (n *Newsroom) awaitMemo(ctx context.Context, box wick.SessionID) {
-	ctx, cancel := context.WithTimeout(ctx, memoPatience)
-	defer cancel()
-	for n.HasArchive() {
-		owed, err := n.owedMemo(ctx, box)
-		if owed == "" && err == nil {
-			return
+// Confirming returns a context in which deletions and restrictions do not wait for the archives, and a function that waits
+// for them all, or gives [ErrUnconfirmed]. In any other context each waits by itself, and does not say if that fails.
+func (n *Newsroom) Confirming(ctx context.Context) (_ context.Context, confirm func() error) {
+	a := &acts{cells: map[wick.Cell]bool{}}
+	return context.WithValue(ctx, actsKey{}, a), func() error {
+		err := n.archivedIn(ctx, slices.Collect(maps.Keys(a.cells)))
+		if err == nil {
+			n.awaitChores(ctx, deletePatience, a.deleted...)
 		}
-		heldBack := owed.Deletes() && box.Cell() == n.node.Cell() && n.archive.HeldBack()
-		if heldBack || n.archive.Failing() || sleep(ctx, askAgain) != nil {
-			if flag, wanted := ctx.Value(unrecordedKey{}).(*atomic.Bool); wanted {
-				flag.Store(true)
-			}
-			return
-		}
+		return err
 	}
 }
 
-// owedMemo returns one of a box's chores that is a memo's, if it has any.
-func (n *Newsroom) owedMemo(ctx context.Context, box wick.SessionID) (conversation.Chore, error) {
-	for r, err := range n.node.Records(ctx, box, choreKey("")) {
-		if _, isMemo := conversation.Chore(r.Value).Memo(); isMemo || err != nil {
-			return conversation.Chore(r.Value), err
-		}
+// confirm follows an act on a box. One that has deleted it also waits a while for its parts to leave the archive.
+func (n *Newsroom) confirm(ctx context.Context, box wick.SessionID, deleted bool) {
+	a, later := ctx.Value(actsKey{}).(*acts)
+	if !later {
+		ctx, confirm := n.Confirming(ctx)
+		n.confirm(ctx, box, deleted)
+		confirm() // the log goes on trying, and health says if it fails
+		return
 	}
-	return "", nil
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.cells[box.Cell()] = true
+	if deleted {
+		a.deleted = append(a.deleted, box)
+	}
+}
+
+// Archived returns once the archives have all that any cell had saved before the call, or gives [ErrUnconfirmed].
+func (n *Newsroom) Archived(ctx context.Context) error { return n.archivedIn(ctx, n.cells.All()) }
+
+func (n *Newsroom) archivedIn(ctx context.Context, cells []wick.Cell) error {
+	answers, silent := fanout.Gather(ctx, n.cells, cells, ArchivedMethod, fanout.None{}, confirmPatience)
+	if len(silent) > 0 || slices.Contains(answers, false) {
+		return ErrUnconfirmed
+	}
+	return nil
+}
+
+// archivedHere gives a failure as an answer, since the cell itself is not silent.
+func (n *Newsroom) archivedHere(ctx context.Context, _ fanout.None) (bool, error) {
+	return n.node.Archived(ctx) == nil, nil
 }

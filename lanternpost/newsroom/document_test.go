@@ -55,10 +55,10 @@ func download(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, seq int,
 	}
 }
 
-// files leaves out memos, which are never removed.
+// files leaves out the log.
 func files(dir string) (paths []string) {
 	filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() && !strings.HasSuffix(filepath.Dir(path), "-memo") {
+		if err == nil && !d.IsDir() && !strings.HasPrefix(path, dir+"/log/") {
 			paths = append(paths, path)
 		}
 		return nil
@@ -83,11 +83,10 @@ func testDocumentsResumeAfterCrashes(t *testing.T) {
 		archive newsroom.Archive
 		parts   func() int
 	}{
-		"spool":  {nil, func() int { return 0 }},
 		"folder": {newsroom.Folder(folder), func() int { return len(files(folder)) }},
 		"bucket": {bucket, func() int {
 			list, _ := store.ListBucket("tips", nil, gofakes3.ListBucketPage{})
-			return len(slices.DeleteFunc(list.Contents, func(c *gofakes3.Content) bool { return strings.Contains(c.Key, "-memo/") }))
+			return len(slices.DeleteFunc(list.Contents, func(c *gofakes3.Content) bool { return strings.Contains(c.Key, "log/") }))
 		}},
 	} {
 		virtual.Step(t, name, func(t *testing.T) {
@@ -238,9 +237,6 @@ type slowArchive struct {
 }
 
 func (a slowArchive) Put(ctx context.Context, document string, n int, part []byte) error {
-	if strings.HasSuffix(document, "-memo") {
-		return a.Folder.Put(ctx, document, n, part)
-	}
 	a.put <- struct{}{}
 	<-a.put
 	defer close(a.put)

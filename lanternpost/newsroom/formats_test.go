@@ -21,6 +21,7 @@ func TestGoldenCalls(t *testing.T) {
 	golden.Record[act[Change]](t, "act", calls)
 	golden.Record[conversation.Deletion](t, "deletion", calls)
 	golden.Record[conversation.Gathering](t, "gathering", calls)
+	golden.Record[conversation.Restores](t, "restores", version.Format{Name: calls.Name, Oldest: 7, Newest: calls.Newest})
 	golden.Record[yielding](t, "yielding", calls)
 	golden.Record[search](t, "search", calls)
 	golden.Record[finding](t, "finding", calls)

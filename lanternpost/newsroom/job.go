@@ -16,6 +16,8 @@ const (
 	maxSettling = 1024
 	// maxMoving is the most whose documents it moves at once, each with a load or two in memory.
 	maxMoving = 32
+	// maxReceipting is the most that also wait for the log, which takes them about a second.
+	maxReceipting = 4096
 	// maxChores is the most chores that it tries at once, each with a few parts in memory.
 	maxChores = 32
 	// maxFetching is the most returns that it reads the archive for at once, each with a segment in memory.

@@ -7,10 +7,8 @@ import (
 	"os"
 	"testing"
 
-	"example.org/wick"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
@@ -47,37 +45,4 @@ func testADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T)
 		t.Fatalf("the document is gone: %v", err)
 	}
 	download(t, r.Rooms[0], s.ID, 0, content)
-}
-
-func TestAReplyThatWaitedForAWithheldHistoryOutlastsARestore(t *testing.T) {
-	virtual.Test(t, testAReplyThatWaitedForAWithheldHistoryOutlastsARestore)
-}
-
-func testAReplyThatWaitedForAWithheldHistoryOutlastsARestore(t *testing.T) {
-	if known.Bug(t, "1459", "the reply has been given up") {
-		return
-	}
-	ctx := testservice.Context(t)
-	folder := newsroom.Folder(t.TempDir())
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	watch(t, r.Rooms[0])
-	probeOnce(t, r.Rooms[0])
-	s := r.Begin()
-	s.Say("tip")
-	must.Succeed(t, s.WaitSent(ctx))
-	must.Succeed(t, s.WithholdHistory(ctx))
-	awaitMemos(t, folder, 1)
-	s.Close()
-	reply(t, r.Rooms[0], s.ID, "on Friday")
-	_, restore := tipAndBackUp(t, r, 0)
-	restore()
-	must.Get(comeBack(t, r, s))(t)
-	var delivery wick.Delivery
-	testnet.Eventually(t, "the reply has an outcome", func() bool {
-		delivery = must.Get(r.Rooms[0].History(t.Context(), s.ID))(t)[1].Delivery
-		return delivery == wick.DeliverySaved || delivery == wick.DeliveryFailed
-	})
-	if delivery == wick.DeliveryFailed {
-		t.Error("the reply has been given up")
-	}
 }

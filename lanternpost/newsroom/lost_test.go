@@ -31,7 +31,7 @@ const removeMethod intake.SessionMethod[string, none] = "test.remove"
 
 func startLoneRoom(t *testing.T) *loneRoom {
 	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
-	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0]}))(t)
+	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: Folder(t.TempDir())}))(t)
 	t.Cleanup(func() { r.Close() })
 	go r.Watch(r.ctx)
 	removeMethod.Serve(r.node, func(tx *wick.Tx, key string) (none, error) {
@@ -86,7 +86,6 @@ func testAMissingRecordCostsOnlyItself(t *testing.T) {
 		{conversation.PageKey(2), "1l3d", "13d"},
 		{conversation.OpenKey, "123d", "123"},
 		{conversation.DocumentKey(3), "123l", "123"},
-		{conversation.HeadKey, "123dn", "123d"},
 	} {
 		secret := lanternpost.Secret{byte(i)}
 		source := r.open(secret, false)

@@ -1,7 +1,6 @@
 package newsroom_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -14,13 +13,10 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/intake"
-	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
-	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/rig"
@@ -59,12 +55,11 @@ func testAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 		}
 	}
 	refused()
-	if _, err := archive.Copy(ctx, old, folder, true); err == nil {
+	if _, err := archive.Copy(ctx, old, folder); err == nil {
 		t.Error("it passes for something to back up")
 	}
-	must.Get(archive.Copy(ctx, folder, old, false))(t)
-	refused()
-	if again := must.Get(archive.Copy(ctx, folder, old, true))(t); again > 0 {
+	must.Get(rig.CopyAll(ctx, folder, old))(t)
+	if again := must.Get(rig.CopyAll(ctx, folder, old))(t); again > 0 {
 		t.Errorf("%d parts were copied twice", again)
 	}
 	agree(t, room, c.Source, c.source, c.editor)
@@ -82,7 +77,7 @@ func (f vanishingFolder) Parts(ctx context.Context) iter.Seq2[archive.Part, erro
 func TestAnArchiveThatVanishesDoesNotPassForCopied(t *testing.T) {
 	from := vanishingFolder{newsroom.Folder(t.TempDir())}
 	must.Succeed(t, from.Put(t.Context(), "mark", 0, []byte{1}))
-	if _, err := archive.Copy(t.Context(), newsroom.Folder(t.TempDir()), from, true); err == nil {
+	if _, err := archive.Copy(t.Context(), newsroom.Folder(t.TempDir()), from); err == nil {
 		t.Error("the copy succeeded")
 	}
 }
@@ -154,7 +149,7 @@ func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	if archive.CheckMark(ctx, theirs, room.Dir()) == nil {
 		t.Error("the check passes it")
 	}
-	if _, err := archive.Copy(ctx, theirs, ours, true); err == nil {
+	if _, err := archive.Copy(ctx, theirs, ours); err == nil {
 		t.Error("a restore takes it from its own newsroom")
 	}
 	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: theirs}).Rooms[0].Archive().Keep(ctx, []byte("more")); err == nil {
@@ -165,139 +160,6 @@ func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	if archive.CheckMark(ctx, backup, room.Dir()) == nil {
 		t.Error("a desk may use its backup's copy, and delete from it")
 	}
-}
-
-// The two copies take turns to run here, since they have one identity.
-func TestWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
-	virtual.Test(t, testWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo)
-}
-
-func testWhatIsDeletedAfterARestoreThatTakesOverLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
-	ctx := t.Context()
-	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
-	store := newsroom.Folder(t.TempDir())
-	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t)
-	probeOnce(t, room)
-	key := must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
-	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
-	var backup bytes.Buffer
-	must.Succeed(t, admin.Backup(ctx, &backup))
-	admin.Close()
-	room.Close()
-
-	earlier := cfg.Dir
-	cfg.Dir = t.TempDir()
-	must.Succeed(t, replica.Restore(ctx, must.Get(spoolconfig.Of(cfg))(t), &backup))
-	must.Succeed(t, archive.TakeOverAtStart(cfg.Dir))
-	room = must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t)
-	defer room.Close()
-	probeOnce(t, room)
-	must.Succeed(t, room.Archive().Remove(ctx, key.Name()))
-	if must.Get(archive.ListNames(ctx, store))(t)[key.Name()] {
-		t.Error("it is still in the archive")
-	}
-	room.Close()
-	if err := archive.CheckMark(ctx, store, earlier); err == nil {
-		t.Error("the earlier desk may still use the archive")
-	}
-}
-
-func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
-	virtual.Test(t, testARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives)
-}
-
-func testARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
-	ctx := t.Context()
-	original := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
-	restored := original
-	restored.Dir = t.TempDir()
-	run := func(cfg intake.Config, store newsroom.Archive, use func(*newsroom.Newsroom)) {
-		room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t)
-		defer room.Close()
-		use(room)
-	}
-	live := newsroom.Folder(t.TempDir())
-	var backup bytes.Buffer
-	var key newsroom.Key
-	run(original, live, func(room *newsroom.Newsroom) {
-		probeOnce(t, room)
-		key = must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
-		admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(original))(t)))(t)
-		defer admin.Close()
-		must.Succeed(t, admin.Backup(ctx, &backup))
-	})
-	restore := func() {
-		restored.Dir = t.TempDir()
-		must.Succeed(t, replica.Restore(ctx, must.Get(spoolconfig.Of(restored))(t), bytes.NewReader(backup.Bytes())))
-	}
-	// asGuest has the restored copy run on the live archive, while the original is stopped.
-	asGuest := func() {
-		run(restored, live, func(room *newsroom.Newsroom) {
-			removed := room.Archive().Remove(ctx, key.Name()) == nil
-			probeOnce(t, room)
-			if removed || room.Archive().Remove(ctx, key.Name()) == nil {
-				t.Fatal("the rehearsal has deleted from the live archive")
-			}
-			if !strings.Contains(strings.Join(room.Troubles(), ""), "take-over") {
-				t.Errorf("the operator is told only %q", room.Troubles())
-			}
-			must.Get(room.Archive().Fetch(ctx, key))(t)
-			must.Get(room.Archive().Keep(ctx, []byte("more")))(t)
-		})
-		if archive.CheckTenancy(ctx, live, restored.Dir, 0) == nil {
-			t.Error("the rehearsal may move the live archive")
-		}
-	}
-	for range 2 {
-		restore()
-		asGuest()
-		must.Succeed(t, errors.Join(archive.CheckMark(ctx, live, original.Dir), archive.CheckTenancy(ctx, live, original.Dir, 0)))
-	}
-
-	own := newsroom.Folder(t.TempDir())
-	must.Succeed(t, archive.Reserve(ctx, own, []wick.Cell{0}))
-	must.Get(archive.Copy(ctx, own, live, true))(t)
-	restore()
-	run(restored, own, func(room *newsroom.Newsroom) {
-		probeOnce(t, room)
-		must.Succeed(t, room.Archive().Remove(ctx, key.Name()))
-	})
-	if archive.CheckMark(ctx, own, original.Dir) == nil || archive.CheckMark(ctx, live, restored.Dir) == nil {
-		t.Error("one's archive passes for the other's")
-	}
-	must.Succeed(t, archive.TakeOver(ctx, own, original.Dir))
-	must.Succeed(t, errors.Join(archive.CheckMark(ctx, own, original.Dir), archive.CheckMark(ctx, live, original.Dir)))
-
-	again := newsroom.Folder(t.TempDir()) // the restore onto it is run twice, which leaves a reservation
-	must.Get(archive.Copy(ctx, again, live, true))(t)
-	must.Succeed(t, archive.Reserve(ctx, again, []wick.Cell{0}))
-	restore()
-	run(restored, again, func(room *newsroom.Newsroom) { probeOnce(t, room) })
-	if archive.CheckMark(ctx, again, original.Dir) == nil {
-		t.Error("a reserved archive that a rehearsal has used passes for the live one")
-	}
-
-	must.Succeed(t, live.Delete(ctx, "mark-0")) // as an earlier release has none
-	must.Succeed(t, archive.Reserve(ctx, live, []wick.Cell{0}))
-	restore()
-	asGuest()
-
-	run(restored, live, func(room *newsroom.Newsroom) { // in earnest
-		must.Succeed(t, archive.TakeOver(ctx, live, restored.Dir))
-		must.Succeed(t, room.Archive().Remove(ctx, newsroom.Key{1}.Name()))
-		if strings.Contains(strings.Join(room.Troubles(), ""), "take-over") {
-			t.Error("the operator is still told to take it over")
-		}
-	})
-	run(original, live, func(room *newsroom.Newsroom) {
-		if room.Archive().Remove(ctx, key.Name()) == nil {
-			t.Error("the earlier desks come back, and delete what the restored ones need")
-		}
-		if _, err := room.Archive().Keep(ctx, nil); err == nil {
-			t.Error("they go on using an archive that has been taken over")
-		}
-	})
-	must.Get(live.Get(ctx, key.Name(), 0))(t)
 }
 
 func TestAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
@@ -396,71 +258,5 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-// The bucket was lost with another cell, whose restore is run twice. This cell has yet to write its tenancy again.
-func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
-	virtual.Test(t, testARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive)
-}
-
-func testARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
-	ctx := t.Context()
-	folder := newsroom.Folder(t.TempDir())
-	room := startMarked(t, folder)
-	key := must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
-	must.Succeed(t, folder.Delete(ctx, "mark-0"))
-	must.Succeed(t, archive.Reserve(ctx, folder, []wick.Cell{0, 1}))
-
-	must.Succeed(t, archive.CheckMark(ctx, folder, room.Dir()))
-	must.Get(room.Archive().Keep(ctx, []byte("more")))(t)
-	must.Get(room.Archive().Fetch(ctx, key))(t)
-	if room.Archive().Remove(ctx, key.Name()) == nil {
-		t.Error("it deletes from an archive that may be another cluster's")
-	}
-	must.Succeed(t, archive.TakeOver(ctx, folder, room.Dir()))
-	must.Succeed(t, room.Archive().Remove(ctx, key.Name()))
-}
-
-func TestAnOldVisitLocksNoCellOut(t *testing.T) {
-	virtual.Test(t, testAnOldVisitLocksNoCellOut)
-}
-
-func testAnOldVisitLocksNoCellOut(t *testing.T) {
-	ctx := t.Context()
-	folder := newsroom.Folder(t.TempDir())
-	must.Succeed(t, folder.Put(ctx, "mark", 0, []byte("lanternpost\n")))
-	must.Succeed(t, archive.Reserve(ctx, folder, []wick.Cell{0}))
-	room := startMarked(t, folder)
-	must.Succeed(t, archive.TakeOver(ctx, folder, room.Dir()))
-	must.Get(room.Archive().Keep(ctx, []byte("history")))(t)
-	must.Succeed(t, os.Remove(room.Dir()+"/archive-is-marked"))
-	probeOnce(t, room)
-	must.Succeed(t, folder.Delete(ctx, "mark-0"))
-	must.Succeed(t, archive.Reserve(ctx, folder, []wick.Cell{0}))
-	must.Succeed(t, archive.CheckMark(ctx, folder, room.Dir()))
-}
-
-func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) {
-	virtual.Test(t, testARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy)
-}
-
-func testARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) {
-	ctx := t.Context()
-	folder := newsroom.Folder(t.TempDir())
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	probeOnce(t, r.Rooms[0])
-	live := t.TempDir()
-	must.Succeed(t, os.WriteFile(live+"/archive-is-marked", must.Get(os.ReadFile(r.Dir(0)+"/archive-is-marked"))(t), 0o600))
-	rehearse := r.BackUp(0)
-	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), archive.Reserve(ctx, folder, []wick.Cell{0})))
-	rehearse()
-	probeOnce(t, r.Rooms[0])
-	must.Succeed(t, archive.CheckMark(ctx, folder, live))
-
-	must.Succeed(t, archive.TakeOver(ctx, folder, r.Dir(0)))
-	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), archive.Reserve(ctx, folder, []wick.Cell{0})))
-	if archive.CheckMark(ctx, folder, live) == nil {
-		t.Error("desks whose archive was taken over are let back in")
 	}
 }

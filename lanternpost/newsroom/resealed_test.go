@@ -19,13 +19,12 @@ func TestWhatWasTakenAwayStaysAwayHoweverOftenItsConversationWasSealed(t *testin
 func testWhatWasTakenAwayStaysAwayHoweverOftenItsConversationWasSealed(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
-	sources, _ := tipAndBackUp(t, r, 2)
+	sources := tips(t, r, 2)
 	room := r.Rooms[0]
 	for _, s := range sources {
 		s.Close()
 		reply(t, room, s.ID, "it waits")
 	}
-	restore := backUpAgain(t, r)
 	r.SealMessages(true).Publish(map[uint16][]string{0: {"ana"}})
 	room = r.Rooms[0]
 	awaitSealable(t, room)
@@ -37,8 +36,7 @@ func testWhatWasTakenAwayStaysAwayHoweverOftenItsConversationWasSealed(t *testin
 	editors := []string{"ana", "beatrix"}
 	must.Succeed(t, errors.Join(room.Change(ctx, sources[0].ID, newsroom.Change{Editors: &editors}), room.Delete(ctx, sources[1].ID)))
 
-	restore()
-	awaitHeeding(t, r)
+	r.Recover(0)
 	if got := must.Get(r.Rooms[0].Look(ctx, sources[0].ID))(t).Editors; !slices.Equal(got, editors) {
 		t.Errorf("the restricted one is kept to %q", got)
 	}

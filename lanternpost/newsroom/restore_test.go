@@ -3,12 +3,8 @@ package newsroom_test
 import (
 	"context"
 	"errors"
-	"iter"
-	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,27 +14,13 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// An unlistedFolder cannot be listed until it is told to, as one with millions of parts cannot for a long time.
-type unlistedFolder struct {
-	newsroom.Folder
-	listed atomic.Bool
-}
-
-func (f *unlistedFolder) Parts(ctx context.Context) iter.Seq2[archive.Part, error] {
-	if !f.listed.Load() {
-		return func(yield func(archive.Part, error) bool) { yield(archive.Part{}, errors.New("not yet")) }
-	}
-	return f.Folder.Parts(ctx)
-}
-
-// tipAndBackUp has some sources send a tip each, and then takes a backup.
-func tipAndBackUp(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, restore func()) {
+// tips has some sources send a tip each.
+func tips(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source) {
 	watch(t, r.Rooms[0])
 	probeOnce(t, r.Rooms[0])
 	for range count {
@@ -47,19 +29,57 @@ func tipAndBackUp(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, r
 		must.Succeed(t, s.WaitSent(t.Context()))
 		sources = append(sources, s)
 	}
-	testnet.Eventually(t, "the cluster is noted", r.Rooms[0].HasChecked)
-	restoreSpool := r.BackUp(0)
-	return sources, func() {
-		restoreSpool()
+	return sources
+}
+
+// watching has the first node watch again after a restore.
+func watching(t *testing.T, r *rig.Rig, restore func()) func() {
+	return func() {
+		restore()
 		watch(t, r.Rooms[0])
 	}
 }
 
-func awaitMemos(t *testing.T, folder newsroom.Folder, count int) {
-	testnet.Eventually(t, "the archive has the memos", func() bool {
-		memos, _ := filepath.Glob(string(folder) + "/*/*-memo/0")
-		return len(memos) == count
+// tipAndBackUp follows some tips with a backup, whose restore is stale.
+func tipAndBackUp(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, restore func()) {
+	sources = tips(t, r, count)
+	return sources, watching(t, r, r.BackUp(0))
+}
+
+// tipAndEndLog follows them with what a restore will take for the cell's last second.
+func tipAndEndLog(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, restore func()) {
+	sources = tips(t, r, count)
+	return sources, watching(t, r, r.EndLog(0))
+}
+
+// loseDisk has the first cell restored from its log. That takes nothing more from now on, if it can be stopped.
+func loseDisk(t *testing.T, r *rig.Rig, log *rig.DownLog) {
+	log.Down.Store(true)
+	r.Stop(0)
+	log.Down.Store(false)
+	r.Recover(0)
+	watch(t, r.Rooms[0])
+}
+
+func startLogged(t *testing.T, cells int) (*rig.Rig, *rig.DownLog) {
+	log := &rig.DownLog{Folder: newsroom.Folder(t.TempDir())}
+	return rig.StartCells(t, cells, 1, newsroom.Config{Archive: log}), log
+}
+
+// withhold returns once the newsroom has confirmed that.
+func withhold(t *testing.T, r *rig.Rig, s *rig.Source) {
+	must.Succeed(t, s.WithholdHistory(testservice.Context(t)))
+	testnet.Eventually(t, "the choice has no chore left", func() bool {
+		for range r.Rooms[0].Node().Records(t.Context(), s.Box(), "chore/") {
+			return false
+		}
+		return must.Get(r.Rooms[0].Look(t.Context(), s.ID))(t).NoHistory
 	})
+}
+
+// expire deletes a conversation in the way that nobody waits for.
+func expire(ctx context.Context, t *testing.T, r *rig.Rig, s *rig.Source) {
+	must.Succeed(t, r.Rooms[wick.SessionID(s.ID).Cell()].Expire(ctx, s.ID, time.Now().AddDate(1, 0, 0)))
 }
 
 func comeBack(t *testing.T, r *rig.Rig, s *rig.Source) (*rig.Source, error) {
@@ -73,17 +93,16 @@ func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
 
 func testASourcesChoicesHoldAfterARestore(t *testing.T) {
 	ctx := testservice.Context(t)
-	folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	sources, restore := tipAndBackUp(t, r, 4)
+	r, log := startLogged(t, 1)
+	sources := tips(t, r, 4)
 	void := sources[0]
 	withheld := sources[1]
 	unvisited := sources[2]
 	plain := sources[3]
 	moved := must.Get(comeBack(t, r, void))(t) // so that the backup has another session than the one that voids
-	must.Succeed(t, errors.Join(moved.Void(ctx), withheld.WithholdHistory(ctx), unvisited.Void(ctx)))
-	awaitMemos(t, folder.Folder, 3)
-	restore()
+	withhold(t, r, withheld)
+	must.Succeed(t, errors.Join(moved.Void(ctx), unvisited.Void(ctx)))
+	loseDisk(t, r, log)
 
 	if _, err := comeBack(t, r, void); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a return by the void codename gives %v", err)
@@ -95,54 +114,9 @@ func testASourcesChoicesHoldAfterARestore(t *testing.T) {
 		}
 	}
 
-	folder.listed.Store(true)
-	testnet.Eventually(t, "every memo is heeded", func() bool {
-		wait, err := r.Rooms[0].MemosWait(ctx)
-		return err == nil && !wait
-	})
 	if _, err := comeBack(t, r, unvisited); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a later return by a void codename gives %v", err)
 	}
-}
-
-func TestAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive(t *testing.T) {
-	virtual.Test(t, testAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive)
-}
-
-func testAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive(t *testing.T) {
-	ctx := testservice.Context(t)
-	r := rig.Start(t, 1, 0, newsroom.Config{})
-	watch(t, r.Rooms[0])
-	testnet.Eventually(t, "the cluster is noted", r.Rooms[0].HasChecked)
-	s := r.Begin()
-	s.Say("tip")
-	must.Succeed(t, s.WaitSent(ctx))
-	restore := r.BackUp(0)
-	folder := newsroom.Folder(t.TempDir())
-	r.SetArchive(0, folder)
-	r.Restart(0)
-	watch(t, r.Rooms[0])
-	probeOnce(t, r.Rooms[0])
-	must.Succeed(t, s.Void(ctx))
-	awaitMemos(t, folder, 1)
-	restore()
-	watch(t, r.Rooms[0])
-	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
-		t.Errorf("a return by the void codename gives %v", err)
-	}
-}
-
-// A shutFolder takes no memo until it is opened.
-type shutFolder struct {
-	newsroom.Folder
-	open atomic.Bool
-}
-
-func (f *shutFolder) Put(ctx context.Context, name string, n int, part []byte) error {
-	if strings.HasSuffix(name, "-memo") && !f.open.Load() {
-		return errors.New("it is down")
-	}
-	return f.Folder.Put(ctx, name, n, part)
 }
 
 func TestAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
@@ -151,41 +125,38 @@ func TestAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T)
 
 func testAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
 	ctx := testservice.Context(t)
-	folder := &shutFolder{Folder: newsroom.Folder(t.TempDir())}
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	sources, restore := tipAndBackUp(t, r, 1)
-	s := sources[0]
+	r, log := startLogged(t, 1)
+	s := tips(t, r, 1)[0]
+	log.Down.Store(true)
 	go s.Void(ctx)
 	testnet.Eventually(t, "it is void", func() bool { return must.Get(r.Rooms[0].Look(ctx, s.ID))(t).Void })
 	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a return by the void codename gives %v", err)
 	}
+	time.Sleep(5 * time.Second)
 	if s.Status(ctx).Voided {
 		t.Fatal("the source is told that it is certain, and a restore would undo it")
 	}
-	folder.open.Store(true)
+	log.Down.Store(false)
 	testnet.Eventually(t, "the source is told", func() bool { return s.Status(ctx).Voided })
-	restore()
+	loseDisk(t, r, log)
 	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("after a restore, it gives %v", err)
 	}
 }
 
-// The backup has a session that is open, and a thief has that session's folder.
-func TestAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
-	virtual.Test(t, testAVoidingThatIsHeededLateEndsTheOpenSession)
+// A thief has the folder of the session before.
+func TestARestoreRevivesNoSessionFromBeforeAVoiding(t *testing.T) {
+	virtual.Test(t, testARestoreRevivesNoSessionFromBeforeAVoiding)
 }
 
-func testAVoidingThatIsHeededLateEndsTheOpenSession(t *testing.T) {
+func testARestoreRevivesNoSessionFromBeforeAVoiding(t *testing.T) {
 	ctx := testservice.Context(t)
-	folder := newsroom.Folder(t.TempDir())
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	sources, restore := tipAndBackUp(t, r, 1)
-	stolen := sources[0]
+	r, log := startLogged(t, 1)
+	stolen := tips(t, r, 1)[0]
 	stolen.Close()
 	must.Succeed(t, must.Get(comeBack(t, r, stolen))(t).Void(ctx))
-	awaitMemos(t, folder, 1)
-	restore()
+	loseDisk(t, r, log)
 	testnet.Eventually(t, "it is void again", func() bool { return must.Get(r.Rooms[0].Look(ctx, stolen.ID))(t).Void })
 	reply(t, r.Rooms[0], stolen.ID, "not for the thief")
 	stolen.Resume()
@@ -202,7 +173,7 @@ func TestARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
 func testARestoreTellsEditorsAndSourcesOnAnyDevice(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
-	sources, restore := tipAndBackUp(t, r, 2)
+	sources, restore := tipAndEndLog(t, r, 2)
 	away := sources[0]
 	moving := sources[1]
 	if !r.Rooms[0].Restored().IsZero() || !must.Get(r.Rooms[0].Look(ctx, away.ID))(t).Restored.IsZero() {
@@ -240,7 +211,7 @@ func TestAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
 func testAReplyThatIsSentAgainAfterARestoreShowsOnce(t *testing.T) {
 	ctx := testservice.Context(t)
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
-	sources, restore := tipAndBackUp(t, r, 1)
+	sources, restore := tipAndEndLog(t, r, 1)
 	s := sources[0]
 	reply(t, r.Rooms[0], s.ID, "thanks")
 	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"thanks"})
@@ -256,8 +227,8 @@ func TestARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *tes
 }
 
 func testARestoredCellCallsNoCodenameUnknownOfALaterOneThatIsOffTheRoster(t *testing.T) {
-	r := rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
-	_, restore := tipAndBackUp(t, r, 0)
+	r := rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	_, restore := tipAndEndLog(t, r, 0)
 	leave := r.AddCell()
 	watch(t, r.Rooms[1])
 	away := r.BeginIn(1)
@@ -297,7 +268,7 @@ func testARowTellsOfARestoreAsItsConversationDoes(t *testing.T) {
 		return nil
 	}))
 	testnet.Eventually(t, "the session is over", func() bool { return must.Get(r.Rooms[0].Look(ctx, s.ID))(t).Over })
-	_, restore := tipAndBackUp(t, r, 0)
+	_, restore := tipAndEndLog(t, r, 0)
 	restore()
 
 	room := r.Rooms[0]

@@ -30,9 +30,6 @@ func (n *Newsroom) startReturning(session wick.SessionID) {
 
 // admit answers a return. It may end once it has sent a probe, since the source's answer starts it again.
 func (n *Newsroom) admit(ctx context.Context, session wick.SessionID) error {
-	if n.inDoubt.Load() {
-		return errUnsure
-	}
 	now, err := n.node.AsOfNow(ctx)
 	if err != nil {
 		return err
@@ -56,7 +53,7 @@ func (n *Newsroom) admit(ctx context.Context, session wick.SessionID) error {
 	} else if rest > 0 {
 		return callRefuse.tell(ctx, n, session, none{})
 	}
-	if err := errors.Join(n.heedBeforeReturn(ctx, p.Pointer, h), n.partBeforeReturn(ctx, h)); err != nil {
+	if err := n.partBeforeReturn(ctx, h); err != nil {
 		return err
 	}
 	if answered := v.Behind == h.Session && v.Probe == 0; !h.Over && !answered {
@@ -74,19 +71,17 @@ type yielding struct {
 }
 
 func (n *Newsroom) takeOver(ctx context.Context, session, box wick.SessionID, y yielding) error {
-	doubted, err := n.doubted(ctx)
-	if err != nil {
-		return err
-	}
 	if err := callYield.tell(ctx, n, box, y); err != nil {
 		return errors.Join(errNotNow, err)
 	}
-	err = n.node.Attach(session, box, func(tx *wick.Tx) error {
+	// A document that came whole as its session ended has had no receipt, and the return gives it.
+	n.awaitChore(ctx, box, conversation.ChoreMove, returnPatience)
+	err := n.node.Attach(session, box, func(tx *wick.Tx) error {
 		s, err := conversation.Resume(tx, n.world(tx, box), y.Lookup)
 		if err != nil {
 			return err
 		}
-		s.WithholdRestored(doubted)
+		s.WithholdRestored()
 		return n.finish(tx, box, s)
 	})
 	if errors.Is(err, intake.ErrNoSession) {
@@ -106,12 +101,12 @@ func (n *Newsroom) turnAway(ctx context.Context, session wick.SessionID, v *conv
 		return callTurnAway.tell(ctx, n, session, format.Encode(conversation.Elsewhere(found.Box)))
 	}
 	unknown := format.Unknown{Serial: serial}
-	if restored := latest(found.Restored, n.restored); !restored.IsZero() {
+	if restored := latest(found.Restored, n.restores.Time); !restored.IsZero() {
 		unknown.Restored = DayOf(restored)
 	}
 	unknown.Voided, err = n.isVoidForGood(ctx, v.Known)
 	if err == nil && !unknown.Voided {
-		unknown.Voided, err = n.voidIfAsked(ctx, session, v.Lookup)
+		unknown.Voided, err = n.voidIfAsked(ctx, session)
 	}
 	if err != nil {
 		return err
@@ -119,20 +114,18 @@ func (n *Newsroom) turnAway(ctx context.Context, session wick.SessionID, v *conv
 	return callTurnAway.tell(ctx, n, session, format.Encode(unknown))
 }
 
-// voidIfAsked records the voiding that a return has asked for, for whatever conversation a restore may bring back.
-func (n *Newsroom) voidIfAsked(ctx context.Context, session wick.SessionID, lookup lanternpost.ID) (void bool, err error) {
+// voidIfAsked confirms the voiding that a return has asked for, once no restore could bring back a conversation that was deleted.
+func (n *Newsroom) voidIfAsked(ctx context.Context, session wick.SessionID) (void bool, err error) {
 	asked, err := n.node.Record(ctx, session, conversation.VoidingKey)
 	if err != nil || asked == nil {
 		return false, err
 	}
-	if n.HasArchive() { // without one, no voiding is recorded outside the spool
-		err = n.recordForEveryCell(ctx, conversation.Decision{Lookup: lookup, Option: format.Void, Time: n.now()})
-	}
+	err = n.Archived(ctx)
 	return err == nil, err
 }
 
 // isVoidForGood reports that a box of this cell has a conversation whose codename is void. Its source would take
-// that as certain, so while the memo is still to be written, it gives errUnsure.
+// that as certain, so until the archives have it, it gives errUnsure.
 func (n *Newsroom) isVoidForGood(ctx context.Context, box wick.SessionID) (bool, error) {
 	if box == (wick.SessionID{}) || box.Cell() != n.node.Cell() {
 		return false, nil
@@ -141,8 +134,8 @@ func (n *Newsroom) isVoidForGood(ctx context.Context, box wick.SessionID) (bool,
 	if err != nil || !h.Void {
 		return false, err
 	}
-	unwritten, err := n.node.Record(ctx, box, choreKey(h.Key.MemoKey(conversation.ActChoose(format.Void)).MemoName()))
-	if unwritten != nil {
+	unconfirmed, err := n.node.Record(ctx, box, choreKey(conversation.ChoiceName(format.Void)))
+	if unconfirmed != nil {
 		return false, errUnsure
 	}
 	return true, err

@@ -207,7 +207,7 @@ func testATipWhoseBeginningWasCutShortIsFoundAfterARestart(t *testing.T) {
 	must.Succeed(t, chat.WaitSaved(r.ctx))
 	chat.Session().Close()
 	r.Close()
-	r.startOn(nil)
+	r.startOn(r.cfg.Archive)
 	testnet.Eventually(t, "it is filed", func() bool {
 		id, _ := r.Find(r.ctx, format.Hello{}.LookupKey())
 		history, _ := r.History(r.ctx, id)
@@ -293,7 +293,7 @@ func testAConversationWhoseSessionHasYieldedIsWholeAndCanBeReturnedTo(t *testing
 	c := r.tip(secret)
 	must.Succeed(t, callYield.tell(r.ctx, r.Newsroom, boxOf(c), yielding{secret.ID(), c.Session().ID()}))
 	r.Close()
-	r.startOn(nil)
+	r.startOn(r.cfg.Archive)
 	must.Get(r.Send(r.ctx, c.ID(), Message{Text: []byte("reply")}))(t)
 	if got := initials(must.Get(r.open(secret, true).History(r.ctx))(t)); got != "tr" {
 		t.Errorf("a return brings %q", got)
@@ -341,7 +341,7 @@ func testReturnsDoNotCountTowardsAFullFold(t *testing.T) {
 	}
 }
 
-// Its source may have gone on, and voided the codename. The memo of that is named by a key that this head does not have.
+// Its source may have gone on, and voided the codename.
 func TestABeginningThatARestoreBringsBackUnclaimedGetsNoCodename(t *testing.T) {
 	virtual.Test(t, testABeginningThatARestoreBringsBackUnclaimedGetsNoCodename)
 }

@@ -74,15 +74,7 @@ func testWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(store.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
 		t.Error("the stolen key opens the later segment")
 	}
-
-	// The spare has both keys too.
-	removeMethod.Serve(r.node, func(tx *wick.Tx, key string) (none, error) {
-		tx.Delete(key)
-		return none{}, nil
-	})
-	must.Get(removeMethod.Ask(r.ctx, r.node, boxOf(c), conversation.HeadKey))(t)
-	must.Get(callRecover.ask(r.ctx, r.Newsroom, boxOf(c), none{}))(t) // as a salvaged cell does before it calls anything absent
-	if got := initials(must.Get(r.History(r.ctx, c.ID()))(t)); got != "ban" {
+	if got := initials(must.Get(r.History(r.ctx, c.ID()))(t)); got != "ba" {
 		t.Errorf("editors see %q", got)
 	}
 }
@@ -225,7 +217,8 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 	original := cfg.Dir
 	rehearsal := t.TempDir()
 	cfg.Dir = rehearsal
-	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
+	cfg.Archives = live.Logs()
+	must.Get(intake.Recover(r.ctx, *cfg, intake.Recovery{Copy: bytes.NewReader(backup.Bytes()), GoBack: true, Rehearse: true}))(t)
 	if ends {
 		r.startOn(stuckFolder{live})
 		const cut intake.SessionMethod[none, none] = "test.cut"
@@ -246,51 +239,18 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 		}
 		return true
 	}
-	testnet.Eventually(t, "the rehearsal to move it, or hold back", func() bool { return downloads() && moved() || r.archive.HeldBack() })
+	downloads()
+	time.Sleep(5 * time.Second) // in which it would move the part
 	r.Close()
 	cfg.Dir = original
 	r.startOn(live)
 	testnet.Eventually(t, "the live desk to have the document still", downloads)
 
 	r.Close()
-	cfg.Dir = rehearsal
-	r.startOn(live)
-	must.Succeed(t, r.archive.Claim(r.ctx))
-	must.Succeed(t, archive.TakeOver(r.ctx, live, rehearsal))
-	testnet.Eventually(t, "a restore in earnest to move it", func() bool { return downloads() && moved() })
-}
-
-// The first cluster had put the same bytes there under the same key, but no two sealings are alike.
-func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
-	virtual.Test(t, testARestoreWithNoRevocationHoldsNoPartBack)
-}
-
-func testARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
-	r, store := startArchivingRoom(t)
-	must.Succeed(t, r.archive.Claim(r.ctx))
-	var secret lanternpost.Secret
-	session := boxOf(r.tip(secret))
-	cfg := &r.service.Configs[0]
-	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
-	defer admin.Close()
-	var backup bytes.Buffer
-	must.Succeed(t, admin.Backup(r.ctx, &backup))
-	content := []byte("the minutes")
-	key := format.NewDocumentKey()
-	number := conversation.PartNumber(0, len(content))
-	must.Succeed(t, store.Put(r.ctx, "document", number, key.Seal(number, content)))
-	r.Close()
-
 	cfg.Dir = t.TempDir()
-	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
-	r.startOn(store)
-	const spool intake.SessionMethod[none, none] = "test.spool"
-	spool.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
-		tx.Put(conversation.PartKey("document", 0), key.Seal(number, content))
-		return none{}, nil
-	})
-	must.Get(spool.Ask(r.ctx, r.node, session, none{}))(t)
-	must.Succeed(t, r.moveSpooled(r.ctx, session, "document"))
+	must.Get(intake.Recover(r.ctx, *cfg, intake.Recovery{Copy: &backup, GoBack: true, Force: true}))(t)
+	r.startOn(live)
+	testnet.Eventually(t, "a restore in earnest to move it", func() bool { return downloads() && moved() })
 }
 
 // withOtherKey returns a room with one document, what its backup needs, and a copy of its archive as
@@ -312,7 +272,7 @@ func withOtherKey(t *testing.T) (r *loneRoom, needed []archive.Part, live, other
 	needed = must.Get(archive.Needed(cfg, file, func(intake.Entry) Key { return Key{} }))(t)
 
 	other = Folder(t.TempDir())
-	must.Get(archive.Copy(r.ctx, other, live, true, needed...))(t)
+	must.Get(archive.Copy(r.ctx, other, live, needed...))(t)
 	last := needed[len(needed)-1]
 	key := format.NewDocumentKey()
 	must.Succeed(t, other.Put(r.ctx, last.Name, last.Number, key.Seal(last.Number, content[:last.Number%format.SealedPartSize])))
@@ -325,58 +285,10 @@ func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 
 func testNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 	r, needed, live, other := withOtherKey(t)
-	last := needed[len(needed)-1]
-	before := must.Get(other.Get(r.ctx, last.Name, last.Number))(t)
-	if _, err := archive.Copy(r.ctx, Folder(t.TempDir()), other, true, needed...); !errors.Is(err, ErrLost) {
+	if _, err := archive.Copy(r.ctx, Folder(t.TempDir()), other, needed...); !errors.Is(err, ErrLost) {
 		t.Errorf("a restore from a folder that has it gives %v", err)
 	}
-	if _, err := archive.Copy(r.ctx, other, live, true, needed...); !errors.Is(err, ErrLost) {
-		t.Errorf("a restore to a bucket that has it gives %v", err)
-	}
-	if _, err := archive.BackUp(r.ctx, other, live, needed...); !errors.Is(err, ErrLost) {
-		t.Errorf("a backup to a folder that has it gives %v", err)
-	}
-	if !bytes.Equal(must.Get(other.Get(r.ctx, last.Name, last.Number))(t), before) {
-		t.Error("the other spool has lost its part")
-	}
+	must.Get(archive.BackUp(r.ctx, other, live, needed...))(t) // which replaces it
+	must.Succeed(t, archive.Verify(r.ctx, other, needed...))
 	must.Get(archive.BackUp(r.ctx, Folder(t.TempDir()), live, needed...))(t)
-}
-
-// The live desks may put their own at any moment after a rehearsal has looked.
-func TestARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut(t *testing.T) {
-	virtual.Test(t, testARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut)
-}
-
-func testARehearsalAfterARevocationPutsNoPartThatTheLiveDesksHaveYetToPut(t *testing.T) {
-	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
-	live := Folder(t.TempDir())
-	r.startOn(stuckFolder{live})
-	must.Succeed(t, r.archive.Claim(r.ctx))
-	content := []byte("the minutes")
-	session := r.rawChat(format.Hello{}).Session()
-	box := wick.SessionID(r.rawID())
-	bulk := must.Get(session.OpenStream(r.ctx, wick.Bulk))(t)
-	must.Get(bulk.Write(append(offer("minutes", format.File{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
-	testnet.Eventually(t, "the bytes to be on their way", func() bool { return r.isMoving(box) })
-	must.Get(r.node.Status(r.ctx, box))(t) // which answers once they are saved
-	cfg := &r.service.Configs[0]
-	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
-	defer admin.Close()
-	var backup bytes.Buffer
-	must.Succeed(t, admin.Backup(r.ctx, &backup))
-	session.Close()
-	r.revoke()
-	r.Close()
-
-	cfg.Dir = t.TempDir()
-	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
-	r.startOn(live)
-	testnet.Eventually(t, "the rehearsal to hold back", func() bool {
-		r.node.Status(r.ctx, box) // which loads the session
-		d := must.Get(conversation.DecodeDocument(must.Get(r.node.Record(r.ctx, box, conversation.DocumentKey(0)))(t)))(t)
-		if len(must.Get(live.Numbers(r.ctx, d.Parts.Name))(t)) > 0 {
-			t.Fatal("it has put a part under a key of its own")
-		}
-		return r.archive.HeldBack()
-	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/google/btree"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/internal/conversation"
 )
 
 // A choreID names a chore's record.
@@ -20,9 +21,16 @@ type choreID struct {
 	name string
 }
 
+// A sighting is a chore, and a time by which it had been saved.
+type sighting struct {
+	chore conversation.Chore
+	at    time.Time
+}
+
 // A duty is a chore's place on the rota.
 type duty struct {
 	choreID
+	seen   sighting
 	due    time.Time
 	turn   uint64        // orders those that are due together
 	pause  time.Duration // after its next failure; zero if it has not been taken since it was last noted
@@ -46,8 +54,8 @@ func newRota() *rota {
 	return &rota{changed: make(chan struct{}, 1), duties: map[choreID]*duty{}, waiting: btree.NewG(degree, sooner)}
 }
 
-// note takes what the watch has seen of a chore. One that is being tried is looked at afterwards.
-func (r *rota) note(id choreID, present bool) {
+// note takes what the watch has seen of a chore, which is empty once it has gone. One that is being tried is looked at afterwards.
+func (r *rota) note(id choreID, c conversation.Chore) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	d := r.duties[id]
@@ -55,7 +63,15 @@ func (r *rota) note(id choreID, present bool) {
 		d = &duty{choreID: id}
 		r.duties[id] = d
 	}
-	r.renew(d, present)
+	d.seen = sighting{c, time.Now()}
+	r.renew(d, c != "")
+}
+
+// sighting returns what the watch last saw of a duty's chore.
+func (r *rota) sighting(d *duty) sighting {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return d.seen
 }
 
 // forget is for a watch that begins again, and so will not tell of what has gone meanwhile.
@@ -143,7 +159,7 @@ func (n *Newsroom) keepDoingChores() {
 		default:
 			permits <- struct{}{} // every try ends when the newsroom closes
 			n.working.Go(func() {
-				err := n.doChores(n.ctx, d.box, d.name)
+				err := n.doChores(n.ctx, d.choreID, n.rota.sighting(d))
 				<-permits
 				if stuck := n.rota.finish(d, err == nil); stuck && err != errNotOurs && n.ctx.Err() == nil {
 					n.complain(err)

@@ -227,13 +227,6 @@ func testASealedNewsroomRefusesWhatItShould(t *testing.T) {
 	}
 }
 
-// keysAtRest returns every key that a conversation's records have for its wraps.
-func (c *caller) keysAtRest() (head, spare conversation.Masks) {
-	stored := must.Get(c.r.Rooms[0].Node().Record(c.t.Context(), wick.SessionID(c.id), conversation.OpenKey))(c.t)
-	open, _ := conversation.DecodePage(stored)
-	return c.head().Masks, must.Get(conversation.DecodeHead(open.Spare))(c.t).Masks
-}
-
 func TestAChoiceErasesTheSourcesWayIntoItsHistory(t *testing.T) {
 	virtual.Test(t, testAChoiceErasesTheSourcesWayIntoItsHistory)
 }
@@ -258,20 +251,19 @@ func testAChoiceErasesTheSourcesWayIntoItsHistory(t *testing.T) {
 	c.choose(format.NoHistory)
 	c.session.Close()
 	ana.Write(c.id, lanternpost.FromEditor, "waiting")
-	if head, spare := c.keysAtRest(); head != spare || head.History != (conversation.Key{}) || head.Unsaved.Seq != 1 {
-		t.Errorf("after a withholding the keys are %+v and %+v", head, spare)
+	if head := c.head().Masks; head.History != (conversation.Key{}) || head.Unsaved.Seq != 1 {
+		t.Errorf("after a withholding the keys are %+v", head)
 	}
 
 	c.comeBack()
 	c.expect(office.Trust, "verified audience 1", "verified: waiting", "welcome")
 	testnet.Eventually(t, "the key of a reply goes once it is saved", func() bool {
-		head, spare := c.keysAtRest()
-		return head == spare && head.Unsaved.Seq == 2
+		return c.head().Masks.Unsaved.Seq == 2
 	})
 	c.choose(format.Void)
 	ana.Restrict(c.id)
-	if head, spare := c.keysAtRest(); head != spare || head != (conversation.Masks{}) {
-		t.Errorf("after a voiding the keys are %+v and %+v", head, spare)
+	if head := c.head().Masks; head != (conversation.Masks{}) {
+		t.Errorf("after a voiding the keys are %+v", head)
 	}
 	same(t, ana.Read(c.id)[:4], "verified: a tip", "verified: minutes.pdf", "verified: saved", "verified: waiting")
 }

@@ -40,7 +40,6 @@ func (n *Newsroom) serveActs() {
 		}
 		return s.ChangeSeen(a.Asker, a.What, a.Seen)
 	}
-	restrictMethod.Serve(n.node, n.takeSubmission)
 	callChange.serve(n, change)
 	callDeleteSeen.serve(n, func(s *step, a act[conversation.Deletion]) error { return s.DeleteSeen(a.Asker, a.What, a.Seen) })
 }
@@ -56,7 +55,7 @@ func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) 
 	}
 	box, err := n.reach(ctx, id, callChange.to(ctx, n, act[Change]{about(ctx, n, id, c), seenIn(ctx)}))
 	if err == nil && c.Editors != nil {
-		n.awaitMemo(ctx, box)
+		n.confirm(ctx, box, false)
 	}
 	return err
 }

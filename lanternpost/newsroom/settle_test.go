@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -84,7 +85,7 @@ func testATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
 	box := beginByHand(t, n, c.Session().ID())
 	must.Get(c.Send(ctx, "", []byte("first and last words")))(t)
 	must.Succeed(t, c.End(ctx))
-	must.Get(callRecover.ask(ctx, n, box, none{}))(t) // any step will do
+	must.Succeed(t, callUnlisted.tell(ctx, n, box, none{})) // any step will do
 	if h := must.Get(n.savedHead(ctx, box))(t); h.Entries != 1 || !h.Over {
 		t.Errorf("the head is %+v", h)
 	}
@@ -102,7 +103,7 @@ func testAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	must.Get(chat.Write(format.Encode(format.Hello{})))(t)
 	testnet.Eventually(t, "it fails", func() bool { return chat.Session().Err() != nil })
 	must.Succeed(t, r.Delete(r.ctx, id))
-	callVisit.tell(r.ctx, r.Newsroom, chat.Session().ID(), none{})
+	callProbe.ask(r.ctx, r.Newsroom, chat.Session().ID(), wick.SessionID{}) // any step will do
 	if _, err := r.Find(r.ctx, format.Hello{}.LookupKey()); err != ErrNotFound {
 		t.Errorf("its codename gives %v", err)
 	}
@@ -121,7 +122,7 @@ func testADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 
 	forgotten := wick.SessionID{1}
 	successor := wick.SessionID{2}
-	must.Succeed(t, n.doChore(ctx, successor, "minutes", conversation.Sweep(forgotten)))
+	must.Succeed(t, n.doChore(ctx, successor, "minutes", sighting{conversation.Sweep(forgotten), time.Now()}))
 	if _, err := n.cfg.Archive.Get(ctx, "minutes", 0); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the part is still in the archive: %v", err)
 	}

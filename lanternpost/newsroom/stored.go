@@ -139,9 +139,6 @@ func (n *Newsroom) sealStoredHere(ctx context.Context, from lanternpost.ID) (bat
 	if err := n.node.CatchUp(ctx, tableOf(conversation.HeadKey)); err != nil {
 		return batch, err
 	}
-	if n.inDoubt.Load() { // a new key would not find the memos that a restored cell has yet to heed
-		return batch, errUnsure
-	}
 	cards, whole := n.catalogue.inOrderOfID(from, storedPerBatch+1)
 	if !whole {
 		return batch, errUnsure
@@ -210,11 +207,6 @@ func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Sto
 	f := h.Refold(before.PlainEnd, storing)
 	if err := n.refold(ctx, box, &h, f, sealerFor(t, h.Editors)); err != nil {
 		return done, err
-	}
-	if h.Converted && n.HasArchive() { // or a restore would not find the memos that are left under the next key
-		if err := n.archive.Put(ctx, h.Key.MemoKey(conversation.ActRekey).MemoName(), 0, nil); err != nil {
-			return done, err
-		}
 	}
 	if err := callRefolded.tell(ctx, n, box, *f); err != nil {
 		return done, err

@@ -72,7 +72,7 @@ func awaitSealable(t testing.TB, room *newsroom.Newsroom) {
 	go room.Watch(t.Context())
 	testnet.Eventually(t, "the node has read its cell, and has the list", func() bool {
 		_, whole := room.Catalogue().Cards(newsroom.Top)
-		return whole && room.HasChecked() && room.Node().Card().DelegatedSerial > 0
+		return whole && room.Node().Card().DelegatedSerial > 0
 	})
 }
 

@@ -79,7 +79,7 @@ func TestAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset(t *testing.T) {
 func testAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset(t *testing.T) {
 	ctx := testservice.Context(t)
 	service := testservice.New(t, testnet.Options{}, intake.Config{})
-	room := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)
+	room := must.Get(Open(ctx, Config{Intake: service.Configs[0], Archive: Folder(t.TempDir())}))(t)
 	defer room.Close()
 	session := must.Get(service.Dial(service.Source()))(t)
 	stream := must.Get(session.OpenStream(ctx, wick.Bulk))(t)

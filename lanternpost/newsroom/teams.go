@@ -33,7 +33,7 @@ func (n *Newsroom) HandOver(ctx context.Context, id lanternpost.ID, found Versio
 	request.Shown = found
 	box, err := n.reach(ctx, id, callHandOver.to(ctx, n, request))
 	if err == nil {
-		n.awaitMemo(ctx, box)
+		n.confirm(ctx, box, false)
 	}
 	return err
 }

@@ -44,11 +44,10 @@ func TestAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
 func testAReplyThatWasReadStaysSeenAfterARestore(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
-	s, restore := replyAndBackUp(t, r)
+	s, _ := replyAndBackUp(t, r)
 	voidAfterReading(t, s)
-	awaitMemos(t, folder, 1)
 	s.Close()
-	restore()
+	r.Recover(0)
 	wantNoneUnseen(t, r.Rooms[0], s.ID)
 }
 

@@ -57,7 +57,11 @@ func (n *Newsroom) AddToKeyStore(ctx context.Context, more filing.KeyStore) erro
 
 // PublishList implements [filing.Vault].
 func (n *Newsroom) PublishList(ctx context.Context, signed, personnel []byte) error {
-	return n.keys.Publish(ctx, signed, personnel)
+	err := n.keys.Publish(ctx, signed, personnel)
+	if err == nil {
+		n.Archived(ctx) // a removal holds without it, and any editor's program puts the list back after a restore
+	}
+	return err
 }
 
 // Logs implements [filing.Vault].
@@ -127,14 +131,14 @@ func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.In
 }
 
 // headFor returns a conversation's box and head, if the context's editor may see it. It asks the owner of
-// one that it is not sure of, since only that can tell whether another cell has been restored or salvaged.
+// one that it is not sure of.
 func (n *Newsroom) headFor(ctx context.Context, id lanternpost.ID) (wick.SessionID, *head, error) {
 	if card := n.catalogue.Card(id); card != nil {
 		h, err := n.savedHead(ctx, card.Box)
 		if err != nil {
 			return card.Box, nil, err
 		}
-		if h.ID == id && !n.hidden(card.Box, &h) {
+		if h.ID == id {
 			return card.Box, &h, h.Check(n.asker(ctx, id))
 		}
 	}

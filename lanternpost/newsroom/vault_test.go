@@ -196,6 +196,9 @@ func testARestoreLosesNoKeys(t *testing.T) {
 			restore := r.BackUp(0)
 			office.Publish(map[uint16][]string{0: {"ana"}})
 			want := keyStore(t, r.Rooms[0])
+			if archive != nil {
+				restore = func() { r.Recover(0) }
+			}
 			restore()
 			testnet.Eventually(t, "they are back", func() bool {
 				if archive == nil {

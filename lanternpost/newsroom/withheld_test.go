@@ -24,7 +24,7 @@ func testARestoreGivesBackNoReplyOfAHistoryThatWasWithheldBeforeItsBackup(t *tes
 	must.Succeed(t, s.WithholdHistory(testservice.Context(t)))
 	s.Close()
 	reply(t, r.Rooms[0], s.ID, "on Friday")
-	restore := backUpAgain(t, r)
+	_, restore := tipAndBackUp(t, r, 0)
 	s.Resume()
 	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"on Friday"})
 	s.Close()
@@ -57,7 +57,7 @@ func testARestoreToAnArchiveThatWasMarkedByHandDoubtsJustWhatItBroughtBack(t *te
 		opened := must.Get(r.Rooms[0].Look(ctx, later.ID))(t).Opened
 		return opened.Equal(newsroom.DayOf(opened))
 	})
-	backUpAgain(t, r)()
+	r.Recover(0)
 	must.Get(comeBack(t, r, later))(t)
 	if must.Get(r.Rooms[0].Look(ctx, later.ID))(t).NoHistory {
 		t.Error("a source who began after that restore has lost its history")
@@ -76,7 +76,7 @@ func testAReplyThatTheReturningDeviceHasIsNotCalledFailedAfterARestore(t *testin
 	must.Succeed(t, s.WithholdHistory(ctx))
 	s.Close()
 	reply(t, r.Rooms[0], s.ID, "on Friday")
-	restore := backUpAgain(t, r)
+	_, restore := tipAndBackUp(t, r, 0)
 	s.Resume()
 	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"on Friday"})
 	s.Say("agreed") // so that its session cannot outlast the restore

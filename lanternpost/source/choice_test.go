@@ -139,7 +139,7 @@ func TestCancellingADocumentDeletesWhatAnEarlierSessionSentOfIt(t *testing.T) {
 			archive := t.TempDir()
 			parts := func() (n int) {
 				filepath.WalkDir(archive, func(path string, _ fs.DirEntry, _ error) error {
-					if info, err := os.Stat(path); err == nil && info.Size() > 100<<10 {
+					if info, err := os.Stat(path); err == nil && info.Size() > 100<<10 && !strings.HasPrefix(path, archive+"/log/") {
 						n++
 					}
 					return nil

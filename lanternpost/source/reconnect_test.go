@@ -227,7 +227,7 @@ func testAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived(t *testing.T
 	first := p.enter(t.TempDir(), Entrance{})
 	must.Succeed(t, first.Send(ctx, "", "yes"))
 	must.Succeed(t, first.current().conversation.WaitSent(ctx))
-	restore := r.BackUp(0)
+	restore := r.EndLog(0)
 	must.Succeed(t, first.WithholdHistory(ctx))
 	c := p.enter(t.TempDir(), Entrance{Return: true})
 	strandMessage(t, r, c, "yes")
@@ -248,7 +248,7 @@ func testAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack(t *testing.T
 	ctx := t.Context()
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{})
-	restore := r.BackUp(0)
+	restore := r.EndLog(0)
 	must.Succeed(t, c.Send(ctx, "", "hello"))
 	must.Succeed(t, c.current().conversation.WaitSent(ctx))
 	strandMessage(t, r, c, "the tip")
@@ -501,7 +501,7 @@ func TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.
 
 func testAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.T) {
 	s := newSender(t, newsroom.Config{})
-	restore := s.rig.BackUp(0)
+	restore := s.rig.EndLog(0)
 	s.upload(10)
 	s.settle()
 	failSession(t, s.Client)

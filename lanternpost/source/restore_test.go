@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -78,10 +79,12 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 
 			room.Close()
 			must.Succeed(t, os.RemoveAll(spool.Dir))
-			must.Succeed(t, replica.Restore(ctx, spool, &backup))
 			if !withheld {
-				must.Succeed(t, os.Rename(folder, folder+"-away"))
+				must.Succeed(t, errors.Join(os.Rename(folder, folder+"-away"), os.Mkdir(folder, 0o700)))
 			}
+			cfg := service.Configs[0]
+			cfg.Archives = newsroom.Folder(folder).Logs()
+			must.Get(intake.Recover(ctx, cfg, intake.Recovery{Copy: &backup, GoBack: true, Force: true}))(t)
 			start()
 			c.Send(ctx, "", "hello?") // so that it hears sooner
 			testnet.Eventually(t, "the session's end", func() bool { return old.Session().Err() != nil })
@@ -159,7 +162,7 @@ func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
 			}
 			c.Lock()
 			reply("a")
-			restore := r.BackUp(0)
+			restore := r.EndLog(0)
 
 			c = p.unlock(dir)
 			must.Succeed(t, c.Reconnect(ctx))
@@ -205,11 +208,11 @@ func testWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
 		must.Succeed(t, c.current().conversation.WaitSent(ctx))
 	}
 	say("yes")
-	older := r.BackUp(0)
+	older := r.EndLog(0)
 	say("the tip")
 	must.Get(r.Rooms[0].Send(ctx, *p.id, newsroom.Message{Text: []byte("thanks")}))(t)
 	testnet.Eventually(t, "the reply", func() bool { return strings.Contains(p.sees(c), "thanks") })
-	newer := r.BackUp(0)
+	newer := r.EndLog(0)
 	say("yes")
 	for _, restore := range []func(){older, newer} {
 		failSession(t, c)
@@ -229,11 +232,7 @@ func TestEveryDeviceIsToldOfARestore(t *testing.T) {
 func testEveryDeviceIsToldOfARestore(t *testing.T) {
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	ctx := t.Context()
-	go r.Rooms[0].Watch(ctx) // as a desk does, which notes the cell's first era
-	testnet.Eventually(t, "that to be noted", func() bool {
-		noted, _ := r.Rooms[0].Node().Get(ctx, "conversation-era")
-		return noted.Value != nil
-	})
+	go r.Rooms[0].Watch(ctx)
 	told := func(c *Client) bool {
 		return slices.ContainsFunc(must.Get(c.View(ctx))(t).Items, func(item Item) bool {
 			return item.Notice && strings.Contains(item.Text, "restored from a backup on")
@@ -246,7 +245,7 @@ func testEveryDeviceIsToldOfARestore(t *testing.T) {
 	c := returning.enter(t.TempDir(), Entrance{})
 	withholding := newPerson(t, r.Network, r.Address)
 	withholding.enter(t.TempDir(), Entrance{NoHistory: true}).Lock()
-	restore := r.BackUp(0)
+	restore := r.EndLog(0)
 
 	must.Get(r.Rooms[0].Send(ctx, *away.id, newsroom.Message{Text: []byte("do not come on Friday")}))(t)
 	must.Succeed(t, c.Send(ctx, "", "after the backup"))

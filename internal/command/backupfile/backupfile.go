@@ -4,7 +4,6 @@ package backupfile
 
 import (
 	"archive/zip"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -75,27 +74,6 @@ func Keep(path, why string) error {
 	return err
 }
 
-// HasSeveralCells reports whether a backup is in the form for several cells.
-func HasSeveralCells(path string) bool {
-	several, err := zip.OpenReader(path)
-	if err == nil {
-		several.Close()
-	}
-	return err == nil
-}
-
-// CheckPeersEmpty fails if a backup has one cell, which is cfg's, and another of its nodes runs with data. A restore of several asks each itself.
-func CheckPeersEmpty(ctx context.Context, cfg intake.Config, path string) error {
-	if HasSeveralCells(path) {
-		return nil
-	}
-	spool, err := spoolconfig.Of(cfg)
-	if err != nil {
-		return err
-	}
-	return replica.CheckPeersEmpty(ctx, spool)
-}
-
 // lineages returns where each of a backup's cells comes from. If it fails, it still names the cells that it can.
 func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error) {
 	found := map[uint8]replica.Lineage{}
@@ -156,4 +134,26 @@ func Cells(cfg intake.Config, path string) (found []wick.Cell) {
 		found = append(found, wick.Cell(number))
 	}
 	return found
+}
+
+// OpenCell opens one cell's part of a backup.
+func OpenCell(path string, cell wick.Cell) (io.ReadCloser, error) {
+	several, err := zip.OpenReader(path)
+	if err != nil {
+		return os.Open(path)
+	}
+	for number, file := range cells.PartsOf(&several.Reader) {
+		if wick.Cell(number) != cell {
+			continue
+		}
+		part, err := file.Open()
+		if err != nil {
+			return nil, errors.Join(err, several.Close())
+		}
+		return struct {
+			io.Reader
+			io.Closer
+		}{part, several}, nil
+	}
+	return nil, errors.Join(fmt.Errorf("cell %d is not in %s", cell, path), several.Close())
 }

@@ -87,6 +87,14 @@ func (m manual) follow(t *testing.T, heading string, blocks int, starts string) 
 	}
 }
 
+// followTwice follows the block of a restore, whose first run says when the log ends.
+func (m manual) followTwice(t *testing.T, heading, starts string) {
+	t.Helper()
+	block := m.blocks[heading][0]
+	m.blocks[heading][0] = "died=$({\n" + block + `} 2>&1 | sed -n 's/.*add --died \([^ ]*Z\).*/\1/p')` + "\n" + block
+	m.follow(t, heading, 1, starts)
+}
+
 // do runs a script in the administrator's folder.
 func do(t *testing.T, script string) string {
 	t.Helper()
@@ -237,8 +245,10 @@ func followGuide(t *testing.T, checkout string) {
 
 	m.follow(t, "Back up and restore", 1, "")
 	wipe(t, "desk1", "desk2", "desk4")
+	m.followTwice(t, "Back up and restore", "desk1 desk2 desk4")
+	wipe(t, "desk1", "desk2", "desk4")
 	emptyBuckets(t)
-	m.follow(t, "Back up and restore", 2, "desk1 desk2 desk4")
+	m.follow(t, "Back up and restore", 1, "desk1 desk2 desk4")
 	openDocuments(t, "desk2", 1)
 
 	emptyBuckets(t)
@@ -258,7 +268,7 @@ func followGuide(t *testing.T, checkout string) {
 	wipe(t, "desk2", "desk4")
 	m.follow(t, "When most disks are gone", 1, "")
 	do(t, "ssh root@desk1.example.org mv /var/lib/wick/spool /var/lib/wick/kept")
-	m.follow(t, "When most disks are gone", 1, "desk1 desk2 desk4")
+	m.followTwice(t, "When most disks are gone", "desk1 desk2 desk4")
 	openDocuments(t, "desk4", 2)
 
 	// The stolen desk gives way to a clean machine, which must be filled by its peers and found no cluster of its own.

@@ -13,11 +13,11 @@ import (
 // Its home and the machine's /root are folders, and the commands do nothing, but for `wick cluster replace`, which fails.
 func pretend(t *testing.T, before, block string) string {
 	dir := t.TempDir()
-	must.Succeed(t, os.WriteFile(dir+"/block", []byte(strings.ReplaceAll(block, "/root/", "root/")), 0o600))
+	must.Succeed(t, os.WriteFile(dir+"/block", []byte(strings.NewReplacer("/media/root/", "root/", "/root/", "root/").Replace(block)), 0o600))
 	return shell(t, dir, `
 		export HOME=$PWD
 		mkdir -p bin root/backup
-		touch done hosts.toml
+		touch done hosts.toml root/root.key
 		echo 'shift; PATH=$PWD/bin:$PATH sh -c "$*"' >bin/ssh
 		for name in scp wick lanternpost-desk install.sh; do echo "echo $name >>done; [ \"\${2:-}\" != replace ]" >bin/$name; done
 		chmod +x bin/*
@@ -29,7 +29,7 @@ func pretend(t *testing.T, before, block string) string {
 
 func TestTheManualCopiesNoBackupOverAnother(t *testing.T) {
 	t.Parallel()
-	block := readManual(t).blocks["Back up and restore"][1]
+	block := readManual(t).blocks["Back up and restore"][2]
 	if done := pretend(t, "", block); done != "install.sh scp lanternpost-desk install.sh\n" {
 		t.Errorf("on a new machine it runs %s", done)
 	}

@@ -108,23 +108,24 @@ func (w *stored) convertSpools(t *testing.T) {
 	w.AwaitDesks()
 }
 
-// restoreBackup moves the spools away, and restores each cell on its own desk. The first fails, to name the other.
-func (w *stored) restoreBackup(t *testing.T) {
+// restoreBackup moves the spools away, and restores each cell on its own desk.
+func (w *stored) restoreBackup(t *testing.T) { w.restoreWith(t) }
+
+func (w *stored) restoreWith(t *testing.T, flags ...string) {
 	w.restored = true
 	backup := w.Path("backup")
-	restore := []string{"lanternpost-desk", "restore", "desk.toml"}
-	if w.level == 1 {
-		backup = w.Path("backup", "spool.backup")
-		restore = []string{"wick", "cluster", "restore", "intake.toml"}
-	}
+	restore := append([]string{"restore", "--root", w.Path("root.key")}, append(flags, "desk.toml")...)
 	for cell := range fixture.Cells {
 		must.Succeed(t, os.Rename(w.Spool(cell), filepath.Join(t.TempDir(), "spool")))
 	}
-	w.expectSentTo(t, "wick-convert backup", backup, 0, restore[0], append(restore[1:], backup)...)
+	w.expectSentTo(t, "wick-convert backup", backup, 0, "lanternpost-desk", append(restore, backup)...)
+	if w.level == 1 {
+		backup = w.Path("backup", "spool.backup")
+	}
 	converted := convertBackupWithKills(t, w.this, w.Etc(0), "desk.toml", backup, w.flags()...)
 	for cell := range fixture.Cells {
-		said, _ := w.Run(w.Etc(cell), restore[0], append(restore[1:], converted)...)
-		if strings.Contains(said, "these parts") || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
+		said, err := w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted)...)
+		if err != nil || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
 			t.Errorf("the restore says: %s", said)
 		}
 	}

@@ -78,7 +78,6 @@ func (s *Step) Blur(before time.Time) {
 	}
 	if s.Opened.Before(before) {
 		s.Opened = DayOf(s.Opened)
-		s.openPage() // for its spare
 	}
 	maps.DeleteFunc(s.Unmarked, func(_ string, nanos int) bool { return int64(nanos) < before.UnixNano() })
 	if !s.Changed.IsZero() && s.Changed.Before(before) {

@@ -95,7 +95,7 @@ func (s *Step) change(a Asker, c filing.Change, later int) error {
 		s.Spam = *c.Spam
 	}
 	if c.Editors != nil {
-		s.setRestriction(*c.Editors)
+		s.restrict(*c.Editors)
 	}
 	if c.Read != nil {
 		s.markRead(a.Editor, *c.Read, later)

@@ -2,30 +2,25 @@ package conversation
 
 // Ending a session and deleting a conversation must not wait for the archive, since they free room
 // just when a failing archive has made it short. What they need of it is noted as a chore: a
-// record named after the document, the segments or the memo. A chore outlives the head.
+// record named after the document, the segments or the choice. A chore outlives the head.
 
 import (
 	"crypto/sha256"
 	"encoding/base32"
+	"fmt"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost/internal/format"
 )
 
-// MemoSuffix ends the name of every memo.
-const MemoSuffix = "-memo"
-
-// Options are in the order in which their memos are heeded.
-var Options = []format.Option{format.NoHistory, format.Void}
+// ChoiceName names the [ChoreConfirm] of a source's choice.
+func ChoiceName(option format.Option) string { return fmt.Sprint("choice-", uint8(option)) }
 
 // Name returns the name in the archive of what a key seals, which does not give the key away.
 func (k Key) Name() string {
 	sum := sha256.Sum256(append([]byte("lanternpost 1 segments "), k[:]...))
 	return base32.StdEncoding.EncodeToString(sum[:15])
 }
-
-// MemoName returns the name in the archive of the memo that has this key.
-func (k Key) MemoName() string { return k.Name() + MemoSuffix }
 
 // Sweep returns the chore that removes all of a name's parts, from the archive and from a box, if any.
 func Sweep(spool wick.SessionID) Chore { return Chore(spool.String()) }
@@ -46,9 +41,8 @@ func (s *Step) Discharge(done Errand) {
 		return
 	}
 	s.tx.Delete(ChoreTable + done.Name)
-	_, isMemo := done.Chore.Memo()
-	for _, option := range Options {
-		if isMemo && s.Stage == Live && done.Name == s.Key.MemoKey(ActChoose(option)).MemoName() {
+	for _, option := range []format.Option{format.NoHistory, format.Void} {
+		if s.Stage == Live && done.Name == ChoiceName(option) {
 			s.notify(format.Choice{Option: option})
 		}
 	}

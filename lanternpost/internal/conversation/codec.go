@@ -242,8 +242,8 @@ func (h *Head) fields(c *codec) {
 func (a *Attachment) fields(c *codec) {
 	c.array(a.Session[:])
 	numbers(c, &a.Chat)
-	numbers(c, &a.Replay, &a.Replayed, &a.Fresh, &a.Told, &a.Bearing.Answered)
-	numbers(c, &a.Welcome, &a.Bearing.Taken, &a.Bearing.Given)
+	numbers(c, &a.Replay, &a.Replayed, &a.Fresh, &a.Told, &a.Unused.C)
+	numbers(c, &a.Welcome, &a.Unused.A, &a.Unused.B)
 	polled := a.Poll != nil
 	c.flags(&a.Owed, &a.Unavailable, &a.Withheld, &a.Search, &a.FiledMessage, &a.FiledDocument, &polled)
 	if polled {
@@ -275,7 +275,7 @@ func DecodeHead(stored []byte) (h Head, err error) {
 }
 
 func (p *Page) fields(c *codec) {
-	c.blob(&p.Spare)
+	c.blob(new([]byte)) // unused, but the archive's segments have it
 	numbers(c, &p.From)
 	list(c, &p.Runs, func(r *Run) {
 		numbers(c, &r.Kind)

@@ -60,9 +60,6 @@ func (s *Step) Delete(a Asker, d Deletion) error {
 		s.setAside()
 		return nil
 	}
-	if d.IdleSince.IsZero() { // what has expired expires again, and a flood must not leave a memo for each stranger
-		s.recordDeletion(ActDelete, s.extent(s.tx.KeysAfter(DocumentTable, "", maxExtentDocuments)))
-	}
 	if idle {
 		s.beginDeleting()
 	}

@@ -15,6 +15,6 @@
 //	log.go      the entries, in pages; fold.go moves old ones out, and blur.go takes their time of day
 //	sealed.go   introductions, teams and audiences; wraps.go erases the source's way in, and stored.go encrypts what was plain
 //	editors.go  who may see it and who has read it; change.go, how they file it
-//	chore.go    what the archive still has to do; decision.go, choices that outlast their conversation
-//	mend.go     making the records agree after a restore or a salvage
+//	chore.go    what the archive still has to do
+//	restore.go  telling both ends of a restore; withhold.go, the safe side of a stale one
 package conversation

@@ -144,29 +144,19 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 	if err := s.Check(a); err != nil {
 		return err
 	}
-	d, err := s.deleteDocument(position)
-	if err == nil {
-		var taken Extent
-		taken.add(&d)
-		s.recordDeletion(ActShred(&d), taken)
-	}
-	return err
-}
-
-func (s *Step) deleteDocument(position int) (d Document, err error) {
 	stored := s.tx.Get(DocumentKey(position))
 	if stored == nil {
-		return d, ErrNoDocument
+		return ErrNoDocument
 	}
-	d, err = DecodeDocument(stored)
+	d, err := DecodeDocument(stored)
 	if err != nil || d.Parts == nil {
-		return d, err
+		return err
 	}
 	err = s.destroy(&d, 0, lanternpost.Declined)
 	if !s.Withheld || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
 		s.notify(d.state())
 	}
-	return d, err
+	return err
 }
 
 // destroy shreds a document, and gives it a verdict if it has none.

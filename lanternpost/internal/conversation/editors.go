@@ -63,13 +63,6 @@ func (s *Step) restrict(editors []string) {
 	}
 }
 
-// setRestriction is restrict, with both its copies.
-func (s *Step) setRestriction(editors []string) {
-	s.restrict(editors)
-	s.saveRestriction()
-	s.openPage() // for its spare
-}
-
 // markRead notes that an editor has seen so many entries, after which the source has sent at most so many more.
 // Zero entries marks the conversation unread.
 func (s *Step) markRead(editor string, entries, later int) {

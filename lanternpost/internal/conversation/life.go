@@ -44,7 +44,6 @@ func (s *Step) Claimed() {
 	s.Stage = Live
 	s.notify(format.Welcome{Conversation: s.ID})
 	s.noteBeginning()
-	s.openPage() // for its spare
 }
 
 // Taken gives up a beginning whose codename has a conversation in another box, and sends its source there.
@@ -112,7 +111,6 @@ func Resume(tx Tx, w World, lookup lanternpost.ID) (*Step, error) {
 	s.Returns++
 	s.Returned = s.stamp()
 	s.touch(s.Returned)
-	s.openPage() // for its spare
 	return s, nil
 }
 
@@ -135,18 +133,8 @@ func (h *Head) Rest(now time.Time) time.Duration {
 	return time.Duration(history/returnRate)*time.Second - max(now.Sub(h.Returned), 0)
 }
 
-// choose takes a source's choice. Neither can be undone, even by a restore: each leaves a memo in the archive.
-// The source is told when it has.
+// choose takes a source's choice, which cannot be undone. The source is told once no restore could undo it either.
 func (s *Step) choose(c format.Choice) {
-	chore := ChoreMemo
-	if !s.HasChosen(c.Option) && s.Leads(s.Lookup) {
-		chore = Decision{s.Lookup, c.Option, s.world.Now()}.Chore()
-	}
-	s.apply(c, chore)
-}
-
-// apply makes a choice, and owes its chore, unless the same choice still owes one.
-func (s *Step) apply(c format.Choice, chore Chore) {
 	fresh := !s.HasChosen(c.Option)
 	switch {
 	case fresh && c.Option == format.NoHistory:
@@ -157,16 +145,8 @@ func (s *Step) apply(c format.Choice, chore Chore) {
 		s.cancelRemains()
 		s.setApart(noteVoid)
 	}
-	s.openPage() // for its spare
 	s.dirty = true
-	if !s.world.Archive {
-		s.notify(format.Choice{Option: c.Option})
-		return
-	}
-	s.needKey()
-	if name := s.Key.MemoKey(ActChoose(c.Option)).MemoName(); s.tx.Get(ChoreTable+name) == nil {
-		s.Owe(Errand{name, chore})
-	}
+	s.Owe(Errand{ChoiceName(c.Option), ChoreConfirm})
 }
 
 // unseenAfter returns the replies that a source was surely not shown, given the last that the voiding device did show.
@@ -184,32 +164,13 @@ func (h *Head) HasChosen(option format.Option) bool {
 	return option == format.NoHistory && h.NoHistory || option == format.Void && h.Void
 }
 
-// ChooseAgain makes a choice that a restore has undone. A session that is open may not be its source's, which
-// has erased its folder, and so a voiding ends it.
-func (s *Step) ChooseAgain(option format.Option) error {
-	if s.Stage != Live || s.HasChosen(option) {
-		return nil
-	}
-	if option == format.Void {
-		if err := s.catchUp(); err != nil {
-			return err
-		}
-		s.abort(reasonVoid)
-	}
-	s.apply(format.Choice{Option: option}, ChoreMemo)
-	if option == format.Void {
-		s.Unseen = &Unseen{Position: s.RestoredAt, Seq: s.Out.Saved} // the restore has lost which of its replies were shown
-	}
-	return nil
-}
-
 // setApart has no codename lead to the conversation any more.
 func (s *Step) setApart(note string) {
 	s.Apart = true
 	s.note(note)
 }
 
-// Displace sets a conversation apart that a restore or a salvage has brought back, and whose codename has begun another since.
+// Displace sets a conversation apart that a restore has brought back, and whose codename has begun another since.
 func (s *Step) Displace(lookup lanternpost.ID) {
 	if s.Leads(lookup) {
 		s.abort(reasonReplaced)
@@ -226,7 +187,6 @@ func (s *Step) Unlisted() {
 		s.ID = lanternpost.ID(s.world.Box)
 	}
 	s.Lookup = lanternpost.ID{}
-	s.openPage() // for its spare
 	s.dirty = true
 }
 

@@ -42,18 +42,22 @@ func (u Upload) movable(held int64, spoolFull bool) int64 {
 type Load struct {
 	Upload   Upload
 	Document Document
+	Size     int
 	Bytes    []byte
 }
+
+// Last reports that the load ends its document, so that [Step.Archived] will give the receipt.
+func (l *Load) Last() bool { return int64(l.Size) == l.Upload.Left }
 
 // Loads returns what can go to the archive now.
 func (s *Step) Loads() (loads []*Load, err error) {
 	total := int64(0)
 	for _, u := range s.Uploads {
 		size := u.movable(held(s.tx, u.Stream), s.status.SpoolFull)
-		if !u.Archived || size == 0 || total >= maxLoad {
+		if !u.Archived || size == 0 && u.Left > 0 || total >= maxLoad {
 			continue
 		}
-		l := &Load{Upload: u, Bytes: bytes.Clone(s.tx.PeekFirst(u.Stream, int(size)))}
+		l := &Load{Upload: u, Size: int(size), Bytes: bytes.Clone(s.tx.PeekFirst(u.Stream, int(size)))}
 		l.Document, err = s.document(u.Position)
 		if err != nil {
 			return nil, err
@@ -65,11 +69,36 @@ func (s *Step) Loads() (loads []*Load, err error) {
 }
 
 // Archived takes a load off its stream, unless the upload has changed since the load was read.
-// The load's Document must have sealed its bytes.
+// It must have been sealed.
 func (s *Step) Archived(l *Load) error {
 	i := slices.Index(s.Uploads, l.Upload)
-	if i < 0 || held(s.tx, l.Upload.Stream) < int64(len(l.Bytes)) {
+	if i < 0 || held(s.tx, l.Upload.Stream) < int64(l.Size) {
 		return nil
 	}
-	return s.release(i, &l.Document, len(l.Bytes))
+	return s.release(i, &l.Document, l.Size)
+}
+
+// A SealedLoad is one part of a load, and what that holds.
+type SealedLoad struct {
+	SealedPart
+	Plain []byte
+}
+
+// Seal returns the load's parts, and brings its Document up to date.
+func (l *Load) Seal() (parts []SealedLoad, err error) {
+	d := &l.Document
+	for rest := l.Bytes; len(rest) > 0; {
+		size := d.ArchivedSize(d.Document.Saved)
+		if size > len(rest) {
+			size = len(rest)
+			d.Parts.Cuts = append(d.Parts.Cuts, d.Document.Saved+int64(size))
+		}
+		part, err := d.Seal(rest[:size])
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, SealedLoad{part, rest[:size]})
+		rest = rest[size:]
+	}
+	return parts, nil
 }

@@ -119,7 +119,6 @@ func (s *Step) openPage() *Page {
 
 // closePage saves the open page as a full one, under the key of its end.
 func (s *Step) closePage(end int) {
-	s.open.Spare = nil
 	s.tx.Put(PageKey(end), s.open.Encode())
 	*s.open = Page{From: end}
 }
@@ -160,7 +159,6 @@ func (s *Step) saveOpenPage() {
 	case s.Over && len(s.open.Runs) == 0:
 		s.tx.Delete(OpenKey)
 	default:
-		s.open.Spare = s.Spare()
 		s.tx.Put(OpenKey, s.open.Encode())
 	}
 }

@@ -9,16 +9,13 @@ package conversation
 //	id/<number>            the Marks of editors' messages that no longer fit the head
 //	id/sent                likewise, the spans of the source's messages' IDs
 //	id/documents           each document's ID and position
-//	id/editors             a copy of the restriction
-//	id/restriction         the last Restriction that has a memo
 //	id/withheld            the Withholdings
-//	id/spared              the last era in which a deletion was not made again
 //	id/audiences           copies of the latest audience entries
 //	id/activity            a format.Activity, once the source has returned
 //	chore/<name>           a Chore
 //
 // A session keeps two records of its own, until it is over: own/visit, a Visit, and own/ask, what its source has asked.
-// A Pointer, in a shared entry, leads from a codename to a box. One more entry has the Ratchets.
+// A Pointer, in a shared entry, leads from a codename to a box.
 
 import (
 	"fmt"
@@ -44,7 +41,6 @@ const (
 
 	sentKey      = IDTable + "sent"
 	documentsKey = IDTable + "documents"
-	editorsKey   = IDTable + "editors"
 	audiencesKey = IDTable + "audiences"
 	activityKey  = IDTable + "activity"
 	askKey       = "own/ask"
@@ -179,7 +175,7 @@ type Attachment struct {
 	// Notices are frames that wait for the welcome, or for room.
 	Notices []byte   `json:",omitempty"`
 	Uploads []Upload `json:",omitempty"`
-	Bearing Bearing  `json:"-"`
+	Unused  Unused   `json:"-"`
 }
 
 // A PendingPoll is a [format.Poll], and how many replies there were when it came.
@@ -188,12 +184,10 @@ type PendingPoll struct {
 	Replies int
 }
 
-// A Bearing is where the streams stood when a head was saved: see mend.go.
-type Bearing struct {
-	// Taken and Given are the chat's bytes that had been filed, and written, while the session was open.
-	Taken, Given int64
-	// Answered counts the bulk streams that were done with by then.
-	Answered int
+// Unused keeps three places in a stored head.
+type Unused struct {
+	A, B int64
+	C    int
 }
 
 // Handed are the replies whose numbers are at least From, and below To.
@@ -239,8 +233,6 @@ type Seal struct {
 type Page struct {
 	From int
 	Runs []Run
-	// Spare is what the conversation cannot do without, should its head be lost. Only the open page has it.
-	Spare []byte
 }
 
 // A Run is one entry, or a source's messages that arrived together, and whose IDs follow each other. So what a source
@@ -306,28 +298,23 @@ type Chore string
 const (
 	// ChoreMove takes the parts that are in the box.
 	ChoreMove Chore = "move"
-	// ChoreMemo puts an empty memo under the name. It may be followed by a Decision, which is recorded first.
-	ChoreMemo Chore = "memo"
-	// choreDeleted is a chorePart that has a restore delete. It waits for the tenancy, or a rehearsal could destroy tips.
-	choreDeleted = ChoreMemo + " deleted "
-	// chorePart is followed by a part to add to the memo: see [Chore.Part].
-	chorePart = ChoreMemo + " part "
+	// ChoreConfirm waits until the archives have the commit that noted it.
+	ChoreConfirm Chore = "confirm"
 )
 
-// A Decision is a choice that holds for every conversation that a codename had begun by some time: see decision.go.
-type Decision struct {
-	Lookup lanternpost.ID
-	Option format.Option
-	Time   time.Time
-}
+// RestoresKey is the shared entry that has a cell's [Restores].
+const RestoresKey = "conversation-restored"
 
-// Ratchets seal decisions. Each has a random name.
-type Ratchets map[string]Ratchet
-
-// A Ratchet has the key of one period, from which every later period's follows, and no earlier one's.
-type Ratchet struct {
-	Period int
-	Key    format.DocumentKey
+// Restores say how a cell came to its present era.
+type Restores struct {
+	Era uint64
+	// Time is that of the last restore, or zero.
+	Time time.Time `json:",omitzero"`
+	// Uncompared says that the other cells have yet to be shown what came back.
+	Uncompared bool `json:",omitempty"`
+	// Stale is that of the last which may lack what was confirmed. Such a one has Withheld every history and Suspended
+	// every account, unless wick-convert could tell what had been taken away since.
+	Stale, Withheld, Suspended time.Time `json:",omitzero"`
 }
 
 // A Visit is a session that has no conversation.

@@ -49,7 +49,7 @@ func (d *Document) cutAt(offset int64) {
 	}
 }
 
-// rewind has a paused document begin again if its parts are from before a restore. They may have been deleted since the backup, and
+// rewind has a paused document begin again if its parts are from before a stale restore. They may have been deleted since, and
 // its receipt would then be false. They keep their name and keys, since a later backup may need them.
 func (s *Step) rewind(d *Document) {
 	if d.Parts.Era == s.Era || s.world.Restored.IsZero() && d.Parts.Era == 0 {

@@ -46,7 +46,7 @@ func (s *Step) introduce(e format.Entry) error {
 	}
 	if !s.Keyed {
 		s.Keyed = true
-		s.openPage() // for its spare
+		s.dirty = true
 	}
 	if !s.Spoken {
 		s.Introduction = filing.Introduction{ID: lanternpost.EntryID(e.ID), Body: bytes.Clone(e.Body)}
@@ -57,7 +57,7 @@ func (s *Step) introduce(e format.Entry) error {
 	return nil
 }
 
-// restriction leaves out one that does not bind the source's team, and one that only stands for a salvage's doubt.
+// restriction leaves out one that does not bind the source's team, and one that only stands for the converter's doubt.
 func (s *Step) restriction() format.Restriction {
 	chosen := len(s.Teams) > 0 && slices.Max(s.Teams) != readers.AllEditors
 	if s.Admits(Salvaged) || chosen || s.world.Keys == nil {
@@ -141,7 +141,7 @@ func (s *Step) noteAudience(position int, editors *[]string) {
 	if editors != nil {
 		s.narrowTo(format.Team(run.Texts[0]))
 		s.releaseNotes()
-		s.setRestriction(*editors)
+		s.restrict(*editors)
 		s.outdate()
 	}
 	kept := append(s.audiences(), Page{From: position, Runs: []Run{run}})

@@ -54,9 +54,8 @@ type Tx interface {
 // A World is all else that a step knows.
 type World struct {
 	Box wick.SessionID
-	// Session is the one that is attached, or zero. Uploads is how many bulk streams it has ever opened.
+	// Session is the one that is attached, or zero.
 	Session wick.SessionID
-	Uploads int
 	// Now gives the time for everything that a step stamps.
 	Now func() time.Time
 	// Guessing, if set, reports that this is only a guess.
@@ -64,8 +63,8 @@ type World struct {
 	// Era is the cell's, and is never zero. Restored is when that began, if it is known.
 	Era      uint32
 	Restored time.Time
-	// Archive says that the newsroom has one.
-	Archive bool
+	// Stale and Withheld are as in [Restores].
+	Stale, Withheld time.Time
 	// Sealing, if set, gives the masthead's.
 	Sealing func() *lanternpost.Sealing
 	// Keys, if set, is the key list.
@@ -121,11 +120,13 @@ func Open(tx Tx, w World) (*Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	headless := s.Stage == Absent && s.attached()
-	if headless || s.Stage != Absent && s.Era != w.Era {
-		if err := s.mend(); err != nil {
-			return nil, err
-		}
+	if s.Stage != Absent && s.Era != w.Era {
+		s.enterEra()
+	}
+	if s.attached() && (s.Stage == Absent || s.Over || s.Session != w.Session) { // wick-convert has ended it
+		s.Over = s.Over && s.over()
+		s.abort(reasonLost)
+		s.Detach = s.Stage == Absent
 	}
 	if s.Stage == Live {
 		s.land()
@@ -151,10 +152,8 @@ func (s *Step) Finish() error {
 	if s.Stage == Live {
 		s.eraseMasks()
 	}
-	was := s.Bearing
-	s.Bearing = s.bearingNow()
 	s.saveOpenPage()
-	if s.dirty || s.Bearing != was {
+	if s.dirty {
 		s.tx.Put(HeadKey, s.Encode())
 	}
 	return nil
@@ -173,7 +172,7 @@ func (s *Step) advance() error {
 	if s.Stage != Live {
 		return dropCancelled(s.tx, s.status)
 	}
-	s.needKey() // at once, and even with no archive yet, so that any backup has what names its memos
+	s.needKey()
 	return errors.Join(s.receive(), s.takeUploads(), s.send())
 }
 

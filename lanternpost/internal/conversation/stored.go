@@ -226,7 +226,7 @@ func (s *Step) ListRefolded(f Refolding) error {
 	if s.Stage != Live {
 		return ErrAbsent
 	}
-	if s.Key != f.Key || s.Folded() != f.Folded || !slices.Equal(s.Editors, f.Editors) || s.owesMemo() {
+	if s.Key != f.Key || s.Folded() != f.Folded || !slices.Equal(s.Editors, f.Editors) {
 		return ErrNotNow
 	}
 	if s.hasGathered() {
@@ -240,7 +240,6 @@ func (s *Step) ListRefolded(f Refolding) error {
 	if !f.Waiting && s.PlainEnd == f.PlainEnd && !s.chatHasCopies() {
 		s.PlainEnd = 0
 	}
-	s.openPage() // for its spare
 	s.dirty = true
 	return nil
 }
@@ -250,9 +249,4 @@ func (s *Step) ListRefolded(f Refolding) error {
 func (s *Step) chatHasCopies() bool {
 	_, held := s.tx.Stream(s.Chat)
 	return held && (s.Owed || s.Apart && len(s.Out.Flight) > 0)
-}
-
-// owesMemo reports that a choice has yet to leave its memo, whose name follows from the key.
-func (s *Step) owesMemo() bool {
-	return slices.ContainsFunc(Options, func(o format.Option) bool { return s.tx.Get(ChoreTable+s.Key.MemoKey(ActChoose(o)).MemoName()) != nil })
 }

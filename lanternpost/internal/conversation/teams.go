@@ -48,7 +48,7 @@ func (s *Step) HandOver(heir Asker) error {
 	if heir.Shown != s.Version() {
 		return filing.ErrChanged
 	}
-	s.setRestriction([]string{heir.Editor})
+	s.restrict([]string{heir.Editor})
 	if !s.admits(heir) {
 		s.Teams = slices.Insert(s.Teams, 0, readers.AllEditors)
 	}

@@ -108,9 +108,9 @@ func (s *Step) takeUpload(st wick.StreamStatus) error {
 	switch {
 	case st.EOF && held < u.Left:
 		return s.giveUp(i)
-	case u.Left == 0, !u.Archived && held >= min(u.Left, minSpooled):
+	case !u.Archived && held >= min(u.Left, minSpooled):
 		return s.spool(i)
-	case u.Archived && u.movable(held, s.status.SpoolFull) > 0:
+	case u.Archived && (u.Left == 0 || u.movable(held, s.status.SpoolFull) > 0):
 		s.Move = true
 	}
 	return nil
@@ -150,7 +150,7 @@ func (s *Step) fileDocument(e format.Entry) Document {
 			Document: &lanternpost.Document{Size: f.Size, Hash: f.Hash, Sealed: f.Sealed, Paused: true},
 		},
 		Header: Header{e.ID, e.Refers, e.Format}, Original: f.Original,
-		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.world.Archive, Revocations: s.status.Revocations},
+		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: true, Revocations: s.status.Revocations},
 	}
 	s.Stored += d.stored()
 	s.noteSealed(e)

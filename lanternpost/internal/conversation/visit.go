@@ -39,7 +39,7 @@ func OpenVisit(tx Tx, now func() time.Time) *VisitStep {
 	case v.saved != nil:
 		v.Visit = *v.saved
 	case slices.ContainsFunc(v.status.Streams, func(st wick.StreamStatus) bool { return st.Released > 0 }):
-		v.abort(reasonLost) // a salvage has lost its box, or its visit
+		v.abort(reasonLost) // its box, or its visit, is lost
 		return v
 	default:
 		v.Opened = now()

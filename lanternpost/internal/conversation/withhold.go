@@ -1,8 +1,8 @@
 package conversation
 
-// A restore must give a codename nothing that its source had put out of reach. No memo says which replies a source
-// went on to read before withholding the history, and if memos may be lost, none says who withheld or voided at all.
-// So a return takes the safe side of both. A session that has outlasted the restore was let in before it, and goes on.
+// A stale restore cannot tell who has since withheld a history or voided a codename, nor which replies a source went on
+// to read. So the first return after it takes the safe side of both. A session that has outlasted the restore was let in
+// before it, and goes on.
 
 import (
 	"encoding/json"
@@ -15,7 +15,8 @@ import (
 
 const (
 	withheldKey = IDTable + "withheld"
-	// begunAfterKey has the time of a restore that came before the conversation, on its first day. Opened will keep only the day.
+	// begunAfterKey has the time of a restore that concerns the conversation no more: it came before it, on its first day,
+	// which is all that Opened will keep, or a return has taken its safe side.
 	begunAfterKey = IDTable + "since"
 
 	// NoteDoubted and NoteWithheld are for editors, whose programs know them by their words.
@@ -58,16 +59,17 @@ func (s *Step) beganAfter(restore time.Time) bool {
 	return s.Opened.After(restore) || noted && !earlier.Before(restore)
 }
 
-// WithholdRestored follows [Resume]. doubted is the time of the last restore which found that memos may be lost, or zero.
-func (s *Step) WithholdRestored(doubted time.Time) {
-	if s.Restored.IsZero() {
+// WithholdRestored follows [Resume].
+func (s *Step) WithholdRestored() {
+	if s.Restored.IsZero() || s.beganAfter(s.world.Stale) {
 		return
 	}
-	if !s.NoHistory && !s.beganAfter(doubted) {
+	if !s.NoHistory && !s.beganAfter(s.world.Withheld) {
 		s.NoHistory = true
 		s.Withheld = true
 		s.note(NoteDoubted)
 	}
+	s.tx.Put(begunAfterKey, marshal(s.world.Stale))
 	if !s.NoHistory {
 		return
 	}

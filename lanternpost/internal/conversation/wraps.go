@@ -118,7 +118,6 @@ func (s *Step) eraseMasks() {
 		return // nothing is forgotten, so nothing need be saved
 	}
 	if s.Masks != was {
-		s.openPage() // for its spare
 		s.dirty = true
 	}
 }

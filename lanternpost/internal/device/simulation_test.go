@@ -24,8 +24,6 @@ type story struct {
 	count   int
 	written map[string]*writing
 	had     map[string]bool // the replies that some device has had
-	// salvaging leaves out restores, and voidings, which only a memo could keep through a salvage.
-	salvaging bool
 }
 
 type writing struct {
@@ -111,16 +109,16 @@ func (s *story) fault(at, which int) {
 	case which < 10 && s.pointer != wick.SessionID{}:
 		s.tell("a backup")
 		s.backup = new(s.spool.clone())
-	case which == 10 && s.backup != nil && !s.salvaging:
+	case which == 10 && s.backup != nil:
 		s.tell("a restore")
 		s.restore()
 	case which == 11 && s.pointer != wick.SessionID{}:
 		s.tell("the conversation is deleted")
 		s.step(s.pointer, func(step *conversation.Step) { s.must(step.Delete(s.asker(), conversation.Deletion{})) })
-	case which == 12 && s.seed%3 == 0, which == 10 && s.salvaging && s.seed%2 == 0:
+	case which == 12 && s.seed%3 == 0:
 		s.tell("%d withholds", at)
 		p.do(func(d *device.Device) { d.Choose(format.NoHistory, 0) })
-	case which == 13 && s.seed%8 == 1 && !s.salvaging:
+	case which == 13 && s.seed%8 == 1:
 		s.tell("%d voids", at)
 		p.do(func(d *device.Device) { d.Choose(format.Void, 0) })
 	case which > 13 && len(entries) > 0:

@@ -6,6 +6,7 @@ package device_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -100,7 +101,6 @@ func (w *world) deskWorld(box wick.SessionID, s *session) conversation.World {
 	known := conversation.World{Box: box, Now: w.clock, Era: w.era, Restored: w.restored}
 	if s != nil {
 		known.Session = s.id
-		known.Uploads = len(s.pipes) - 1
 	}
 	return known
 }
@@ -118,6 +118,8 @@ func (w *world) step(box wick.SessionID, fn func(*conversation.Step)) {
 
 func (w *world) finish(box wick.SessionID, held *session, s *conversation.Step) {
 	w.must(s.Finish())
+	defer w.move(box, s.Move)
+	defer w.confirm(box)
 	for _, e := range s.Received {
 		w.everFiled[whole(w.plain(e))] = true
 		w.received = append(w.received, w.plain(e))
@@ -128,6 +130,32 @@ func (w *world) finish(box wick.SessionID, held *session, s *conversation.Step) 
 	if w.pointer == box && !s.Leads(lookup) {
 		w.pointer = wick.SessionID{}
 	}
+}
+
+// confirm tells a source of its choice, as if the log had that at once.
+func (w *world) confirm(box wick.SessionID) {
+	for _, option := range []format.Option{format.NoHistory, format.Void} {
+		if name := conversation.ChoiceName(option); w.boxes[box][conversation.ChoreTable+name] != nil {
+			w.step(box, func(s *conversation.Step) {
+				s.Discharge(conversation.Errand{Name: name, Chore: conversation.ChoreConfirm})
+			})
+		}
+	}
+}
+
+// move takes documents' bytes off their streams, as if an archive had them at once.
+func (w *world) move(box wick.SessionID, due bool) {
+	if !due {
+		return
+	}
+	w.step(box, func(s *conversation.Step) {
+		loads, err := s.Loads()
+		w.must(err)
+		for _, l := range loads {
+			_, err := l.Seal()
+			w.must(errors.Join(err, s.Archived(l)))
+		}
+	})
 }
 
 // serve lets the newsroom do what it can for a session.

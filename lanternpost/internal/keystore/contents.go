@@ -67,8 +67,8 @@ func applicantKey(account string) string {
 	return fmt.Sprintf("%s%x", applicantPrefix, sum[:16])
 }
 
-// merged returns all that two copies of an item say. Either may be nil.
-func merged(key string, a, b []byte) []byte {
+// Merged returns all that two copies of an item say. Either may be nil.
+func Merged(key string, a, b []byte) []byte {
 	switch {
 	case bytes.Equal(a, b):
 		return a
@@ -110,7 +110,7 @@ func distinctWraps(all []wrap) []wrap {
 func (c contents) newsIn(other contents) contents {
 	news := contents{}
 	for key, value := range other {
-		if strings.HasPrefix(key, itemPrefix) && !bytes.Equal(merged(key, c[key], value), c[key]) {
+		if strings.HasPrefix(key, itemPrefix) && !bytes.Equal(Merged(key, c[key], value), c[key]) {
 			news[key] = value
 		}
 	}

@@ -37,7 +37,7 @@ func TestCopiesMergeToTheSameInAnyOrder(t *testing.T) {
 			copied := contents{}
 			for _, i := range append(random.Perm(len(news)), random.IntN(len(news))) {
 				for key, value := range copied.newsIn(news[i]) {
-					copied[key] = merged(key, copied[key], value)
+					copied[key] = Merged(key, copied[key], value)
 				}
 			}
 			if last != nil && (copied.digest() != last.digest() || len(copied.newsIn(last)) > 0) {
@@ -54,7 +54,7 @@ func FuzzItems(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value []byte) {
 		c := contents{}
 		for _, key := range []string{listsKey, wrapsKey([8]byte{}), applicantKey("ana")} {
-			c[key] = merged(key, nil, value)
+			c[key] = Merged(key, nil, value)
 		}
 		if len(snapshotOf(c, 1).shown().Personnel) > keptLists {
 			t.Errorf("too many lists are kept of %s", value)

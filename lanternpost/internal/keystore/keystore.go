@@ -1,7 +1,7 @@
 // Package keystore keeps what editors' programs need of a sealed newsroom: its key lists, their personnel, the wraps
 // of teams' seeds, and the identities that wait to be enrolled. None of that is secret from a desk.
 //
-// Every cell has a copy in its shared entries, and the archive has one more. It promises that nothing which one of those
+// Every cell has a copy in its shared entries. It promises that nothing which one of those
 // has is lost while that one lasts, and that every node offers the authorities the latest list.
 //
 //	contents.go  the items, and how copies merge
@@ -23,7 +23,6 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/when"
-	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/fanout"
 )
 
@@ -31,8 +30,6 @@ const (
 	// checkEvery is how often a node looks for a change in its own cell, and fetchEvery how often the leader does in the others.
 	checkEvery = 250 * time.Millisecond
 	fetchEvery = 2 * time.Second
-	// archiveEvery is how often the leader compares the archive's copy.
-	archiveEvery = 5 * time.Minute
 	// maxWriting is the most items that are written at once.
 	maxWriting = 16
 )
@@ -44,18 +41,14 @@ var (
 
 // A Store is one node's way to the key store.
 type Store struct {
-	node     *intake.Node
-	cells    *fanout.Cells
-	archive  *archive.Client // nil if the newsroom has none
-	memoKeys []archive.Key
+	node  *intake.Node
+	cells *fanout.Cells
 
 	reading sync.Mutex // so that latest never goes back
 	latest  atomic.Pointer[snapshot]
 	loaded  atomic.Bool // latest has been read from the cell
 
 	membership atomic.Pointer[membership]
-
-	unarchived atomic.Pointer[error] // why this node's last try to bring the archive's copy up to date failed
 }
 
 // A snapshot is the cell's copy at one time. It is never changed.
@@ -67,24 +60,9 @@ type snapshot struct {
 	signed  []byte // the latest list
 }
 
-// MemoKeys returns the key that seals the archive's copy, and then those that did before each revocation.
-func MemoKeys(keyFile string) ([]archive.Key, error) {
-	const purpose = "lanternpost key store"
-	present, err := intake.DeriveKey(keyFile, purpose)
-	if err != nil {
-		return nil, err
-	}
-	revoked, err := intake.RevokedKeys(keyFile, purpose)
-	keys := []archive.Key{present}
-	for _, key := range revoked {
-		keys = append(keys, key)
-	}
-	return keys, err
-}
-
-// New has the node answer the other cells. The archive may be nil.
-func New(node *intake.Node, cells *fanout.Cells, archive *archive.Client, memoKeys []archive.Key) *Store {
-	s := &Store{node: node, cells: cells, archive: archive, memoKeys: memoKeys}
+// New has the node answer the other cells.
+func New(node *intake.Node, cells *fanout.Cells) *Store {
+	s := &Store{node: node, cells: cells}
 	s.latest.Store(snapshotOf(contents{}, 0))
 	mergeMethod.Serve(node, func(ctx context.Context, news contents) (fanout.None, error) {
 		return fanout.None{}, s.merge(ctx, news)
@@ -158,7 +136,7 @@ func (s *Store) merge(ctx context.Context, other contents) error {
 	g.SetLimit(maxWriting)
 	for key, value := range news {
 		g.Go(func() error {
-			return s.update(writing, key, func(old []byte) []byte { return merged(key, old, value) })
+			return s.update(writing, key, func(old []byte) []byte { return Merged(key, old, value) })
 		})
 	}
 	if err := g.Wait(); err != nil {
@@ -219,14 +197,6 @@ func (s *Store) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { s.asLeader(ctx, fetchEvery, s.fetch) })
-	wg.Go(func() { s.asLeader(ctx, archiveEvery, s.keepArchived) })
-	wg.Go(func() {
-		for ; ctx.Err() == nil; when.Sleep(ctx, time.Second) {
-			if s.unarchived.Load() != nil { // leader or not, since only a success ends this node's trouble
-				s.keepArchived(ctx)
-			}
-		}
-	})
 	for ; ctx.Err() == nil; when.Sleep(ctx, checkEvery) {
 		if s.inUse() && s.CatchUp(ctx) == nil {
 			s.node.PublishDelegated(s.latest.Load().signed) // there may be none, or its signer may have been replaced
@@ -254,61 +224,4 @@ func (s *Store) fetch(ctx context.Context) (err error) {
 		}
 	}
 	return err
-}
-
-// HeedArchive gives a restored cell the archive's copy, and those from before each revocation.
-func (s *Store) HeedArchive(ctx context.Context) error {
-	if s.archive == nil || !s.inUse() {
-		return nil
-	}
-	for _, key := range s.memoKeys {
-		text, err := s.archive.ReadMemo(ctx, key)
-		if err == nil {
-			err = s.merge(ctx, decoded[contents](text))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// keepArchived is syncArchive, and notes for Troubles whether the archive failed it.
-func (s *Store) keepArchived(ctx context.Context) error {
-	err := s.syncArchive(ctx)
-	if err == nil {
-		s.unarchived.Store(nil)
-	} else if errors.Is(err, archive.ErrFailed) {
-		s.unarchived.Store(&err)
-	}
-	return err
-}
-
-// Troubles says so if the archive's copy may be stale. The archive's own probes are small, and can pass meanwhile.
-func (s *Store) Troubles() []string {
-	err := s.unarchived.Load()
-	if err == nil {
-		return nil
-	}
-	return []string{fmt.Sprint("the archive may lack the editors' latest keys, which a restore would then lose: ", *err)}
-}
-
-// syncArchive gives the cell and the archive what each lacks. So a restore loses nothing, even of a newsroom's only cell.
-func (s *Store) syncArchive(ctx context.Context) error {
-	if s.archive == nil {
-		return nil
-	}
-	text, err := s.archive.ReadMemo(ctx, s.memoKeys[0])
-	if err != nil {
-		return err
-	}
-	archived := decoded[contents](text)
-	if err := s.merge(ctx, archived); err != nil {
-		return err
-	}
-	here := s.latest.Load()
-	if len(archived.newsIn(here.contents)) == 0 {
-		return nil
-	}
-	return s.archive.WriteMemo(ctx, s.memoKeys[0], encoded(here.contents))
 }

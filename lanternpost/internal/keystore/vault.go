@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -153,15 +152,7 @@ func (s *Store) Publish(ctx context.Context, signed, personnel []byte) (err erro
 		return err
 	}
 	if s.outdated(here, l) {
-		err = s.announce(ctx) // this may be a retry, and the first try may have been cut short
-	} else {
-		err = s.spread(ctx, contents{listsKey: encoded([]list{l})})
+		return s.announce(ctx) // this may be a retry, and the first try may have been cut short
 	}
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, fanout.Patience)
-	defer cancel()
-	s.keepArchived(ctx) // a removal must not wait for an archive that is down, and Run makes up for it
-	return nil
+	return s.spread(ctx, contents{listsKey: encoded([]list{l})})
 }

@@ -27,6 +27,7 @@ const (
 // A head is one of before level 5. What still means the same is in the fields that it has now.
 type head struct {
 	conversation.Head
+	Taken int64 // the chat's bytes that had been filed
 	Stage stage
 	// Return says that the session began as one. Tidy is then the session that it copied, until that was removed.
 	Return bool
@@ -97,7 +98,7 @@ func (r reader) head(h *head, level int) {
 	numbers(r, &h.Weight[0], &h.Weight[1], &h.Stored, &h.Welcome)
 	if level > 2 {
 		numbers(r, &h.Era)
-		numbers(r, &passed, &h.Bearing.Taken, &passed)
+		numbers(r, &passed, &h.Taken, &passed)
 	}
 	h.Out.Flight = list(r, func(end *int64) { numbers(r, end) })
 	h.Recent = r.Blob()

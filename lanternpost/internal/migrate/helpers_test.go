@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -64,7 +63,7 @@ func cellOf(level int, entries []store.Entry) *rewrite.Rewrite {
 
 func convert(w *rewrite.Rewrite) error {
 	none := func(context.Context, string, int) ([]byte, error) { return nil, fs.ErrNotExist }
-	return w.Convert(Steps(context.Background(), &Archive{Old: none, AcceptLoss: true})...)
+	return w.Convert(Steps(context.Background(), &Archive{Old: none, AcceptLoss: true}, new(Memos))...)
 }
 
 // A box is what the newsroom would find of a conversation.
@@ -76,7 +75,6 @@ type box struct {
 	Marks     []byte
 	Chores    []conversation.Chore
 	Pointers  int
-	spare     *conversation.Summary
 }
 
 // boxesIn reads a converted cell, and fails if a record has no head, or a pointer leads astray.
@@ -102,8 +100,8 @@ func boxesIn(t testing.TB, w *rewrite.Rewrite) map[rewrite.ID]*box {
 	each("chore", func(b *box, r rewrite.Record) { b.Chores = append(b.Chores, conversation.Chore(r.Value)) })
 	each("log", func(b *box, r rewrite.Record) {
 		page := must.Get(conversation.DecodePage(r.Value))(t)
-		if spare := must.Get(conversation.DecodeHead(page.Spare))(t); spare.Stage != conversation.Absent {
-			b.spare = &spare.Summary
+		if spareIn(r.Value) != nil {
+			t.Fatalf("%x still has a spare", r.Session)
 		}
 		for position, run := range page.RunsFrom(b.Head.Folded()) {
 			b.Entries = append(b.Entries, b.Head.EntriesOf(position, run)...)
@@ -140,10 +138,6 @@ func (b *box) checkSound(t testing.TB, id rewrite.ID) {
 	}
 	if h.Stage == conversation.Deleting {
 		return
-	}
-	// After a restore the newsroom would take a spare that differs for the trace of a salvage, and hide the conversation.
-	if b.spare != nil && (!slices.Equal(b.spare.Editors, h.Editors) || b.spare.Entries != h.Entries) {
-		t.Fatalf("%x has the head %+v, and the spare %+v", id, h.Summary, b.spare)
 	}
 	next := h.Folded()
 	for _, e := range b.Entries {

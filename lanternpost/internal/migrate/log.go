@@ -107,7 +107,6 @@ func positionIn(key string) int {
 }
 
 func (s *session) closePage(end int) {
-	s.open.Spare = nil
 	s.Put(conversation.PageKey(end), s.open.Encode())
 	*s.open = conversation.Page{From: end}
 }

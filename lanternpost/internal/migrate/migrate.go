@@ -12,10 +12,11 @@
 //	level1.go   the log of level 1, which had no pages
 //	copies.go   first step: drop the copies that returns have left
 //	session.go  second step: rewrite each session; streams.go files what it had only acknowledged, and log.go adds entries
-//	ratchet.go  give the cell the ratchet that its earlier backups will get too
 //	pointers.go last step: give each codename one conversation
 //	salvage.go  what a salvage with losses needs before that
 //	archive.go  the parts of level 1
+//	mend.go     what a salvage has left out or put back
+//	memos.go    what was taken away since a backup: redo.go, redostaff.go and decision.go, on the records of step.go
 package migrate
 
 import (
@@ -30,8 +31,8 @@ import (
 // tables are those that have a conversation's own records. Parts and chores may be needed by another session's.
 var tables = []string{conversation.HeadKey, conversation.LogTable, conversation.IDTable, conversation.DocumentTable}
 
-// Steps returns them all, for a newsroom that has an archive, or nil.
-func Steps(ctx context.Context, archive *Archive) []rewrite.Step {
+// Steps returns them all, for a newsroom that has an archive, or nil, and for its memos.
+func Steps(ctx context.Context, archive *Archive, memos *Memos) []rewrite.Step {
 	rewriteSessions := func(w *rewrite.Rewrite) error {
 		return w.EndEachSession(func(stored *rewrite.Stored) error { return newSession(w, stored, archive != nil).convert() })
 	}
@@ -43,7 +44,11 @@ func Steps(ctx context.Context, archive *Archive) []rewrite.Step {
 		{Level: 5, Name: "write pointers", Do: writePointers},
 		{Level: 5, Name: "copy parts", Do: func(w *rewrite.Rewrite) error { return archive.copyParts(ctx, w) }},
 		{Level: 5, Name: "mend entries", Do: mendEntries},
-	}, stepsTo7)
+		{Level: 7, Name: "mend a salvage", Do: mendSalvage},
+	}, stepsTo7, []rewrite.Step{
+		{Level: 7, Name: "heed memos", Do: func(w *rewrite.Rewrite) error { return memos.heed(ctx, w) }},
+		{Level: 7, Name: "drop memos' records", Do: dropMemoRecords},
+	})
 }
 
 // IsNewsroom reports whether a cell has what only a newsroom stores: its era, or at levels 1 and 2 an editor's account.
@@ -54,14 +59,11 @@ func IsNewsroom(w *rewrite.Rewrite) bool {
 			return true
 		}
 	}
-	return w.Entry("conversation-era") != nil
+	return w.Entry(checkedKey) != nil
 }
 
 // mendEntries removes the shared entries of levels 1 and 2 that nothing reads any more: counts of failed sign-ins,
 // and the mark of a cell that had outlived the others.
-//
-// Those levels had no names for eras. So a backup's newsroom is given an earlier one, and looks for memos. The desk is
-// given none, or it would suspend every account for want of a memo that nobody ever wrote.
 func mendEntries(w *rewrite.Rewrite) error {
 	if w.From > 2 {
 		return nil
@@ -71,9 +73,5 @@ func mendEntries(w *rewrite.Rewrite) error {
 			w.PutEntry(key, nil)
 		}
 	}
-	if w.Era == 0 {
-		w.PutEntry("conversation-era", []byte("0"))
-	}
-	w.PutEntry("desk-era", []byte(`{"Era":0}`))
 	return nil
 }

@@ -3,6 +3,8 @@ package migrate
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 
 	"example.org/wick"
@@ -37,7 +39,7 @@ func (c claim) beats(other claim) bool {
 
 // writePointers replaces the lines of sessions with one pointer for each name. It goes by the heads alone.
 func writePointers(w *rewrite.Rewrite) error {
-	claims, beaten, err := gatherClaims(w)
+	claims, beaten, err := gatherClaims(w, claim.beats)
 	if err != nil {
 		return err
 	}
@@ -47,13 +49,20 @@ func writePointers(w *rewrite.Rewrite) error {
 			return err
 		}
 	}
-	salt, err := replaceSalt(w)
-	if err != nil {
-		return err
+	setPointers(w, claims)
+	return nil
+}
+
+// setPointers replaces them all, under a new salt. The old one gave the cell's ratchet.
+func setPointers(w *rewrite.Rewrite, claims map[lanternpost.ID]claim) {
+	salt := sha256.Sum256(append([]byte("lanternpost 1 next salt "), w.Entry(conversation.SaltKey)...))
+	if w.Entry(conversation.SaltKey) == nil {
+		rand.Read(salt[:])
 	}
+	w.PutEntry(conversation.SaltKey, salt[:])
 	pointers := map[string][]conversation.Pointer{}
 	for name, c := range claims {
-		key := conversation.PointerKey(salt, name)
+		key := conversation.PointerKey(salt[:], name)
 		pointers[key] = append(pointers[key], conversation.Pointer{Name: name, Box: c.box})
 	}
 	for line := range w.Entries(conversation.PointerPrefix) {
@@ -62,11 +71,10 @@ func writePointers(w *rewrite.Rewrite) error {
 	for key, bucket := range pointers {
 		w.PutEntry(key, conversation.EncodePointers(bucket))
 	}
-	return nil
 }
 
 // gatherClaims returns the best to each name, and the boxes of the others.
-func gatherClaims(w *rewrite.Rewrite) (best map[lanternpost.ID]claim, beaten []wick.SessionID, err error) {
+func gatherClaims(w *rewrite.Rewrite, beats func(c, other claim) bool) (best map[lanternpost.ID]claim, beaten []wick.SessionID, err error) {
 	best = map[lanternpost.ID]claim{}
 	for r, err := range w.Table("head") {
 		var h conversation.Head
@@ -76,10 +84,10 @@ func gatherClaims(w *rewrite.Rewrite) (best map[lanternpost.ID]claim, beaten []w
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, name := range h.Names(r.Session) { // a converted one has at most one
+		for _, name := range h.Names(r.Session) {
 			c := claimOf(r.Session, &h)
 			other, taken := best[name]
-			if taken && other.beats(c) {
+			if taken && beats(other, c) {
 				c, other = other, c
 			}
 			if taken {

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 func convertSpoilt(t *testing.T, w *fixture.World, level int, source string, spoil func(*thread)) (h conversation.Head, findings string) {
 	for cell := range fixture.Cells {
 		m := cellOf(level, backedUp(t, w, cell))
-		m.Era = 1 // as for a spool
+		m.Era, _ = strconv.ParseUint(string(m.Entry(checkedKey)), 16, 64) // as for a spool
 		visit := func(do func(*thread)) rewrite.Step {
 			return rewrite.Step{Level: 7, Do: func(m *rewrite.Rewrite) error {
 				return m.EachSession(func(s *rewrite.Stored) error {
@@ -29,7 +30,7 @@ func convertSpoilt(t *testing.T, w *fixture.World, level int, source string, spo
 				})
 			}}
 		}
-		steps := append([]rewrite.Step{visit(spoil)}, Steps(t.Context(), new(Archive))...)
+		steps := append([]rewrite.Step{visit(spoil)}, Steps(t.Context(), new(Archive), new(Memos))...)
 		must.Succeed(t, m.Convert(append(steps, visit(func(b *thread) { h = b.Head }))...))
 		findings += strings.Join(m.Findings, "\n")
 	}
@@ -116,7 +117,7 @@ func TestANameWithAnEarlierHolderAndAnOldBackupAreReported(t *testing.T) {
 		m.PutEntry("account/"+name, fmt.Appendf(nil, `{"Name":%q%s}`, name, account))
 	}
 	must.Succeed(t, convert(m))
-	if len(m.Findings) != 2 || !strings.HasSuffix(m.Findings[0], ":\n    third\n    untagged") || !strings.Contains(m.Findings[1], "seal-stored") {
+	if len(m.Findings) != 4 || !strings.HasSuffix(m.Findings[0], ":\n    third\n    untagged") || !strings.Contains(m.Findings[1], "seal-stored") {
 		t.Errorf("the findings are %q", m.Findings)
 	}
 }

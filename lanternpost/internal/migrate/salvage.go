@@ -4,8 +4,6 @@ package migrate
 // finds as a conversation of its own, and takes each to own its parts. So deleting the copy would delete the original's.
 
 import (
-	"encoding/json"
-
 	"example.org/wick"
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/lanternpost"
@@ -17,7 +15,7 @@ const noteCopy = "The newsroom's disk was damaged, and has brought back this ear
 
 // wasSalvaged reports that a salvage has lost something, and that no newsroom has looked into it since.
 func wasSalvaged(w *rewrite.Rewrite) bool {
-	for range w.Entries("wick-salvaged/") {
+	for range w.Entries(salvagedKey) {
 		return true
 	}
 	return false
@@ -26,8 +24,6 @@ func wasSalvaged(w *rewrite.Rewrite) bool {
 // keepToSalvaged hides a conversation whose restriction is in doubt.
 func (s *session) keepToSalvaged() {
 	s.head.Editors = []string{conversation.Salvaged}
-	editors, _ := json.Marshal(s.head.Editors) // strings always encode
-	s.Put(editorsKey, editors)
 }
 
 // divideParts leaves each name in the archive to one box: the one with the best claim among those that have it.
@@ -80,8 +76,7 @@ func divideParts(w *rewrite.Rewrite) error {
 func nameIn(r rewrite.Record) (h conversation.Head, name string) {
 	stored := r.Value
 	if r.Key == conversation.OpenKey {
-		open, _ := conversation.DecodePage(r.Value) // one that cannot be read has no spare
-		stored = open.Spare
+		stored = spareIn(r.Value)
 	} else if r.Key != conversation.HeadKey {
 		if d, _ := conversation.DecodeDocument(r.Value); d.Parts != nil {
 			name = d.Parts.Name
@@ -107,8 +102,7 @@ func forfeit(s *session, names map[string]bool) error {
 	}
 	stored := s.Get(conversation.HeadKey)
 	if stored == nil {
-		open, _ := conversation.DecodePage(s.Get(conversation.OpenKey)) // there may be none
-		stored = open.Spare
+		stored = spareIn(s.Get(conversation.OpenKey))
 	}
 	h, err := conversation.DecodeHead(stored)
 	if err != nil || h.Stage == conversation.Absent { // the newsroom hides scraps itself

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -48,7 +47,7 @@ func (s *session) convert() (err error) {
 	}
 	h := &s.head
 	switch {
-	case h.Stage <= mute && len(s.Keys(conversation.LogTable))+len(s.Keys(conversation.DocumentTable)) > 0: // a salvage has lost its head, which the newsroom makes again
+	case h.Stage <= mute && len(s.Keys(conversation.LogTable))+len(s.Keys(conversation.DocumentTable)) > 0: // a salvage has lost its head, which a later step makes again
 		s.Delete(conversation.HeadKey)
 		return s.convertRecords()
 	case h.Stage <= mute:
@@ -75,7 +74,6 @@ func (s *session) convert() (err error) {
 	if h.Key == (conversation.Key{}) {
 		h.Key = conversation.NamingKey(s.ID)
 	}
-	s.oweDecision()
 	s.save()
 	return nil
 }
@@ -114,16 +112,17 @@ func (s *session) convertRecords() error {
 			s.Put(key, widenMarks(s.Get(key)))
 		}
 	}
+	stored := spareIn(s.Get(conversation.OpenKey))
 	open, err := conversation.DecodePage(s.Get(conversation.OpenKey))
-	if err != nil || open.Spare == nil { // one that cannot be read shows as lost, as it did
+	if err != nil || stored == nil { // one that cannot be read shows as lost, as it did
 		return nil
 	}
-	spare, err := decodeHead(s.level, open.Spare)
-	open.Spare = nil
+	spare, err := decodeHead(s.level, stored)
+	stored = nil
 	if err == nil && spare.holding() {
-		open.Spare = new(s.current(spare)).Encode()
+		stored = new(s.current(spare)).Encode()
 	}
-	s.Put(conversation.OpenKey, open.Encode())
+	s.Put(conversation.OpenKey, withSpare(open, stored))
 	return nil
 }
 
@@ -150,12 +149,7 @@ func (s *session) save() {
 	h := &s.head.Head
 	h.PlainEnd = h.Entries
 	if s.open != nil {
-		s.open.Spare = h.Spare()
 		s.Put(conversation.OpenKey, s.open.Encode())
-	}
-	if h.Restricted() && s.Get(editorsKey) == nil { // levels 1 and 2 kept no copy
-		editors, _ := json.Marshal(h.Editors) // strings always encode
-		s.Put(editorsKey, editors)
 	}
 	s.Put(conversation.HeadKey, h.Encode())
 }

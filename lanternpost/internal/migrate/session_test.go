@@ -59,7 +59,7 @@ func convertWith(t testing.TB, entries []store.Entry, id rewrite.ID, alter func(
 	t.Helper()
 	m := cellOf(4, entries)
 	m.Spool.Put(store.Entry{Key: fmt.Sprintf("s/%02d/%x/k", store.ShardOf(id[:]), id)})
-	steps := Steps(context.Background(), nil)
+	steps := Steps(context.Background(), nil, new(Memos))
 	steps[slices.IndexFunc(steps, func(s rewrite.Step) bool { return s.Name == "rewrite sessions" })].Do = func(w *rewrite.Rewrite) error {
 		return w.EndEachSession(func(stored *rewrite.Stored) error {
 			if stored.ID == id {
@@ -106,8 +106,7 @@ func TestWhatWasOnlyAcknowledgedIsFiled(t *testing.T) {
 			t.Errorf("%s is %v", d.Document.Name, d.Document.Verdict)
 		}
 	}
-	withheld := conversation.Decision{Lookup: b.Head.Lookup, Option: format.NoHistory, Time: b.Head.Opened}
-	if !bytes.HasPrefix(b.Spooled, large) || !slices.Contains(b.Chores, conversation.ChoreMove) || !slices.Contains(b.Chores, withheld.Chore()) {
+	if !bytes.HasPrefix(b.Spooled, large) || !slices.Contains(b.Chores, conversation.ChoreMove) {
 		t.Errorf("the spool has %d bytes of documents, and the chores %q", len(b.Spooled), b.Chores)
 	}
 }
@@ -125,7 +124,7 @@ func TestAVoidingThatWasOnlyAcknowledgedHolds(t *testing.T) {
 	t.Parallel()
 	entries, id := cellWith(t, "the first tip of unsent")
 	b := convertWith(t, entries, id, func(s *rewrite.Stored) { s.Streams[0].Unread = frame(kindChoice, []byte{2}) })[id]
-	if !b.Head.Void || b.Pointers > 0 || b.Head.ID != id || len(b.Chores) != 1 {
+	if !b.Head.Void || b.Pointers > 0 || b.Head.ID != id {
 		t.Errorf("it has %d pointers, the chores %q and the head %+v", b.Pointers, b.Chores, b.Head)
 	}
 }
@@ -216,7 +215,7 @@ func TestAnArchiveOfLevelOneIsCopiedOrWhatItLacksIsNamed(t *testing.T) {
 		}
 		for cell := range fixture.Cells {
 			m := cellOf(1, backedUp(t, w, cell))
-			err = errors.Join(err, m.Convert(Steps(t.Context(), archive)...))
+			err = errors.Join(err, m.Convert(Steps(t.Context(), archive, new(Memos))...))
 			findings += strings.Join(m.Findings, "\n")
 		}
 		return findings, err

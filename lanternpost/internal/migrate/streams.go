@@ -94,7 +94,7 @@ func (s *session) fileStreams() error {
 		h.Out.Saved = max(h.Out.Saved, h.Replayed)
 	}
 	if h.Stage != frozen {
-		filed := min(max(h.Bearing.Taken-chat.Released, 0), int64(len(chat.Unread))) // if a salvage has put the stream back
+		filed := min(max(h.Taken-chat.Released, 0), int64(len(chat.Unread))) // if a salvage has put the stream back
 		s.fileChat(chat.Unread[filed:])
 		s.fileOffers()
 	}
@@ -116,26 +116,11 @@ func (s *session) fileChat(unread []byte) {
 			s.file(conversation.Run{Kind: lanternpost.FromSource, Texts: [][]byte{body}})
 		case kind == kindChoice && string(body) == "\x01":
 			s.head.NoHistory = true
-			s.remember(format.NoHistory)
 		case kind == kindChoice && string(body) == "\x02":
 			s.head.Voiding = !s.head.Void
-			s.remember(format.Void)
 		default:
 			return
 		}
-	}
-}
-
-// remember has a choice leave its memo in the archive, and its trace in the spare.
-func (s *session) remember(option format.Option) {
-	if s.open == nil {
-		s.openPage()
-	}
-	if s.head.Key == (conversation.Key{}) {
-		s.head.Key = conversation.NamingKey(s.ID)
-	}
-	if s.hasArchive {
-		s.owe(s.head.Key.MemoKey(conversation.ActChoose(option)).MemoName(), conversation.ChoreMemo)
 	}
 }
 

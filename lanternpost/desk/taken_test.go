@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,7 +48,7 @@ func (c *campus) backUpArchive(folder newsroom.Folder) (lose func()) {
 		}
 		must.Succeed(c.t, os.Rename(string(folder), c.t.TempDir()+"/lost"))
 		must.Succeed(c.t, os.MkdirAll(string(folder), 0o700))
-		must.Get(archive.Copy(ctx, folder, kept, true))(c.t)
+		must.Get(rig.CopyAll(ctx, folder, kept))(c.t)
 		c.pass(time.Minute)
 	}
 }
@@ -72,7 +71,6 @@ func testAUsedInvitationStaysUsedAtTheSecondCellThatIsRestored(t *testing.T) {
 	loseArchive()
 	first()
 	c.stranger().want(403, "GET", invitation, nil)
-	testnet.Eventually(t, "the first cell leaves a memo", func() bool { return c.all[0].updateMemo(t.Context()) == nil })
 	second()
 	c.stranger().wantRefusal(403, invitation, "the invitation works again")
 }
@@ -94,36 +92,8 @@ func testARemovalHoldsAfterAnOlderBackupIsRestoredAndThenANewer(t *testing.T) {
 	loseArchive()
 	older()
 	ada.want(401, "GET", "/api/conversations", nil)
-	testnet.Eventually(t, "the cell leaves a memo", func() bool { return c.all[0].updateMemo(t.Context()) == nil })
 	newer()
 	removed.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
-}
-
-// An overtakenFolder holds one write of the editors' memo until the next has landed, or its writer gives up.
-// The disk is lost just as an overtaken write lands, so it then takes no more until it is told to.
-type overtakenFolder struct {
-	newsroom.Folder
-	slow, holding, lost atomic.Bool
-	overtaken           chan struct{}
-}
-
-func (f *overtakenFolder) Put(ctx context.Context, name string, n int, part []byte) error {
-	switch {
-	case name != Key{1}.MemoName():
-	case f.lost.Load():
-		return errors.New("the desk is gone")
-	case f.slow.Swap(false):
-		f.holding.Store(true)
-		select {
-		case <-f.overtaken:
-		case <-ctx.Done():
-			f.holding.Store(false)
-		}
-	case f.holding.Swap(false):
-		f.lost.Store(true)
-		defer close(f.overtaken)
-	}
-	return f.Folder.Put(context.WithoutCancel(ctx), name, n, part)
 }
 
 func TestARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved(t *testing.T) {
@@ -131,28 +101,22 @@ func TestARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved(t *testing.T) {
 }
 
 func testARemovalHoldsAfterARestoreThoughASignOutWasBeingSaved(t *testing.T) {
-	folder := &overtakenFolder{Folder: newsroom.Folder(t.TempDir()), overtaken: make(chan struct{})}
-	c := startCells(t, 1, 1, newsroom.Config{Archive: folder})
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	removed := c.program("bo", true)
 	leaving := c.program("cy", false)
-	restore := c.backUp(0)
-
-	folder.slow.Store(true)
 	var signOut sync.WaitGroup
 	signOut.Go(func() { leaving.do("POST", "/api/logout", nil) })
-	testnet.Eventually(t, "the sign-out is being saved", folder.holding.Load)
 	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
 	signOut.Wait()
-	c.Stop(0)
-	folder.lost.Store(false)
-	restore()
+	c.fromLog(0)()
+	leaving.wantRefusal(401, "/api/conversations", "the ended sign-in works again")
 	removed.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
 }
 
 // A taking sets up what it takes away. Its act comes after the backup, and its check after the restore.
 type taking struct {
-	// ofEditors says that a restore which lacks the memo leaves it to the administrator, while all accounts are suspended.
+	// ofEditors says that a restore which is stale leaves it to the administrator, while all accounts are suspended.
 	ofEditors bool
 	prepare   func(c *campus, ada *client) (act, check func())
 }
@@ -242,20 +206,18 @@ var takings = map[string]taking{
 func TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore(t *testing.T) {
 	t.Parallel()
 	for name, way := range map[string]struct {
-		cells         int
-		archive, lost bool
+		cells       int
+		stale, lost bool
 	}{
-		"with the archive":             {cells: 1, archive: true},
-		"with the archive lost":        {cells: 1, archive: true, lost: true},
-		"of all cells with no archive": {cells: 2},
+		"from the log":                    {cells: 1},
+		"of all cells from the log":       {cells: 2},
+		"from a backup, the archive lost": {cells: 1, stale: true, lost: true},
+		"of all cells from a backup":      {cells: 2, stale: true},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			folder := newsroom.Folder(filepath.Join(t.TempDir(), "archive"))
-			cfg := newsroom.Config{Watched: true}
-			if way.archive {
-				cfg.Archive = folder
-			}
-			whole := way.archive && !way.lost
+			cfg := newsroom.Config{Archive: folder}
+			whole := !way.stale
 			c := startCells(t, way.cells, 1, cfg)
 			ada := c.program("ada", true)
 			_, untouched := c.tip(c.BeginIn(0), "the airport")
@@ -273,7 +235,11 @@ func TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore(t *testing.T) {
 			for cell := range way.cells {
 				acts = append(acts, func() { c.Stop(cell) })
 			}
-			acts = append(acts, c.backUp(way.cells-1), func() { c.stranger().await("/readyz", "ok", true) }, c.backUp(0)) // a lone cell, twice over
+			restore := c.fromLog
+			if way.stale {
+				restore = c.backUp
+			}
+			acts = append(acts, restore(way.cells-1), func() { c.stranger().await("/readyz", "ok", true) }, restore(0)) // a lone cell, twice over
 			for _, do := range append(acts, checks...) {
 				do()
 			}
@@ -291,11 +257,11 @@ func TestADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt(t *testing.T)
 }
 
 func testADeletionOrARestrictionIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
-	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	folder := newFailingFolder(t)
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)
 	_, api := c.tip(c.Begin(), "the harbour")
-	folder.down.Store(true)
+	folder.Down.Store(true)
 	testnet.Eventually(t, "the desk knows that it is down", c.Rooms[0].Archive().Failing)
 	ada.want(202, "PATCH", api, map[string]any{"editors": []string{"ada"}}, "would undo it")
 	ada.want(202, "DELETE", ada.asSeen(api), nil, "would undo it")
@@ -310,12 +276,9 @@ func testARemovalHoldsAfterARevocationAndARestore(t *testing.T) {
 	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
 	ada := c.program("ada", true)
 	c.program("bo", false)
-	c.backUp(0) // which waits until the era is noted
-	restore := c.BackUp(0)
 	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
-	restore()
-	d := New(c.Rooms[0], Config{Key: Key{2}, RevokedKeys: [][32]byte{{1}}})
-	must.Succeed(t, d.heedMemo(t.Context()))
+	c.Recover(0)
+	d := New(c.Rooms[0], Config{Key: Key{2}})
 	if !must.Get(d.roster(t.Context()))(t)["bo"].Removed {
 		t.Error("the name's next holder would be taken for the first")
 	}
@@ -326,14 +289,32 @@ func TestAHandOverIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
 }
 
 func testAHandOverIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
-	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	folder := newFailingFolder(t)
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)
 	_, api := c.tip(c.Begin(), "the harbour")
 	c.program("bo", false).want(204, "PATCH", api, map[string]any{"editors": []string{"bo"}})
 	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
 	ada.await("/", "No editor can see 1 restricted conversation", true)
-	folder.down.Store(true)
+	folder.Down.Store(true)
 	ada.want(202, "POST", "/people", url.Values{"stranded": {"bo"}, "heir": {"ada"}}, "Handed over: 1 of 1", "would undo it")
 	ada.want(200, "GET", api, nil)
+}
+
+// The log ends well before the cell does, so the restore is stale.
+func TestARemovalThatTheLogNeverHadHoldsAfterARestore(t *testing.T) {
+	virtual.Test(t, testARemovalThatTheLogNeverHadHoldsAfterARestore)
+}
+
+func testARemovalThatTheLogNeverHadHoldsAfterARestore(t *testing.T) {
+	folder := newFailingFolder(t)
+	c := openCellsOn(t, 1, 1, folder)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	folder.Down.Store(true)
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}})
+	c.Stop(0)
+	folder.Down.Store(false)
+	c.reopening(0, func() { c.RecoverStale(0) })()
+	bo.wantRefusal(401, "/api/conversations", "the removed editor is signed in again")
 }

@@ -39,18 +39,16 @@ func testACellRefusesAnotherCellsArchiveUntilItsOwnIsCopiedThere(t *testing.T) {
 	refused("at first", shared)
 	must.Succeed(t, shared.Delete(ctx, "marked-by"))
 	refused("had it first been marked by hand", shared)
-	must.Get(archive.Copy(ctx, shared, own, false))(t)
-	refused("after a copy that is not whole", shared)
 
 	moved := Folder(t.TempDir())
-	must.Get(archive.Copy(ctx, moved, shared, true))(t)
+	must.Get(archive.Copy(ctx, moved, shared))(t)
 	refused("after the other cell's copy", moved)
-	must.Get(archive.Copy(ctx, moved, own, true))(t)
+	must.Get(archive.Copy(ctx, moved, own))(t)
 
 	backup := Folder(t.TempDir())
 	restored := Folder(t.TempDir())
 	must.Get(archive.BackUp(ctx, backup, moved))(t)
-	must.Get(archive.Copy(ctx, restored, backup, true))(t)
+	must.Get(archive.Copy(ctx, restored, backup))(t)
 	anew := Folder(t.TempDir())
 	must.Succeed(t, anew.Put(ctx, "mark", 0, nil)) // as the manual says, to go on without
 	for _, a := range []Archive{moved, restored, anew} {

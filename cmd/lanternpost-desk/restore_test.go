@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// layLog leaves a backup of an empty newsroom, and a folder with the log of one that has a bundle. It returns when that ends.
+func layLog(t *testing.T) (head time.Time) {
+	ctx := testservice.Context(t)
+	layFolders(t, "old").Close()
+	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
+	must.Succeed(t, os.WriteFile("service.key", must.Get(os.ReadFile(cfg.Key))(t), 0o600))
+	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: newsroom.Folder("old")}))(t)
+	defer room.Close()
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
+	defer admin.Close()
+	var spool bytes.Buffer
+	must.Succeed(t, errors.Join(room.Archive().Claim(ctx), admin.Backup(ctx, &spool), backUp(t, spool.Bytes(), "")))
+	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Archive().Keep(ctx, []byte("lines")))(t)}))(t)
+	must.Succeed(t, errors.Join(room.Node().Swap(ctx, intake.Entry{Key: archive.KeptPrefix + "1", Value: bundle}), room.Archived(ctx), room.Close()))
+	cfg.Archives = newsroom.Folder("old").Logs()
+	return must.Get(intake.LogHead(ctx, cfg))(t)
+}
+
+func TestARestoreTakesTheLogAndNeverGoesStaleUnasked(t *testing.T) {
+	virtual.Test(t, testARestoreTakesTheLogAndNeverGoesStaleUnasked)
+}
+
+func testARestoreTakesTheLogAndNeverGoesStaleUnasked(t *testing.T) {
+	head := layLog(t)
+	ctx := t.Context()
+	cfg := must.Get(loadConfig("old.toml"))(t)
+	logged := func() []string { return must.Get(newsroom.Folder("old").Logs()[0].List(ctx, "log/0/", ""))(t) }
+	before := logged()
+	for _, c := range []restoreCmd{{}, {Folder: "backup"}, {Died: head.Add(time.Minute)}, {Died: head.Add(-time.Hour)}} {
+		c.Config = "old.toml"
+		if err := c.Run(ctx); err == nil || !strings.Contains(err.Error(), "--died "+head.UTC().Format(time.RFC3339)) {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Rehearse: true}.Run(ctx))
+	if exists("spool/member") || !slices.Equal(before, logged()) {
+		t.Fatal("a refusal or a rehearsal has changed something")
+	}
+	for want, c := range []restoreCmd{{Folder: "backup", GoBack: true}, {Folder: "backup", Died: head}} {
+		c.Config = "old.toml"
+		must.Succeed(t, errors.Join(os.RemoveAll("spool"), c.Run(ctx)))
+		if needed := must.Get(archive.NeededOnDisk(ctx, cfg.node))(t); len(needed) != want {
+			t.Errorf("after %+v, the spool has %d bundles", c, len(needed))
+		}
+	}
+}
+
+func TestAConvertedBackupIsWholeOnlyWhileTheArchiveIsAsItWas(t *testing.T) {
+	ctx := t.Context()
+	c := restoreCmd{Folder: t.TempDir()}
+	store := newsroom.Folder(t.TempDir())
+	expect := func(when string, noLog, want, refused bool) {
+		if got, err := c.isConvertedWhole(ctx, store, noLog); (err != nil) != refused || err == nil && got != want {
+			t.Errorf("%s: %t, %v", when, got, err)
+		}
+	}
+	expect("one that was not converted", true, false, false)
+	must.Succeed(t, os.WriteFile(filepath.Join(c.Folder, archive.HeededFile), archive.Digest(nil), 0o600))
+	expect("at first", true, true, false)
+	expect("once there is a log", false, false, false)
+	must.Succeed(t, store.Put(ctx, "later"+archive.MemoSuffix, 0, nil))
+	expect("once the earlier release has left another memo", true, false, true)
+}

@@ -1,0 +1,23 @@
+package desk
+
+// Whatever takes access away is answered as done only once no restore could undo it.
+
+import (
+	"example.org/wick/lanternpost/desk/screens"
+)
+
+var errUnconfirmed = screens.Refusal(screens.StatusUntold, "That is done, but a restore would undo it, until the place where documents are kept works again. "+
+	"The desk then saves it there by itself. Tell your operator.")
+
+// confirmed makes deletions or restrictions, and returns nil only if no restore could undo them.
+func (d *Desk) confirmed(v *visit, act func() error) error {
+	outer := v.ctx
+	defer func() { v.ctx = outer }()
+	var confirm func() error
+	v.ctx, confirm = d.room.Confirming(v.ctx)
+	err := act()
+	if confirm() != nil && err == nil {
+		return errUnconfirmed
+	}
+	return err
+}
