@@ -33,10 +33,6 @@ func holder(a *pressure.Account) *resident { return a.Session.(*resident) }
 
 func residentOf(tx *wick.Tx) *resident { return (*driver.Tx)(tx).Session().End().(*resident) }
 
-// Uploads returns how many bulk streams a step's source has ever opened, finished ones included. A service that
-// notes it in a record can tell, after a salvage, whether that record has missed any.
-func Uploads(tx *wick.Tx) int { return (*driver.Tx)(tx).Uploads() }
-
 // Wake has the session collect a grant.
 func (r *resident) Wake() { r.driver.Kick() }
 

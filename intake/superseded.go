@@ -4,7 +4,6 @@ package intake
 // stopped, still have a spool that works. Nothing that they save in it will ever reach a source or the other cells.
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -17,8 +16,7 @@ const offRoster = "the roster has given this cell to other nodes, as after a res
 
 // supersession is what a node has learnt of a cluster that has taken its own one's place.
 type supersession struct {
-	byRoster  atomic.Bool
-	byService atomic.Pointer[string]
+	byRoster atomic.Bool
 }
 
 // Superseded says why another cluster is known to have taken the place of this node's, or is empty. The node then keeps
@@ -27,11 +25,8 @@ func (n *Node) Superseded() string {
 	if n.supersession.byRoster.Load() {
 		return offRoster
 	}
-	return *cmp.Or(n.supersession.byService.Load(), new(string))
+	return ""
 }
-
-// Supersede is for a service that has learnt that by its own means. An empty reason takes it back.
-func (n *Node) Supersede(why string) { n.supersession.byService.Store(&why) }
 
 // CutOff reports that the node hears the roster neither from most authorities nor from any relay.
 // [Node.Superseded] may then be out of date.

@@ -41,7 +41,7 @@ func runNewsroom(file string) error {
 			room.Send(context.Background(), ref.ID, newsroom.Message{Author: "editor", Text: e.Text})
 		}()
 	}
-	room, err = newsroom.Open(context.Background(), newsroom.Config{Intake: node, Events: newsroom.Events{Received: answer}})
+	room, err = newsroom.Open(context.Background(), newsroom.Config{Intake: node, Archive: newsroom.Folder(node.Dir + "-archive"), Events: newsroom.Events{Received: answer}})
 	if err != nil {
 		return err
 	}

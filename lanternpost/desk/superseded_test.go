@@ -1,8 +1,10 @@
 package desk
 
 import (
+	"errors"
 	"testing"
 
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/newsroom"
@@ -16,10 +18,17 @@ func testADeskServesNoEditorOnceAnotherClusterHasTakenOver(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	c := openCellsOn(t, 1, 1, folder)
 	ada := c.program("ada", true)
+	_, api := c.tip(c.Begin(), "the harbour")
 	c.Replace(0)
-	testnet.Eventually(t, "the desk to learn of it", func() bool { return c.all[0].node.Superseded() != "" })
-	ada.want(503, "GET", "/api/conversations", nil, "has been replaced")
-	ada.want(503, "GET", "/readyz", nil, "has been replaced")
+	if status, _ := ada.do("POST", api+"/messages", map[string]any{"id": "1", "text": "a warning"}); status < 500 {
+		t.Errorf("a reply gives %d", status)
+	}
+	if err := c.all[0].node.Wait(); !errors.Is(err, intake.ErrSuperseded) {
+		t.Errorf("the node gives %v", err)
+	}
+	if status, _ := ada.do("GET", "/readyz", nil); status != 503 {
+		t.Errorf("it is ready: %d", status)
+	}
 }
 
 func TestADeskThatCouldNotLearnOfItsReplacementServesNoEditor(t *testing.T) {

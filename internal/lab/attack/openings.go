@@ -43,7 +43,7 @@ func openMute(ctx context.Context, address wick.Address, cfg wick.Config) (io.Cl
 func watchRealOpenings(ctx context.Context, s Setting) (finding Finding, err error) {
 	err = s.stage(func(t testnet.T) {
 		service := testservice.New(t, testnet.Options{Relays: 3, Hold: duration(meanHold), Loss: hopLoss, Intakes: 1}, intake.Config{})
-		room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: service.Configs[0], Log: slog.New(slog.DiscardHandler)}))(t)
+		room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: service.Configs[0], Archive: newsroom.Folder(t.TempDir()), Log: slog.New(slog.DiscardHandler)}))(t)
 		defer room.Close()
 		finding = Finding{What: "at opening, on real nodes and a real newsroom", Unit: "AUC", Chance: 0.5}
 		finding.Success = learnAndGuess(watchOpenings(ctx, t, service, realOpenings, openReader))

@@ -89,9 +89,6 @@ func (tx *Tx) condition() Condition {
 	return tx.seen
 }
 
-// Uploads returns how many bulk streams the source has ever opened.
-func (tx *Tx) Uploads() int { return tx.s.streams.Uploads() }
-
 // Streams returns the IDs of the unfinished streams, in order.
 func (tx *Tx) Streams() []stream.ID {
 	ids := slices.Collect(maps.Keys(tx.streams))

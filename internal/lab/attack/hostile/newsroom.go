@@ -57,7 +57,7 @@ func (s *deskSettings) serve() error {
 		return err
 	}
 	opened := garbage.Opening(context.Background())
-	room, err := newsroom.Open(context.Background(), newsroom.Config{Intake: cfg})
+	room, err := newsroom.Open(context.Background(), newsroom.Config{Intake: cfg, Archive: newsroom.Folder(cfg.Dir + "-archive")})
 	opened()
 	if err != nil {
 		return err
