@@ -21,8 +21,8 @@ import (
 
 // A failingArchive can be down, or have lost its large parts.
 type failingArchive struct {
-	newsroom.Folder
-	down, lost atomic.Bool
+	rig.DownLog
+	lost atomic.Bool
 }
 
 var padding = strings.Repeat(".", 10_000)
@@ -30,16 +30,16 @@ var padding = strings.Repeat(".", 10_000)
 func (f *failingArchive) Get(ctx context.Context, name string, n int) ([]byte, error) {
 	part, err := f.Folder.Get(ctx, name, n)
 	switch {
-	case f.down.Load():
+	case f.Down.Load():
 		return nil, errors.New("it is down")
-	case f.lost.Load() && len(part) > len(padding) && !strings.HasSuffix(name, "-memo"):
+	case f.lost.Load() && len(part) > len(padding):
 		return nil, archive.ErrLost
 	}
 	return part, err
 }
 
 func folding(t *testing.T) (*world, *failingArchive) {
-	store := &failingArchive{Folder: newsroom.Folder(t.TempDir())}
+	store := &failingArchive{DownLog: rig.DownLog{Folder: newsroom.Folder(t.TempDir())}}
 	return unsealedOn(t, func(t testing.TB, _ newsroom.Config) *rig.Rig {
 		return rig.Start(t, 1, 0, newsroom.Config{Archive: store, FoldAfter: time.Millisecond})
 	}), store
@@ -74,7 +74,7 @@ func testADocumentThatIsDeletedInAnOutageLeavesTheIndex(t *testing.T) {
 		head := must.Get(heads.DecodeHead(must.Get(w.Rooms[0].Node().Record(t.Context(), s.Box(), heads.HeadKey))(t)))(t)
 		return head.Folded() == head.Entries
 	})
-	store.down.Store(true)
+	store.Down.Store(true)
 	if e := must.Get(mara.desks.Logs(mara.context(), []filing.From{{ID: s.ID, Position: 1}}))(t)[0].Entries[0]; e.Kind != lanternpost.Unavailable {
 		t.Fatalf("in the outage the entry is %+v", e)
 	}
@@ -111,7 +111,7 @@ func testARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
 	mara := w.enrolling()
 	s := w.tip(0, "tip")
 	mara.reads(s, "tip")
-	store.down.Store(true)
+	store.Down.Store(true)
 	mara.call(202, "PATCH", path(s), object{"editors": []string{"mara"}, "label": "port"})
 	if v := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t); !v.Restricted() || len(v.Labels) != 1 {
 		t.Errorf("it is kept to %q, and has the labels %q", v.Editors, v.Labels)

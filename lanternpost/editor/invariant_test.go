@@ -391,6 +391,9 @@ func (s *saga) act(do string) {
 	case "back up":
 		s.restore = s.EndLog(0)
 	}
+	if !slices.Contains([]string{"note", "reply", "message", "away", "second device", "back up", "restore"}, do) { // the rest wait for the log
+		s.restore = s.EndLog(0)
+	}
 	s.noteMeant()
 }
 
