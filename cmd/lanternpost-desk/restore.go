@@ -130,7 +130,8 @@ func (c restoreCmd) recoverSpool(ctx context.Context, cfg config, store newsroom
 	switch {
 	case c.GoBack || noLog && c.Folder != "":
 		r.GoBack = c.GoBack
-		if r.Whole, err = c.isConvertedWhole(ctx, store, noLog); err != nil {
+		r.Whole, err = c.isConvertedWhole(ctx, store, noLog)
+		if err != nil {
 			return got, err
 		}
 		return c.recoverCopy(ctx, cfg, r)
@@ -148,7 +149,8 @@ func (c restoreCmd) recoverSpool(ctx context.Context, cfg config, store newsroom
 		}
 	}
 	if !c.Stale {
-		if r.Died, err = c.confirmEnd(head); err != nil {
+		r.Died, err = c.confirmEnd(head)
+		if err != nil {
 			return got, err
 		}
 	}

@@ -155,7 +155,8 @@ func (n *node) convertFolder(ctx context.Context, from, to string) error {
 	if slices.ContainsFunc(files, func(file fs.DirEntry) bool { return file.Name() == archiveBackup }) {
 		n.memos.Kept = kept
 	}
-	if n.memos.Spent, err = spentMemos(from); err != nil {
+	n.memos.Spent, err = spentMemos(from)
+	if err != nil {
 		return err
 	}
 	if err := n.convertToFolder(ctx, filepath.Join(from, spoolBackup), to); err != nil {

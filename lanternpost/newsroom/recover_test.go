@@ -47,7 +47,8 @@ func testARestoreHasEveryTipAndSendsTheRepliesThatWaited(t *testing.T) {
 			history := must.Get(r.Rooms[0].History(ctx, s.ID))(t)
 			return len(history) == 3 && string(history[1].Text) == "the proof" && history[2].Delivery == wick.DeliverySaved
 		})
-		if got, want := len(must.Get(back.History(ctx))(t)), []int{3, 1}[i]; got != want {
+		want := []int{3, 1}[i]
+		if got := len(must.Get(back.History(ctx))(t)); got != want {
 			t.Errorf("a return brings %d entries, want %d", got, want)
 		}
 	}
