@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// copiesAtOnce leaves a desk, and this computer, room for single replies.
-	copiesAtOnce = 4
+	// copiesAtOnce share a desk's commits, and leave room for single replies. It is a sixth of the most that are tried between two saves.
+	copiesAtOnce = 17
 	// bulkRepliesLast is how long the same text is held back from a source that has had it.
 	bulkRepliesLast = 24 * time.Hour
 	// maxBulkReplies bounds the file of keys, in which each takes up to 300 kB.
@@ -36,7 +36,7 @@ const (
 )
 
 // copiesPerSave returns how many are tried between two writes of the file of keys, each of which moves the bar of progress.
-func copiesPerSave(all int) int { return max(all/20, copiesAtOnce) }
+func copiesPerSave(all int) int { return max(all/20, 4) }
 
 // Why a source gets no copy.
 const (
