@@ -165,6 +165,9 @@ func (r *Reader) Status() wick.Status { return r.present().Status() }
 // Changed returns a channel that is closed when next the Status may have changed.
 func (r *Reader) Changed() <-chan struct{} { return r.present().Changed() }
 
+// NetworkChanged is [wick.Session.NetworkChanged]. While a conversation is open, tell its session instead.
+func (r *Reader) NetworkChanged() { r.present().NetworkChanged() }
+
 // Close stops the reader, and hangs up. A conversation that is open keeps the connections until it is closed too.
 func (r *Reader) Close() error {
 	r.mu.Lock()

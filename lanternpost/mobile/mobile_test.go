@@ -1,0 +1,125 @@
+package mobile_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.org/wick/internal/client/proxy/proxytest"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/mobile"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A screen is an app's listener.
+type screen struct {
+	mu       sync.Mutex
+	messages map[int]string
+	state    string
+}
+
+func newScreen() *screen { return &screen{messages: map[int]string{}} }
+
+func (s *screen) OnMessage(m *mobile.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.messages[m.Position] = fmt.Sprintf("%s %s%s", m.State, m.Text, m.Flaw)
+}
+
+func (s *screen) OnState(state, _ string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state = state
+}
+
+func (s *screen) await(t *testing.T, state string, messages ...string) {
+	t.Helper()
+	testnet.Eventually(t, fmt.Sprint("the screen to show ", state, messages), func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		var shown []string
+		for _, position := range slices.Sorted(maps.Keys(s.messages)) {
+			shown = append(shown, s.messages[position])
+		}
+		return s.state == state && slices.Equal(shown, messages)
+	})
+}
+
+func TestAnAppConversesWithASealedNewsroom(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0.1, newsroom.Config{})
+		office := r.SealMessages(false)
+		editor := office.Editor("ed")
+		office.Publish(map[uint16][]string{0: {"ed"}})
+		proxy := proxytest.Start(t)
+		device := func(key byte) *mobile.Reader {
+			config := mobile.NewConfig()
+			config.Network = string(must.Get(os.ReadFile(r.NetworkFile()))(t))
+			config.Address = r.Address.String()
+			config.DeviceKey = bytes.Repeat([]byte{key}, 32)
+			config.Dir = t.TempDir()
+			config.Proxy = proxy.URL
+			reader := must.Get(mobile.OpenReader(config))(t)
+			t.Cleanup(func() { reader.Close() })
+			return reader
+		}
+
+		phone := device(1)
+		dir := t.TempDir()
+		codename := mobile.NewCodename()
+		first := newScreen()
+		conversation := must.Get(phone.Begin(codename, dir, first))(t)
+		for range 2 {
+			must.Get(conversation.Send("1", "a tip"))(t)
+		}
+		if _, err := conversation.Send("", "I am "+codename); err == nil {
+			t.Error("the codename was sent")
+		}
+		first.await(t, mobile.Connected, "saved a tip")
+		id := r.Find(lanternpost.Codename(codename))
+		dialled := len(proxy.Asked())
+		phone.NetworkChanged()
+		editor.Write(id, lanternpost.FromEditor, "tell me \xff more")
+		history := []string{"saved a tip", "received tell me \uFFFD more"}
+		first.await(t, mobile.Connected, history...)
+		if len(proxy.Asked()) == dialled {
+			t.Error("nothing was dialled when the network changed")
+		}
+
+		must.Succeed(t, conversation.Close())
+		editor.Write(id, lanternpost.FromEditor, "are you there")
+		history = append(history, "received are you there")
+		second := newScreen()
+		conversation = must.Get(phone.Resume(strings.ToUpper(codename), dir, second))(t)
+		second.await(t, mobile.Connected, history...)
+
+		other := device(2)
+		empty := t.TempDir()
+		if _, err := other.Resume(mobile.NewCodename(), empty, newScreen()); err == nil {
+			t.Fatal("a codename that has no conversation was resumed")
+		}
+		third := newScreen()
+		must.Get(other.Resume(codename, empty, third))(t)
+		third.await(t, mobile.Connected, history...)
+		second.await(t, mobile.Over, history...)
+		must.Succeed(t, conversation.Reconnect())
+		second.await(t, mobile.Connected, history...)
+	})
+}
+
+func TestAWrongConfigurationIsRefused(t *testing.T) {
+	for _, config := range []*mobile.Config{nil, {}, {DeviceKey: make([]byte, 32)}, {DeviceKey: make([]byte, 32), Network: "hold = 3"}} {
+		if _, err := mobile.OpenReader(config); err == nil {
+			t.Errorf("%+v is taken", config)
+		}
+	}
+}
