@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"example.org/wick/internal/command/deploy"
+	"example.org/wick/internal/command/sizing"
 	"example.org/wick/internal/network/link"
 )
 
 type networkCmd struct {
-	Init    networkInit    `cmd:"" help:"Write every machine's files. Run it again after any change: it keeps every key."`
-	Join    networkJoin    `cmd:"" help:"The same, for your machines in someone else's network. It writes the stanza to send them."`
-	Status  networkStatus  `cmd:"" help:"Name every node, with its state and the reason. Fails unless all work."`
-	Replace networkReplace `cmd:"" help:"Give one authority's seat to another host or key, as the list now has it."`
-	Approve networkApprove `cmd:"" help:"Sign a replacement that the network's administrator has sent you."`
+	Init     networkInit     `cmd:"" help:"Write every machine's files. Run it again after any change: it keeps every key."`
+	Join     networkJoin     `cmd:"" help:"The same, for your machines in someone else's network. It writes the stanza to send them."`
+	Status   networkStatus   `cmd:"" help:"Name every node, with its state and the reason. Fails unless all work."`
+	Expiries networkExpiries `cmd:"" help:"List every certificate and key list, with the day on which it ends. Fails if one is due."`
+	Plan     networkPlan     `cmd:"" help:"Say what cores, memory and bandwidth each role needs. It needs no network."`
+	Replace  networkReplace  `cmd:"" help:"Give one authority's seat to another host or key, as the list now has it."`
+	Approve  networkApprove  `cmd:"" help:"Sign a replacement that the network's administrator has sent you."`
 }
 
 type hostsArg struct {
@@ -40,6 +43,19 @@ type networkStatus struct {
 func (c *networkStatus) Run(ctx context.Context) error {
 	return deploy.Status(ctx, c.Network, c.Wait, os.Stdout)
 }
+
+type networkExpiries struct {
+	Network string `arg:"" optional:"" default:"network.toml" help:"The network file."`
+	Days    uint16 `help:"Also fail if one ends within so many days, as before a long absence."`
+}
+
+func (c *networkExpiries) Run(ctx context.Context) error {
+	return deploy.Expiries(ctx, c.Network, time.Duration(c.Days)*24*time.Hour, os.Stdout)
+}
+
+type networkPlan struct{ sizing.Shape }
+
+func (c *networkPlan) Run() error { return c.Report(os.Stdout) }
 
 type networkReplace struct{ networkInit }
 

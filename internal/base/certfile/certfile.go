@@ -103,6 +103,9 @@ func firstToEnd(chain []*x509.Certificate) *x509.Certificate {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 }
 
+// End returns when the first of a chain's certificates ends.
+func End(chain []*x509.Certificate) time.Time { return firstToEnd(chain).NotAfter }
+
 // SecondsLeft is for a metric. A chain is good only until the first of its certificates ends.
 func (f *Files) SecondsLeft() float64 { return time.Until(firstToEnd(f.Chain()).NotAfter).Seconds() }
 

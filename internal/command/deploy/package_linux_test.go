@@ -42,6 +42,7 @@ func TestTheGuideFromThePackage(t *testing.T) {
 	awaitReady(t, joinProgram(t))
 	network := must.Get(wick.LoadNetwork(folder + "/network.toml"))(t)
 	sendDocument(t, network, 1)
+	checkExpiries(t)
 	if said := do(t, "ssh root@desk1.example.org lanternpost-desk --version"); !regexp.MustCompile(`^lanternpost-desk \S+\n$`).MatchString(said) {
 		t.Errorf("its version is %q", said)
 	}
@@ -63,4 +64,18 @@ func TestTheGuideFromThePackage(t *testing.T) {
 	openDocuments(t, "desk2", 1)
 
 	do(t, "dpkg --purge wick && test ! -e /usr/lib/wick && test ! -L /usr/bin/wick")
+}
+
+// checkExpiries is for a line that has just been set up.
+func checkExpiries(t *testing.T) {
+	listed := do(t, "wick network expiries && ! wick network expiries --days 31")
+	t.Log(listed)
+	for row, want := range map[string]int{
+		`(29|30) +ok +the key list`: 1, `(29|30) +due +the key list`: 1, `(89|90) +ok +the certificate of desk`: 6,
+		`89 +ok +the web certificate of wss://gate`: 4, `819 +ok +the editors' certificate of desk`: 6,
+	} {
+		if got := len(regexp.MustCompile(row).FindAllString(listed, -1)); got != want {
+			t.Errorf("%d rows have %s", got, row)
+		}
+	}
 }

@@ -15,6 +15,8 @@ const (
 	PingRounds = 2
 	// SilentAfter is twice the longest that a gateway goes without passing on the authorities' latest word.
 	SilentAfter = 10 * time.Minute
+	// ListNotice is how long before its end a key list is due, as every inbox then says.
+	ListNotice = 14 * 24 * time.Hour
 )
 
 // Of `wick serve` and wick-connect.

@@ -1,0 +1,119 @@
+// Package sizing is `wick network plan`: what each machine of a network uses, from constants that were measured in the lab.
+// journal/planning.md has the runs.
+package sizing
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"text/tabwriter"
+
+	"example.org/wick/internal/network/directory"
+)
+
+const (
+	// One cell carries so many through a surge and a death.
+	sourcesInACell = 40_000
+	readersInACell = 240_000
+	mostCells      = 256
+	// The constants come from runs of up to so many.
+	measuredSources = 4_000
+	measuredReaders = 5_000
+	// A machine should have so many times its mean, for surges and for a slower processor, and twice its memory.
+	headroom = 3
+	// terabytesAMonth is what one Mbit/s comes to.
+	terabytesAMonth = 1e6 / 8 * 30 * 24 * 3600 / 1e12
+)
+
+// A Shape is a network, and who is on it at once.
+type Shape struct {
+	Sources  int `required:"" help:"How many sources have a session open at once."`
+	Readers  int `help:"How many readers are open at once."`
+	Relays   int `default:"2" help:"The relays in each layer (${default})."`
+	Gateways int `default:"2" help:"The gateways (${default})."`
+	Desks    int `default:"3" help:"The intake nodes in each cell: 1, 3 or 5 (${default})."`
+}
+
+// A cost is of a machine with nobody on it, and then of each source and each reader that it carries.
+type cost struct{ idle, source, reader float64 }
+
+// A Use is one machine's mean on a steady day, and its peak of memory. Its bandwidth is in the busier direction.
+type Use struct {
+	Machines         int
+	Cores, MiB, Mbit float64
+}
+
+// A Role is one kind of machine, by the lab's name for it.
+type Role struct {
+	Name string
+	Use
+}
+
+// Cells returns how many the service needs.
+func (s Shape) Cells() int {
+	return int(math.Ceil(max(1, float64(s.Sources)/sourcesInACell, float64(s.Readers)/readersInACell)))
+}
+
+// Roles returns what each machine uses.
+func (s Shape) Roles() []Role {
+	// use is for machines that each carry a share of everyone.
+	use := func(machines int, share float64, cores, mib, mbit cost) Use {
+		of := func(c cost) float64 { return c.idle + share*(c.source*float64(s.Sources)+c.reader*float64(s.Readers)) }
+		return Use{machines, of(cores), of(mib), of(mbit)}
+	}
+	desks := s.Cells() * s.Desks
+	// Everyone has a link to two gateways. A desk keeps all of its cell's sessions, and serves its own part of them.
+	links := min(2, float64(s.Gateways))
+	return []Role{
+		{"authority", use(3, 0, cost{idle: 0.008}, cost{idle: 49}, cost{idle: 0.42})},
+		{"relay", use(directory.Layers*s.Relays, 1/float64(s.Relays), cost{0.0041, 6.5e-6, 2.0e-6}, cost{48, 0.0057, 0.006}, cost{0.83, 0.0083, 0.0029})},
+		{"gateway", use(s.Gateways, 1/float64(s.Gateways), cost{0.0075, 11e-6, 4.1e-6}, cost{45, links * 0.022, links * 0.021}, cost{1.2, 0.0091, 0.0035})},
+		{"intake", use(desks, 1/float64(desks), cost{0.085, 55e-6, 18e-6}, cost{300, float64(s.Desks) * 0.02, 0.0033}, cost{0.2, 0.0078, 0.0024})},
+	}
+}
+
+func (s Shape) check() error {
+	const mostNodes = 10_000
+	switch {
+	case s.Sources < 0 || s.Readers < 0:
+		return errors.New("give --sources and --readers zero or more")
+	case min(s.Relays, s.Gateways) < 1 || max(s.Relays, s.Gateways) > mostNodes:
+		return fmt.Errorf("give --relays and --gateways from 1 to %d", mostNodes)
+	case s.Desks != 1 && s.Desks != 3 && s.Desks != 5:
+		return errors.New("give --desks 1, 3 or 5")
+	case s.Cells() > mostCells:
+		return fmt.Errorf("one service has at most %d cells, for %d sources and %d readers", mostCells, mostCells*sourcesInACell, mostCells*readersInACell)
+	}
+	return nil
+}
+
+// provide returns what a machine should have. A desk admits sessions by its cores and memory, and needs what the manual says at least.
+func (s Shape) provide(r Role) (cores, gib, mbit float64) {
+	cores = math.Ceil(headroom * r.Cores)
+	gib = math.Ceil(2*r.MiB/512) / 2
+	if r.Name == "intake" {
+		cores = max(cores, 2)
+		gib = max(gib, 4)
+	}
+	return cores, gib, math.Ceil(headroom * r.Mbit)
+}
+
+// Report prints the plan.
+func (s Shape) Report(out io.Writer) error {
+	if err := s.check(); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ROLE\tMACHINES\tCORES\tMiB\tMbit/s\tTB A MONTH\tGIVE EACH")
+	for _, r := range s.Roles() {
+		cores, gib, mbit := s.provide(r)
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.0f\t%.1f\t%.1f\tcores %.0f, GiB %.1f, Mbit/s %.0f\n", r.Name, r.Machines, r.Cores, r.MiB, r.Mbit, r.Mbit*terabytesAMonth, cores, gib, mbit)
+	}
+	table.Flush()
+	fmt.Fprintf(out, "\nThe figures are what each machine uses on a busy tip line's steady day, with traffic in its busier direction. Cells: %d.\n", s.Cells())
+	if s.Sources > measuredSources || s.Readers > measuredReaders {
+		fmt.Fprintf(out, "They were measured with up to %d sources and %d readers. Far beyond that, the cores have been out by up to three times.\n", measuredSources, measuredReaders)
+	}
+	return nil
+}
