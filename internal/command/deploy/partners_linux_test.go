@@ -46,7 +46,7 @@ func TestTheGuideForThreePartners(t *testing.T) {
 		}
 	}
 
-	t.Log(shell(t, home, "cd app && wick network expiries | grep '89 *ok *the certificate of app'"))
+	t.Log(shell(t, home, "cd app && dist/linux-amd64/wick network expiries | grep '89 *ok *the certificate of app'"))
 	again := shell(t, home, "cd two && sh install.sh && cd ../app && sh install.sh")
 	if strings.Count(again, "needs no restart") != 2 {
 		t.Errorf("installing again gave:\n%s", again)

@@ -75,6 +75,37 @@ func TestTheProxyListensOnLoopbackAlone(t *testing.T) {
 	}
 }
 
+func TestTheProxyIsNotItsOwnWayOut(t *testing.T) {
+	err := (&Connect{Listen: "127.0.0.1:4780", Proxy: "socks5h://localhost:4780"}).Run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "own port") {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAServerOnAUnixSocketGivesReceipts(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	dir := must.Get(os.MkdirTemp("", ""))(t) // a socket's path must be short
+	defer os.RemoveAll(dir)
+	ln := must.Get(net.Listen("unix", dir+"/s"))(t)
+	defer ln.Close()
+	servers := must.Get(ParseServers(t.Context(), []string{"unix:" + dir + "/s"}, true))(t)
+	f, client, served := carrying(t, s, wick.Fast)
+	go Splice(t.Context(), served, must.Get(servers.Dial(t.Context(), 0))(t))
+	server := must.Get(ln.Accept())(t)
+	go func() {
+		io.Copy(server, server)
+		server.Close()
+	}()
+	words := bytes.Repeat([]byte("echo"), 10_000)
+	must.Get(client.Write(words))(t)
+	must.Succeed(t, client.CloseWrite())
+	if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, words) {
+		t.Errorf("got %d bytes, and then %v", len(got), err)
+	}
+	must.Succeed(t, f.end(testservice.Patience))
+}
+
 func TestTheProxyKeepsASessionWhileItIsUsed(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
