@@ -46,7 +46,7 @@ PURE_ATTACKS := TestShortForms/(outage|hoard|watcher|layers|phase|lossy|readers)
 # These attacks measure a network under load, which the detector would slow until its nodes shed packets.
 LOADED_ATTACKS := TestShortForms/(alone|steady|half-hour|crowding|swamp|herd)
 # These build the programs and run them, so the detector would watch only the test itself.
-PROGRAMS := TestATheft|TestALeak|TestASealedNewsroom|TestTheGuide|TestTheGuideFromThePackage|TestTheGuideForThreePartners|TestUpgrade.*|TestWhatEarlierCommitsStoredOpens|TestARetiredSourceIsToldPlainly|TestAnotherModuleFollowsTheReadme
+PROGRAMS := TestATheft|TestALeak|TestASealedNewsroom|TestTheGuide|TestTheGuideFromThePackage|TestTheGuideForThreePartners|TestUpgrade.*|TestWhatEarlierCommitsStoredOpens|TestARetiredSourceIsToldPlainly|TestAnotherModuleFollowsTheReadme|TestItBindsAndBuildsForPhones
 
 # A test is in virtual time if its own body says so. The packages with the most of those come first.
 TEST_FILES       = grep -rlE --include='*_test.go' 'virtual\.(Test|Run)\(' .
