@@ -97,7 +97,7 @@ func (b *bucket) replace(key string, text []byte) {
 const realServer = "127.0.0.1:8333"
 
 func (w *world) startRealServer(script string) {
-	if w.restore || w.rot {
+	if w.restore || w.rot || w.losesArchives {
 		must(fmt.Errorf("the shape %s changes the bucket's folder, so it cannot have a real server", w.name))
 	}
 	cmd := exec.Command("sh", "-c", script)

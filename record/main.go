@@ -25,6 +25,7 @@ type shape struct {
 	name                  string
 	cells, nodesPerCell   int
 	archive               string // bucket or folder
+	losesArchives         bool   // see mirror.go
 	oneArchive            bool
 	fold, admit           int     // settings, or 0 for the default
 	sources, crowd        int     // full sources, and light ones
@@ -57,7 +58,8 @@ var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "ce
 
 // namedShapes run only when they are asked for, so that each seed keeps its shape.
 var namedShapes = []string{"chores", "cells-chores", "sick", "sites", "salvage", "upgrade", "cells-upgrade", "lone-upgrade", "upgrade-restore", "cells-upgrade-restore",
-	"sealed", "cells-sealed", "sealed-restore", "sealing", "upgrade-sealing", "hostile", "recent-upgrade", "cells-recent-upgrade", "recent-upgrade-restore"}
+	"sealed", "cells-sealed", "sealed-restore", "sealing", "upgrade-sealing", "hostile", "recent-upgrade", "cells-recent-upgrade", "recent-upgrade-restore",
+	"mirror", "cells-mirror", "lone-mirror"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -95,6 +97,8 @@ func shapeOf(name string, r *rand.Rand) shape {
 		s.admit = 36
 		s.crowd = 40
 		s.returns = 2
+	case "mirror", "cells-mirror", "lone-mirror":
+		s.losesArchives = true
 	case "damage":
 		s.rot = true
 		s.fold = 2
@@ -254,6 +258,9 @@ func (w *world) run(seed uint64, r *rand.Rand) {
 		var story sync.WaitGroup
 		if w.restore {
 			story.Go(func() { s.disaster(dice(3)) })
+		}
+		if w.losesArchives {
+			story.Go(func() { s.loseEitherArchive(dice(3)) })
 		}
 		if w.rot {
 			story.Go(func() { s.rot(dice(3)) })

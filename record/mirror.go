@@ -1,0 +1,51 @@
+package main
+
+// The shapes in which one archive at a time loses data. The judge excuses nothing for that.
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// loseEitherArchive empties one archive, and then the other once the first is filled again. Last, it damages a third of one.
+func (s *storm) loseEitherArchive(r *rand.Rand) {
+	first := r.IntN(2)
+	sleep(s.storm * 0.25)
+	for _, name := range []string{bucketNames[first], bucketNames[1-first]} {
+		dir := filepath.Join(s.bucket.dir, name)
+		s.strikeArchive("emptied "+name, func() {
+			must(os.Rename(dir, filepath.Join(s.dir, "lost-"+name)))
+		})
+		marked := func() bool {
+			return slices.ContainsFunc(filesIn(dir), func(file string) bool { return strings.HasSuffix(file, "mark/0") })
+		}
+		if !within(300, marked) {
+			mark("stuck", "the archive "+name+" was not filled again")
+			return
+		}
+		sleep(s.storm * 0.1)
+	}
+	dir := filepath.Join(s.bucket.dir, bucketNames[first])
+	s.strikeArchive("damaged "+bucketNames[first], func() {
+		for _, file := range filesIn(dir) {
+			part, err := os.OpenFile(filepath.Join(dir, file), os.O_WRONLY, 0)
+			if err == nil && r.IntN(3) == 0 {
+				part.WriteAt([]byte("rot"), r.Int64N(20))
+			}
+			part.Close()
+		}
+	})
+}
+
+// strikeArchive waits until no other fault has the archives.
+func (s *storm) strikeArchive(what string, strike func()) {
+	s.archiving.Lock()
+	defer s.archiving.Unlock()
+	s.bucket.mu.Lock()
+	defer s.bucket.mu.Unlock()
+	strike()
+	mark(what, "")
+}
