@@ -39,7 +39,7 @@ var (
 
 // A Client is one node's use of its newsroom's archive.
 type Client struct {
-	store Archive // nil if the newsroom has none
+	store Archive
 	node  *intake.Node
 	cells *fanout.Cells
 	dir   string // the spool's
@@ -51,16 +51,13 @@ type Client struct {
 	losses     rate.Sometimes
 }
 
-// NewClient returns that of the node whose spool is in dir. If a is nil, every request fails.
+// NewClient returns that of the node whose spool is in dir.
 func NewClient(a Archive, node *intake.Node, cells *fanout.Cells, dir string, log *slog.Logger) *Client {
 	return &Client{store: a, node: node, cells: cells, dir: dir, log: log, losses: rate.Sometimes{Interval: time.Second}}
 }
 
 // use runs fn on the archive, and gives up if that hangs.
 func (c *Client) use(ctx context.Context, fn func(context.Context, Archive) error) error {
-	if c.store == nil {
-		return fmt.Errorf("%w: this node has none, so give every node the same one", ErrFailed)
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var err error

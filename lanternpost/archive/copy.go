@@ -186,11 +186,17 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 
 // read names a part that is lost. It fails only if the fault seems to be the whole archive's.
 func (c *copying) read(ctx context.Context, a Archive, p Part, needed bool) (sealed []byte, ok bool, err error) {
-	sealed, err = a.Get(ctx, p.Name, p.Number)
+	sealed, err = fromAny(ctx, a, func(ctx context.Context, one Archive) ([]byte, error) {
+		sealed, err := one.Get(ctx, p.Name, p.Number)
+		if err == nil && !p.opens(sealed) {
+			return nil, ErrLost
+		}
+		return sealed, err
+	})
 	missing := errors.Is(err, fs.ErrNotExist)
 	switch {
 	case missing && !needed: // it has just been deleted
-	case missing || errors.Is(err, ErrLost) || err == nil && !p.opens(sealed):
+	case missing || errors.Is(err, ErrLost):
 		c.leaveOut(fmt.Errorf("%s/%d %w", p.Name, p.Number, ErrLost))
 	case err != nil && (c.unread.Add(1) > maxUnread || ctx.Err() != nil):
 		return nil, false, err

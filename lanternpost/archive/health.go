@@ -78,9 +78,7 @@ func (c *Client) Unreadable() bool { return c.health.readFailed.Load() }
 func (c *Client) Probe(ctx context.Context) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
-	if c.store != nil {
-		reading.Go(func() { c.keepReading(ctx) })
-	}
+	reading.Go(func() { c.keepReading(ctx) })
 	for {
 		err := c.probe(ctx)
 		if ctx.Err() != nil {
@@ -140,7 +138,7 @@ func (c *Client) readEach(ctx context.Context) {
 
 func (c *Client) probe(ctx context.Context) error {
 	err := c.Claim(ctx)
-	if err == nil && c.store != nil {
+	if err == nil {
 		err = c.use(ctx, tryArchive)
 	}
 	if err == nil && len(Copies(c.store)) > 1 {
@@ -157,9 +155,6 @@ var lacksMethod = intake.Method[string, bool]("newsroom.lacks/1")
 
 // lacks answers checkShared.
 func (c *Client) lacks(ctx context.Context, name string) (bool, error) {
-	if c.store == nil {
-		return true, nil
-	}
 	_, err := c.store.Get(ctx, name, 0)
 	return errors.Is(err, fs.ErrNotExist), nil
 }
@@ -168,7 +163,7 @@ func (c *Client) lacks(ctx context.Context, name string) (bool, error) {
 // tell, since each cell marks whichever archive it is first given.
 func (c *Client) checkShared(ctx context.Context) error {
 	first := slices.Min(c.cells.All())
-	if first == c.node.Cell() || c.store == nil {
+	if first == c.node.Cell() {
 		return nil
 	}
 	return c.use(ctx, func(ctx context.Context, a Archive) error {

@@ -83,6 +83,9 @@ func (m *mirror) Get(ctx context.Context, name string, n int) ([]byte, error) {
 
 // fromAny returns what get first succeeds with, among an archive's copies. It calls a part missing or damaged only if every copy has said so.
 func fromAny(ctx context.Context, a Archive, get func(context.Context, Archive) ([]byte, error)) ([]byte, error) {
+	if patient, is := a.(timed); is {
+		return fromAny(ctx, patient.Archive, func(ctx context.Context, one Archive) ([]byte, error) { return get(ctx, timed{one}) })
+	}
 	m, mirrored := a.(*mirror)
 	if !mirrored {
 		return get(ctx, a)

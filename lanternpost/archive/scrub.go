@@ -41,7 +41,7 @@ const (
 // Scrub keeps the archives whole, and this node's [Client.Troubles] true of them, until ctx ends. Every node should run it.
 // It rests for at least every between passes.
 func (c *Client) Scrub(ctx context.Context, keeper Keeper, every time.Duration) {
-	if c.store == nil || c.node.Recovered().Rehearsal {
+	if c.node.Recovered().Rehearsal {
 		return
 	}
 	c.alarm.update(func() { c.alarm.lasts = alarmRests * every })

@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package newsroom_test
 
 import (
@@ -7,10 +5,10 @@ import (
 	"os"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -20,12 +18,9 @@ func TestADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T)
 }
 
 func testADocumentWithAReceiptOutlastsTheLossOfItsPartInTheArchive(t *testing.T) {
-	if known.Bug(t, "K7", "the document is gone") {
-		return
-	}
 	const size = 100_000
 	folder := t.TempDir()
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(folder)})
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive.Mirror(newsroom.Folder(folder), newsroom.Folder(t.TempDir()))})
 	s := r.Begin()
 	content := upload(t, s, size)
 	must.Succeed(t, s.WaitSent(testservice.Context(t)))
