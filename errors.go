@@ -69,6 +69,10 @@ var (
 	// ErrUnreachable means that no gateway answers: the computer is offline, or its packets are dropped.
 	ErrUnreachable = errors.New("no gateway answers: " +
 		"check this computer's internet connection, and if that works, try another network or a proxy")
+	// ErrGatewaysGone means that none of the gateways that this source keeps to can be reached, and that the network
+	// file no longer names any of them. [Config.GatewayDraw] chooses others.
+	ErrGatewaysGone = errors.New("this source's gateways have left the network file, and do not answer: " +
+		"choose new ones, which will learn this computer's address")
 	// ErrPortRefused means that connections to the gateways are refused.
 	ErrPortRefused = errors.New("connections to the gateways are refused: " +
 		"a firewall may block their port, so try another network or a proxy, and check that the network file is the latest")

@@ -45,3 +45,36 @@ func testOnlyConsentDrawsNewGateways(t *testing.T) {
 		t.Error("the new sample was not kept")
 	}
 }
+
+func TestASourceWhoseGatewaysAreGoneIsToldHowToGoOn(t *testing.T) {
+	virtual.Test(t, testASourceWhoseGatewaysAreGoneIsToldHowToGoOn)
+}
+
+func testASourceWhoseGatewaysAreGoneIsToldHowToGoOn(t *testing.T) {
+	service := testservice.Start(t, testnet.Options{Relays: 1, Gateways: 6}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
+	cfg := service.Source()
+	all := cfg.Network.Gateways
+	editNetwork(&cfg).Gateways = all[:3]
+	must.Get(service.Dial(cfg))(t).Close()
+	for _, gateway := range service.Net.Tiers[directory.GatewayTier][:3] {
+		gateway.Stop()
+	}
+	told := func() error {
+		trouble := make(chan error, 100)
+		cfg := cfg
+		cfg.OnTrouble = func(err error) { trouble <- err }
+		defer must.Get(service.Dial(cfg))(t).Close()
+		return <-trouble
+	}
+	if err := told(); err == wick.ErrGatewaysGone {
+		t.Error("gateways that are only down passed for gone")
+	}
+	editNetwork(&cfg).Gateways = all[3:]
+	if err := told(); err != wick.ErrGatewaysGone {
+		t.Errorf("with a file that names none of them, it is told: %v", err)
+	}
+	cfg.GatewayDraw = 1
+	session := must.Get(service.Dial(cfg))(t)
+	defer session.Close()
+	testnet.Eventually(t, "new gateways", func() bool { return session.Status().Gateways > 0 })
+}

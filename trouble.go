@@ -29,7 +29,7 @@ func (s *source) diagnose() error {
 // diagnosePath says why packets cannot reach the service, if it knows. It sends nothing.
 func (s *source) diagnosePath() error {
 	if !s.port.Linked() {
-		return diagnoseLink(s.port.Trouble())
+		return s.diagnoseGateways()
 	}
 	switch held, slow := s.port.HeldBack(); {
 	case held && slow:
@@ -53,6 +53,19 @@ func (s *source) diagnosePath() error {
 		return ErrServiceDown
 	}
 	return ErrUnknownService
+}
+
+// diagnoseGateways says why no gateway is linked. Silence alone never shows that they are gone, or whoever
+// took them down could have the person told to try others.
+func (s *source) diagnoseGateways() error {
+	trouble := diagnoseLink(s.port.Trouble())
+	switch trouble {
+	case ErrUnreachable, ErrPortRefused, ErrProxyBlocked, ErrNetworkFile:
+		if s.port.Delisted() {
+			return ErrGatewaysGone
+		}
+	}
+	return trouble
 }
 
 // nextDiagnosis asks for a pass in a second, if someone is waiting to hear of trouble and

@@ -205,14 +205,63 @@ Each was switched off on top of the landed rules, or of all. These shapes do not
 | halving the reserve | `site-lost` 3.21, 12 | keep |
 | the grace period | faster, at nearly three times the peak | keep |
 
-## The rules to land next
+## 5. The rest of the rules, as they landed
 
-1. **A desk measures the loss.** It sends eight loops in each sixth of R, and counts those that return, with a memory of 2 R. If under three quarters as many return as the view predicts, it plans for that loss, up to 85%, and keeps no reserve.
-   The lookout's deficit and `seenLoss` go.
-2. **Its snapshot carries that figure,** behind a new flag. For two minutes the source uses it for its messages and receipts, and, while it is in conversation or owed an answer, for its supplies. A quiet source's aid stays capped at 40%.
-   Insisting and `doubtedLoss` go. Land 1 and 2 together, and only after a run with relays that drop from overload.
-3. **Only a late answer shows a jam,** and silence does not. Land it if `crowd` and `big-cell` open as soon as before. If not, take `jamcap=1.7` with `insist`, which misses 40 s with no majority.
-4. **No loss of relays forbids a block** (`lasttry=2`).
-5. **Keep a relay's key through 15 s of absence,** naming none of its blocks meanwhile, only if `flapping-site` still misses 6 s with rule 4. It saves a quarter of the blocks there, and costs `site-lost` 0.4 s.
+Each has a seeded test that failed on the code before it. The simulated figures have 1,000 seeds.
 
-Do not land the counter, `fastloss`, `skipfirst`, `tries`, `ration`, or eviction as it stands.
+### The measured loss
+
+The trial sent 16 loops a second for ever, and judged by a fading count. The landed meter (`loops.go`) numbers each loop, and differs in three ways.
+
+- It sends two a second while a reply is unanswered, and 16 only while it suspects a loss.
+- A loss must show in three round trips running, so the seconds before a view shows a lost site add no copies. An outage, in which none returns, is no loss.
+- If a quarter of the loops that return are late, there is a queue, and it adds no copies. That is the guard against [the collapse](long-tail.md#first-aid). An overload that drops with no queue would get past it. The quiet, who are the crowd, still send nothing more.
+
+A service can tell any loss. So a source's messages count against the service's budget of racing slots while it goes by one. The lookout's deficit, `seenLoss`, `doubtedLoss` and insisting are gone.
+
+| p99, slowest | before (600 seeds) | after | packets | blocks | commits |
+| --- | --- | --- | --- | --- | --- |
+| `lossy-relays`, with no eviction | 6.1, 15 | 2.6, 6.1 | 44 to 62 | 70 to 128 | 4.8 to 5.4 |
+| `loss-step` | 6.8, 11 | 4.1, 9.4 | 49 to 65 | 87 to 150 | 5.0 to 5.3 |
+| `site-and-authority` | 13.9, 35 | 6.8, 21 | 59 to 81 | 103 to 228 | 5.2 to 5.7 |
+| `site-lost` | 2.7, 5.3 | 2.9, 5.3 | 24 to 23 | 40 to 40 | 2.5 to 2.4 |
+
+### Openings
+
+**The planned rule could not land.** If only a late answer shows a jam, an opening behind six seconds of queue sends 2.9 times the packets of a calm one, and `TestOpeningInAJamIsFrugal` allows 1.5.
+For its first 13 s a newcomer cannot tell that queue from loss, so the copies must come later.
+
+| p99 of 400 to 600 openings | `lossy-relays` | `loss-step` | `site-and-authority` | the crowd: last in, and packets each |
+| --- | --- | --- | --- | --- |
+| with the measured loss alone | 28 | 47 | 74 | 92, 80 |
+| only a late answer shows a jam | 13 | 18 | 21 | 118, 127 |
+| a prompt answer or a told loss ends a jam of silence, and rounds are doubled from 4 R to 12 R | 24 | 30 | 38 | 95, 82 |
+| **and silence shows a jam of at most 1.7 R** | **20** | **24** | **34** | 97, 85 |
+| that, but the jam ends at 4 R, and no round is doubled | 19 | 24 | 38 | 99, 87 |
+
+### The last try
+
+No loss of relays forbids a block, unless a whole layer has gone. In `flapping-site` the starved fell from 6.0% to 3.2%, and the slowest from 8.7 s to 7.1. Nothing else moved.
+
+### Poor nodes
+
+The first design compared each node with a running figure for its tier, on random paths. So a general change, or hostile neighbours, could convict. The landed one (`internal/hop/authority/poor.go`) sends pairs of probes,
+through the suspect and a control, on paths on which the suspect has lately passed one. A path on which a neighbour drops them does not come back into that set. The verdict outlasts the generation, so probation is a second trial.
+
+| 8 seeds of 100 s, nine relays a layer | the first design | landed | probes a second, for each authority |
+| --- | --- | --- | --- |
+| calm | | none left | 26, as before |
+| a third drop 70% | 72 left 124 times; median 22 s, last 44 | 72 left **once each;** 28 s, and 43 | 114 |
+| a third drop 30% | none left | none | 49 |
+| all go to 30% at once | 3 sound nodes left | **none** | 200, for 150 before |
+| three hostile in each outer layer frame four | 6 of 32 left | **none** | 69 |
+
+Mended relays are back in 30 to 42 s. The floor is each authority's own, so with most of a layer poor their charges can differ: in one seed of 30 a fourth of nine left, until its first probation was over.
+
+**What failed on the way.** A cumulative sum over the survey alone took 38 s to open a trial. Weighing a pair only once both were overdue made every false trial cost 240 probes.
+Lost probes of a trial first counted towards silence, and a 4 s stall of two layers then evicted gateways (`TestOverloadEvictsNobody`). With controls that were poor themselves, trials were acquitted early.
+
+### Not landed
+
+Keeping a relay's key through a short cut was to land only if `flapping-site` still missed 6 s. The counter, `fastloss`, `skipfirst`, `tries` and `ration` lost above.
+A budget for refills is the grace period, as section 3 found. For 1981, saving aid at once is a commit for every session at the worst moment, and a notice before a withdrawal would keep a sick desk's sessions longer. Neither was built.

@@ -33,6 +33,11 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 		advice:  words.New("Check your internet connection. If other sites work, this one may be blocked: try from somewhere else."),
 		details: tryTor,
 	},
+	wick.ErrGatewaysGone: {
+		title:   words.New("The computers that this device connects through have left the network"),
+		advice:  words.New("Your codename still works: come back with it in a private window, or on another device. Others will then learn your internet address."),
+		details: words.New("To go on here, with what is still unsent, start Lanternpost with --new-gateways."),
+	},
 	wick.ErrPortRefused: {
 		title:   words.New("Connections to the network are refused"),
 		advice:  words.New("A firewall may be blocking them: try from somewhere else."),

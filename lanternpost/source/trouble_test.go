@@ -16,7 +16,7 @@ func TestEachKindOfTroubleHasItsOwnWords(t *testing.T) {
 	for _, trouble := range []error{
 		wick.ErrProxy, wick.ErrProxyBlocked, wick.ErrUnreachable, wick.ErrPortRefused, wick.ErrNetworkFile, wick.ErrCertificate, wick.ErrCertificateDate,
 		wick.ErrClock, wick.ErrNetworkDown, wick.ErrUnknownService, wick.ErrServiceDown, wick.ErrBusy,
-		wick.ErrOutdated, wick.ErrServiceOutdated,
+		wick.ErrOutdated, wick.ErrServiceOutdated, wick.ErrGatewaysGone,
 	} {
 		c := connection(words.English, wick.Status{Trouble: trouble}, nil)
 		if titles[c.Title] || troubles[trouble].advice == nil {

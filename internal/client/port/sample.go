@@ -77,6 +77,13 @@ func (c *Client) sampled(peer directory.Peer) bool {
 	return slices.ContainsFunc(c.sample, func(g *guard) bool { return g.gateway.Identity == peer.Identity })
 }
 
+// Delisted reports whether the network file names none of the sample.
+func (c *Client) Delisted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.sample, func(g *guard) bool { return slices.Contains(c.cfg.Network.Gateways, g.gateway) })
+}
+
 // unsampled returns the roster's other gateways, whether they work or not.
 func (c *Client) unsampled(v *directory.View) (peers []directory.Peer) {
 	for _, n := range v.Roster() {
