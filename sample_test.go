@@ -7,6 +7,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
