@@ -211,7 +211,9 @@ func followGuide(t *testing.T, checkout string) {
 			t.Log(shell(t, "/run/machines", "tail -n 8 desk*/log"))
 		}
 	})
-	t.Log(shell(t, checkout, "set -x\n"+m.steps))
+	// Of five authorities the administrator would hold a majority, and need nobody's approval. The other tests have five.
+	three := strings.Replace(m.steps, "$EDITOR hosts.toml\n", `$EDITOR hosts.toml; sed -i 's/, "[^"]*:4701"//g' hosts.toml`+"\n", 1)
+	t.Log(shell(t, checkout, "set -x\n"+three))
 	first := must.Get(wick.LoadNetwork(folder + "/network.toml"))(t)
 	checkMonitoring(t, func() map[string]string { return scrape(t) })
 	program := joinProgram(t)

@@ -71,14 +71,16 @@ func (f *folder) takeLoneKey(m *machine) error {
 	return durable.Rename(lone, f.keyPath(m))
 }
 
-// warnOfSharing says what shared hosts cost, the guests' included.
+// warnOfSharing says what shared hosts cost, the guests' included. An authority beside a relay learns nothing more of any source.
 func (f *folder) warnOfSharing(out io.Writer) {
 	nodes := map[string]int{}
+	gateways := map[string]bool{}
 	for _, s := range f.stanzas() {
 		host, _, _ := net.SplitHostPort(s.Address)
 		nodes[host]++
+		gateways[host] = gateways[host] || s.tier() == directory.GatewayTier
 	}
-	maps.DeleteFunc(nodes, func(_ string, n int) bool { return n == 1 })
+	maps.DeleteFunc(nodes, func(host string, n int) bool { return n == 1 || !gateways[host] })
 	if len(nodes) == 0 {
 		return
 	}
