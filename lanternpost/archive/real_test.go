@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"flag"
@@ -82,7 +83,7 @@ func TestRealStores(t *testing.T) {
 			}
 		})
 	}
-	t.Run("each mends the other", func(t *testing.T) { mendEachOther(t, servers["MinIO"], servers["SeaweedFS"]) })
+	t.Run("each mends the other, and restores the cell alone", func(t *testing.T) { mendEachOther(t, servers["MinIO"], servers["SeaweedFS"]) })
 }
 
 // upholdsTheFence has two writers each put and then list, at once. At least one must see the other.
@@ -111,10 +112,19 @@ func mendEachOther(t *testing.T, servers ...store) {
 	ctx := t.Context()
 	copies := []archive.Archive{servers[0].bucket(t, "tips"), servers[1].bucket(t, "tips")}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive.Mirror(copies...), FoldAfter: time.Millisecond})
-	room := r.Rooms[0]
-	go room.Watch(ctx)
-	go room.ProbeArchive(ctx)
-	go room.Archive().Scrub(ctx, archive.Keeper{Prefix: "none/"}, time.Second)
+	var room *newsroom.Newsroom
+	serve := func() {
+		room = r.Rooms[0]
+		running, stop := context.WithCancel(ctx)
+		go room.Watch(running)
+		go room.ProbeArchive(running)
+		go room.Archive().Scrub(running, archive.Keeper{Prefix: "none/"}, time.Second)
+		go func(node *intake.Node) {
+			node.Wait()
+			stop()
+		}(room.Node())
+	}
+	serve()
 	source := r.Begin()
 	content := make([]byte, 300_000)
 	rand.Read(content)
@@ -137,6 +147,15 @@ func mendEachOther(t *testing.T, servers ...store) {
 		s.empty(t, "tips")
 		testnet.Eventually(t, "the alarm", func() bool { return strings.Contains(strings.Join(room.Archive().Troubles(), ""), "archive") })
 		download()
+	}
+	for _, s := range servers { // the disk and one archive are lost together
+		testnet.Eventually(t, "health", well)
+		r.Stop(0)
+		s.empty(t, "tips")
+		r.Recover(0)
+		serve()
+		download()
+		time.Sleep(3 * time.Second)
 	}
 	testnet.Eventually(t, "health", well)
 	servers[0].Kill()
