@@ -46,8 +46,10 @@ Reading everything each week would there cost 7 TB of downloads from each provid
 At a desk's own pace it took 37 s, mostly for idle virtual minutes. So `Scrub` takes its rest as an argument, and the test takes 5 s. Eight seeds pass.
 Three planted bugs were each caught: no second look after a mend, none after a restart, and a copy that is trusted for its checksum.
 
+`record/run 7 mirror` empties each bucket in turn under load and other faults, and then damages a third of one. Every promise held, with 176 downloads.
+
 `make stores` runs MinIO 2025.01.20 and SeaweedFS 4.18. Both list a log of 1,050 objects in order from any name, and in 200 rounds of two writers who put and then list, one always saw the other. Each was emptied, and mended from the other.
-It takes a minute, and needs `micromamba`, so `make test` leaves it out.
+Then each in turn restored a lone desk that had lost its disk and the other store. That takes three minutes, and needs `micromamba`, so `make test` leaves it out.
 
 ## The log in a folder
 
