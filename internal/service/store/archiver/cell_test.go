@@ -47,7 +47,7 @@ type node struct {
 }
 
 type cell struct {
-	t        *testing.T
+	t        testing.TB
 	nodes    []*node
 	archives []*storetest.Archive
 	skew     *atomic.Int64 // of every node's time of day
@@ -75,7 +75,7 @@ func twoArchives() []*storetest.Archive {
 }
 
 // emptyCell has nodes with no spools.
-func emptyCell(t *testing.T, size int, archives []*storetest.Archive) *cell {
+func emptyCell(t testing.TB, size int, archives []*storetest.Archive) *cell {
 	c := &cell{t: t, archives: archives, skew: new(atomic.Int64), stopWriters: func() {}}
 	var addresses []string
 	for range size {
@@ -100,7 +100,7 @@ func emptyCell(t *testing.T, size int, archives []*storetest.Archive) *cell {
 }
 
 // newCell is running, and has been archived once.
-func newCell(t *testing.T, size int, archives []*storetest.Archive) *cell {
+func newCell(t testing.TB, size int, archives []*storetest.Archive) *cell {
 	c := emptyCell(t, size, archives)
 	for _, n := range c.nodes {
 		must.Succeed(t, replica.Create(n.cfg))
@@ -424,7 +424,7 @@ func (c *cell) rehearse(least barrier, archives ...*storetest.Archive) {
 
 type readOnly struct {
 	archivelog.Archive
-	t *testing.T
+	t testing.TB
 }
 
 func (r readOnly) Put(ctx context.Context, name string, _ []byte) error { return r.Delete(ctx, name) }
