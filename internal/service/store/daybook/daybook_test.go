@@ -280,7 +280,7 @@ func TestALostSheetCostsOnlyItsOwnValuesAndLeavesNoneBehind(t *testing.T) {
 	}
 }
 
-func TestAFullBookTakesNoMoreAndItsPagesCanBeMended(t *testing.T) {
+func TestAFullBookTakesNoMoreAndItsPagesAreSmall(t *testing.T) {
 	b := newBook(0)
 	var g Group
 	for i := range 2 * maxHeld / maxValue {
@@ -290,7 +290,7 @@ func TestAFullBookTakesNoMoreAndItsPagesCanBeMended(t *testing.T) {
 		t.Errorf("posting takes %d bytes", size)
 	}
 	for _, page := range g.Pages("T", 1) {
-		if size := replica.Size([]replica.Change{page}); size > replica.MaxMended {
+		if size := replica.Size([]replica.Change{page}); size > pageSize+maxValue+1<<10 {
 			t.Errorf("a page has %d bytes", size)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const (
 	// maxValue is where a value's bytes cost more than its key would.
 	maxValue = 4 << 10
-	// A page or a sheet is full at pageSize, which keeps it small enough for a salvage to mend a bad bit.
+	// A page or a sheet is full at pageSize, so that etcd stores it in three pages of its own.
 	pageSize = 11 << 10
 	// maxHeld bounds a book's memory, and the write that posts it. A full book takes no lazy change.
 	maxHeld = 2 << 20

@@ -156,26 +156,14 @@ func (im *Image) readRecords(put func(Entry)) error {
 	if err := cmp.Or(f.dbDamage, f.log.damage, f.records.verdict(), im.readSettings(f)); err != nil {
 		return err
 	}
-	s := newSalvage(im.values, 1)
-	s.eachRecord(f.db, s.take)
+	s := newSalvage(1)
+	if err := s.takeAll(f.db); err != nil {
+		return err
+	}
 	s.replay(f.log, f.db.applied) // the log is sound, and a last write that is torn was never acknowledged
 	im.committed = f.records.history.Revision
 	im.disk.Revision = max(s.revision, f.records.history.Revision)
-	var err error
-	s.eachRecord(f.db, func(id string, kv *mvccpb.KeyValue, _ bool) {
-		if kv.Version > 0 && s.finds[string(kv.Key)].id == id {
-			err = cmp.Or(err, im.take(kv.Key, kv.Value, kv.ModRevision, put))
-			delete(s.finds, string(kv.Key))
-		}
-	})
-	for key, found := range s.finds {
-		if found.id == "" {
-			err = cmp.Or(err, im.take([]byte(key), found.value, found.revision, put))
-		} else if found.version > 0 {
-			return fmt.Errorf("the record %.200q could not be read a second time", key)
-		}
-	}
-	return err
+	return s.eachLatest(f.db, func(kv *mvccpb.KeyValue) error { return im.take(kv.Key, kv.Value, kv.ModRevision, put) })
 }
 
 // readSettings notes what etcd keeps beside the records, and where the log ends, with the members that it has there.
@@ -201,7 +189,7 @@ func (im *Image) readSettings(f files) error {
 			settings[string(e.key)] = bytes.Clone(e.value)
 			return nil
 		}
-		err = cmp.Or(err, f.db.walk([]tree{t}, keep, giveUp))
+		err = cmp.Or(err, f.db.walk([]tree{t}, keep))
 	}
 	return err
 }

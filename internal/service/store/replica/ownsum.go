@@ -218,7 +218,7 @@ func (db database) addLatest(past ownSum) (ownSum, error) {
 		}
 		sum.Digest.add(checksumOf(e), 1)
 		return nil
-	}, giveUp)
+	})
 	switch {
 	case err != nil && err != io.EOF:
 		return sum, err

@@ -57,7 +57,7 @@ func openDatabase(v view) (db database, err error) {
 		case name == schema.Key.String():
 			db.records = []tree{t}
 		default:
-			err = cmp.Or(err, v.walk([]tree{t}, func(e element) error { return db.takeSetting(name, e) }, giveUp))
+			err = cmp.Or(err, v.walk([]tree{t}, func(e element) error { return db.takeSetting(name, e) }))
 		}
 	}
 	return db, err
@@ -225,7 +225,7 @@ func (db database) sumTo(revision int64, t tally, values cipher.AEAD) (tally, er
 			t.add(checksumOf(e), -1)
 		}
 		return nil
-	}, giveUp)
+	})
 	if err == io.EOF {
 		err = nil
 	}
@@ -415,5 +415,5 @@ func (db database) eachLatest(visit func(*mvccpb.KeyValue) error) error {
 			return nil
 		}
 		return visit(kv)
-	}, giveUp)
+	})
 }

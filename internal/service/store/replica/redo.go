@@ -24,20 +24,20 @@ func (f *files) checkLatest() error {
 		return nil
 	}
 	touched := touchedBy(entries)
-	redone := newSalvage(nil, max(past.Revision, 1))
-	saved := newSalvage(nil, redone.revision)
+	redone := newSalvage(max(past.Revision, 1))
+	saved := newSalvage(redone.revision)
 	kv := new(mvccpb.KeyValue)
 	err := f.db.walk(f.db.records, func(e element) error {
 		viewRecord(e, kv)
 		switch {
 		case kv.ModRevision > past.Revision:
-			saved.take(string(e.key), kv, true)
+			saved.take(string(e.key), kv)
 		case touched(kv.Key):
-			saved.take(string(e.key), kv, true)
-			redone.take(string(e.key), kv, true)
+			saved.take(string(e.key), kv)
+			redone.take(string(e.key), kv)
 		}
 		return nil
-	}, giveUp)
+	})
 	if err != nil {
 		return err
 	}

@@ -18,11 +18,12 @@ func Replay(cfg Config, prefixes []string, fn func(iter.Seq[Entry])) error {
 	if len(log.entries) == 0 || log.entries[0].GetIndex() != 1 {
 		return errors.New("the log does not begin with the spool")
 	}
-	s := newSalvage(newAEAD(cfg, "values"), 1)
+	s := newSalvage(1)
+	values := newAEAD(cfg, "values")
 	all := func(yield func(Entry) bool) {
 		for key, found := range s.finds {
 			name, isData := strings.CutPrefix(key, dataSpace)
-			value, err := unseal(s.values, found.value, []byte(key))
+			value, err := unseal(values, found.value, []byte(key))
 			if isData && err == nil && !yield(Entry{Key: name, Value: value, Revision: found.revision}) {
 				return
 			}
