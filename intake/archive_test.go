@@ -3,6 +3,7 @@ package intake_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -121,4 +122,45 @@ func testALoneNodeGoesOnWithAnAlarmWhileItsArchiveIsDown(t *testing.T) {
 	a.Down.Store(false)
 	testnet.Eventually(t, "the alarm to end", func() bool { return !alarmed() })
 	must.Succeed(t, n.Archived(ctx))
+}
+
+// The relays forget, or are out of reach, so only the archive can tell.
+func TestDisksThatWerePutBackAreRefusedAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		virtual.Run(t, fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			ctx := testservice.Context(t)
+			c := newStockedCell(t, testnet.Options{Intakes: nodes})
+			c.stopAll()
+			a := &storetest.Archive{Name: "a"}
+			for i := range c.Configs {
+				c.Configs[i].Archives = []intake.Archive{a}
+			}
+			putBack := c.copyDisks()
+			c.Start()
+			must.Succeed(t, c.Nodes[0].Swap(ctx, intake.Entry{Key: "order", Value: []byte("paid")}))
+			must.Succeed(t, c.echo())
+			era := c.Nodes[0].Era()
+			time.Sleep(2 * time.Second)
+			c.stopAll()
+			putBackLater := c.copyDisks()
+			putBack()
+			restartFirstLayer(t, c.Service)
+			wantRefusal(t, c.Service)
+
+			putBackLater() // the old disks have left nothing with the relays or the archive
+			c.Start()
+			must.Succeed(t, c.echo())
+			c.stopAll()
+
+			for _, cfg := range c.Configs {
+				must.Succeed(t, os.RemoveAll(cfg.Dir))
+			}
+			must.Get(intake.Recover(ctx, c.Configs[0], intake.Recovery{}))(t)
+			c.Start()
+			if e := must.Get(c.Nodes[0].Get(ctx, "order"))(t); string(e.Value) != "paid" || c.Nodes[0].Era() == era {
+				t.Errorf("the order is %q, in era %x after %x", e.Value, c.Nodes[0].Era(), era)
+			}
+		})
+	}
 }

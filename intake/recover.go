@@ -63,16 +63,16 @@ type Recovered struct {
 // and then stops the earlier cluster for good. If it is interrupted, run it again. Peers join when started with empty folders.
 func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 	order := archiver.Order{Mode: r.mode(), Died: r.Died, Copy: r.Copy, GoBack: r.GoBack, Whole: r.Whole, Progress: r.Progress}
-	if r.Copy == nil && (r.Whole || len(cfg.Archives) == 0) {
-		return Recovered{}, errors.New("a recovery needs archives with a log, or else a copy")
-	}
 	keys, err := keyfile.Load(cfg.Key)
 	if err != nil {
 		return Recovered{}, err
 	}
 	spool := cfg.storeUnder(keys)
 	spool.KeyFile = cfg.Key
-	if len(cfg.Archives) > 0 && (r.Copy == nil || !r.Rehearse) {
+	if r.Copy == nil && (r.Whole || len(spool.Archives) == 0) {
+		return Recovered{}, errors.New("a recovery needs archives with a log, or else a copy")
+	}
+	if len(spool.Archives) > 0 && (r.Copy == nil || !r.Rehearse) {
 		order.Secret, err = logSecret(cmp.Or(r.Root, cfg.Key), spool)
 		if err != nil {
 			return Recovered{}, err

@@ -162,10 +162,21 @@ func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 
 type clusterRestore struct {
 	intakeFile
-	File string `arg:"" help:"The backup."`
+	File string `arg:"" optional:"" help:"A backup. Without one, this node's cell is restored from the log in its archive_dirs."`
+	fromArchives
 }
 
 func (c *clusterRestore) Run(ctx context.Context) error {
+	cfg, err := intake.LoadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	if len(cfg.ArchiveDirs) > 0 {
+		return c.recover(ctx, cfg)
+	}
+	if c.File == "" {
+		return fmt.Errorf("%s has no archive_dirs, so name a backup. For a newsroom, use lanternpost-desk restore", c.Config)
+	}
 	f, err := os.Open(c.File)
 	if err != nil {
 		return err
@@ -174,7 +185,7 @@ func (c *clusterRestore) Run(ctx context.Context) error {
 	magic := make([]byte, len(zipMagic))
 	f.ReadAt(magic, 0) // a file that is too short is reported below
 	if string(magic) == zipMagic {
-		err = c.restoreAll(ctx)
+		err = c.restoreAll(ctx, cfg)
 	} else {
 		err = c.restoreHere(ctx, f)
 	}
@@ -207,11 +218,7 @@ func (c *clusterRestore) restoreHere(ctx context.Context, backup io.Reader) erro
 }
 
 // restoreAll restores every cell of the backup that has lost all its data, and leaves the others alone.
-func (c *clusterRestore) restoreAll(ctx context.Context) error {
-	cfg, err := intake.LoadConfig(c.Config)
-	if err != nil {
-		return err
-	}
+func (c *clusterRestore) restoreAll(ctx context.Context, cfg intake.Config) error {
 	archive, list, err := openArchive(c.File)
 	if err != nil {
 		return fmt.Errorf("%s is cut short or damaged: %w", c.File, err)

@@ -154,7 +154,7 @@ func testARestoreLeavesALoneCellThatServesAlone(t *testing.T) {
 	empty.Dir = t.TempDir()
 	empty.Peers = []string{empty.Cluster}
 	empty.Cluster = "127.0.0.1:1"
-	restore := &clusterRestore{fileOf(t, empty), path}
+	restore := &clusterRestore{intakeFile: fileOf(t, empty), File: path}
 	wantError(t, restore.Run(t.Context()), "a node still has data")
 	s.Stop(0)
 	must.Succeed(t, restore.Run(t.Context()))
@@ -172,7 +172,7 @@ func testANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup(t *testing.T) {
 	cfg := s.Configs[0]
 	cfg.Dir = t.TempDir()
 	file := fileOf(t, cfg)
-	must.Succeed(t, (&clusterRestore{file, path}).Run(t.Context()))
+	must.Succeed(t, (&clusterRestore{intakeFile: file, File: path}).Run(t.Context()))
 
 	cfg.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
 	ctx, cancel := context.WithCancel(t.Context())

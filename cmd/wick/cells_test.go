@@ -256,7 +256,7 @@ func testOneCommandBacksUpAndRestoresEveryCell(t *testing.T) {
 	file := fileOf(t, s.Configs[0])
 	path := filepath.Join(t.TempDir(), "backup")
 	backup := &clusterBackup{file, path}
-	restore := &clusterRestore{file, path}
+	restore := &clusterRestore{intakeFile: file, File: path}
 	note := func(ids []wick.SessionID, text string) {
 		for _, id := range ids {
 			must.Get(s.Nodes[0].Call(ctx, id, []byte(text)))(t)
@@ -322,9 +322,9 @@ func testABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
 	s.Stop(1)
 	must.Succeed(t, (&clusterSalvage{zero, salvaged, false}).Run(ctx))
 	must.Succeed(t, os.RemoveAll(s.Configs[1].Dir))
-	wantError(t, (&clusterRestore{one, salvaged}).Run(ctx), "of another cell")
+	wantError(t, (&clusterRestore{intakeFile: one, File: salvaged}).Run(ctx), "of another cell")
 
-	wantError(t, (&clusterRestore{one, all}).Run(ctx), "cell 0 is not restored")
+	wantError(t, (&clusterRestore{intakeFile: one, File: all}).Run(ctx), "cell 0 is not restored")
 	s.Start()
 	if got := must.Get(s.Nodes[0].Record(ctx, id, "note/"))(t); string(got) != "kept" {
 		t.Errorf("the restored cell has %q", got)

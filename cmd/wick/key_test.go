@@ -150,7 +150,7 @@ func testARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
 	o.Stop(1)
 	must.Succeed(t, os.RemoveAll(o.Configs[1].Dir))
 	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Revoke: true}))
-	wantError(t, (&clusterRestore{fileOf(t, o.Configs[1]), backup}).Run(ctx), "cell 0 is not restored")
+	wantError(t, (&clusterRestore{intakeFile: fileOf(t, o.Configs[1]), File: backup}).Run(ctx), "cell 0 is not restored")
 	o.Start()
 	for i, session := range sessions {
 		o.echo(session)

@@ -4,23 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"os"
 	"path"
 	"path/filepath"
 	"strconv"
-	"time"
 
+	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/service/store/folder"
 )
 
 // A Folder is an archive in a local directory, for a newsroom of one node.
 type Folder string
-
-// draftLayout begins the name of a file that is being written, with the time at which that began.
-const draftLayout = ".draft-%d-"
 
 // dir spreads the names, since a full line makes a million a day, and a directory holds only a few million.
 func (f Folder) dir(name string) string {
@@ -33,37 +30,15 @@ func (f Folder) String() string { return string(f) }
 // Put implements Archive.
 func (f Folder) Put(_ context.Context, name string, n int, part []byte) error {
 	dir := f.dir(name)
-	if err := f.write(filepath.Join(dir, strconv.Itoa(n)), withSum(part)); err != nil {
+	if err := folder.Write(string(f), filepath.Join(dir, strconv.Itoa(n)), withSum(part)); err != nil {
 		return err
 	}
 	// This part, or an earlier try, may have made the directories too.
 	return errors.Join(durable.SyncDir(filepath.Dir(dir)), durable.SyncDir(string(f)), durable.SyncDir(filepath.Dir(string(f))))
 }
 
-// write stores a file whole or not at all. Until then it is at the top of the folder, where removeDrafts looks.
-func (f Folder) write(path string, body []byte) error {
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	draft, err := os.CreateTemp(string(f), fmt.Sprintf(draftLayout, time.Now().Unix()))
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(body)
-	return durable.Replace(path, draft, err)
-}
-
-// removeDrafts removes what a program was writing when it was killed. To remove one that is in use only fails that write.
-func (f Folder) removeDrafts() error {
-	files, err := os.ReadDir(string(f))
-	for _, file := range files {
-		var began int64
-		if _, other := fmt.Sscanf(file.Name(), draftLayout, &began); other == nil && time.Since(time.Unix(began, 0)).Abs() > requestTimeout {
-			err = errors.Join(err, unlessMissing(durable.Remove(filepath.Join(string(f), file.Name()))))
-		}
-	}
-	return unlessMissing(err)
-}
+// Logs implements Archive.
+func (f Folder) Logs() []intake.Archive { return []intake.Archive{folder.Log(f)} }
 
 // Get implements Archive.
 func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
@@ -72,7 +47,7 @@ func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
 
 // Delete implements Archive. A node's probe calls it every minute, so no draft stays for long.
 func (f Folder) Delete(_ context.Context, name string) error {
-	return errors.Join(durable.RemoveAll(f.dir(name)), f.removeDrafts())
+	return errors.Join(durable.RemoveAll(f.dir(name)), folder.RemoveDrafts(string(f)))
 }
 
 // Numbers implements Archive.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -241,4 +242,41 @@ func testACopyStandsInForTheLogOnlyIfItIsNoOlder(t *testing.T) {
 	must.Succeed(t, replica.Restore(patient(t), plain.nodes[0].cfg, next.export()))
 	plain.nodes[0].launch()
 	plain.expectRefusal(archivelog.ErrSuperseded)
+}
+
+// Package replica's tests show that each kind of damage is found. This shows that none then costs a write.
+func TestALoneNodesDamagedDiskIsRecoveredWhole(t *testing.T) {
+	virtual.Test(t, testALoneNodesDamagedDiskIsRecoveredWhole)
+}
+
+func testALoneNodesDamagedDiskIsRecoveredWhole(t *testing.T) {
+	c := newCell(t, 1, twoArchives())
+	c.write()
+	time.Sleep(5 * time.Second)
+	died := c.now()
+	for _, a := range c.archives {
+		a.Down.Store(true) // so that the stop is as sudden as a crash
+	}
+	confirmed := c.confirmed(always)
+	c.stop()
+	n := c.nodes[0]
+	db := filepath.Join(n.cfg.Dir, "member", "snap", "db")
+	must.Succeed(t, os.WriteFile(db, bytes.ReplaceAll(must.Get(os.ReadFile(db))(t), []byte("w/1/k/"), []byte("w/2/k/")), 0o600))
+	for _, a := range c.archives {
+		a.Down.Store(false)
+	}
+	n.launch()
+	if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Fatalf("it starts with %v", err)
+	}
+	if replica.Salvage(patient(t), n.cfg, io.Discard, func(string) error { return nil }) == nil {
+		t.Error("it is mended from itself")
+	}
+	next := c.successor(1, c.archives...)
+	origin := must.Get(next.recover(archiver.Order{Mode: archivelog.Restore, Died: died}))(t)
+	next.start()
+	c.judge(next, confirmed)
+	if !origin.Current {
+		t.Error("the recovery is stale")
+	}
 }

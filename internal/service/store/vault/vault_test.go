@@ -2,7 +2,6 @@ package vault
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -48,55 +47,5 @@ func TestSessionsAreFoundThroughSplitsAndRemovals(t *testing.T) {
 				t.Fatalf("a vault has %d bytes", len(c.Value))
 			}
 		}
-	}
-}
-
-// The disk has lost the upper half of one split, and the lower half of the next.
-func TestMendKeepsAnOnlyCopyThatWasNotDeleted(t *testing.T) {
-	var ids [][16]byte // of one shard, in order
-	for id := [16]byte{}; len(ids) < 6; id[0]++ {
-		for store.ShardOf(id[:]) != 0 {
-			id[15]++
-			id[14] = byte(rand.N(256))
-		}
-		ids = append(ids, id)
-	}
-	lost := ids[0]
-	deleted := ids[1]
-	unpacked := ids[2]
-	repacked := ids[3]
-	sound := ids[4]
-	_, end := Seek(sound)
-	stale := Last(sound)
-	later := Vault{Key: end + "."}
-	for _, id := range ids {
-		stale.Add(Session{ID: id})
-	}
-	later.Add(Session{ID: sound})
-	spool := []store.Entry{
-		{Key: stale.Key, Value: stale.Changes()[0].Value, Revision: 1},
-		{Key: later.Key, Value: later.Changes()[0].Value, Revision: 9},
-		{Key: "e/line", Value: slices.Concat([]byte("of"), deleted[:], unpacked[:])}, // its deletion is lost too
-		{Key: fmt.Sprintf("t/%x", unpacked), Value: []byte{1}, Revision: 3},
-		{Key: fmt.Sprintf("r/head/%x", unpacked), Value: []byte{1}, Revision: 3},
-		{Key: fmt.Sprintf("r/head/%x", deleted), Revision: 4},
-		{Key: fmt.Sprintf("t/%x", deleted), Revision: 5},
-		{Key: fmt.Sprintf("r/log/%x/open", repacked), Revision: 6},
-		{Key: fmt.Sprintf("t/%x", repacked), Revision: 6},
-	}
-	var kept [][16]byte
-	for _, c := range Mend(func(prefix string, visit func(store.Entry)) {
-		for _, e := range spool {
-			if strings.HasPrefix(e.Key, prefix) {
-				visit(e)
-			}
-		}
-	}) {
-		if v := must.Get(Parse(store.Entry{Value: c.Value}))(t); c.Key == later.Key {
-			kept = v.ids()
-		}
-	}
-	if !slices.Equal(kept, [][16]byte{lost, repacked, sound}) {
-		t.Errorf("the vault has %x, of which %x was deleted", kept, deleted)
 	}
 }

@@ -1,13 +1,13 @@
-package archive
+package folder
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 
-	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
 )
 
@@ -15,32 +15,31 @@ import (
 // so the listing after each beat reads few names, however long the log is.
 const groupPrefix = 41
 
-// A folderLog keeps the log's objects in a folder.
-type folderLog struct{ folder Folder }
-
-// Logs implements Archive.
-func (f Folder) Logs() []intake.Archive { return []intake.Archive{folderLog{f}} }
+// A Log is a directory as an archive for the cells' logs. Package intake says what its methods do.
+type Log string
 
 func groupOf(name string) string {
 	folder, file := path.Split(name)
 	return folder + file[:min(len(file), groupPrefix)]
 }
 
-func (l folderLog) path(name string) string {
-	return filepath.Join(string(l.folder), groupOf(name), path.Base(name))
+func (l Log) path(name string) string {
+	return filepath.Join(string(l), groupOf(name), path.Base(name))
 }
 
-func (l folderLog) Put(_ context.Context, name string, body []byte) error {
-	return l.folder.write(l.path(name), body)
+// Put implements the interface.
+func (l Log) Put(_ context.Context, name string, body []byte) error {
+	return Write(string(l), l.path(name), body)
 }
 
-func (l folderLog) Get(_ context.Context, name string) ([]byte, error) {
+// Get implements the interface.
+func (l Log) Get(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(l.path(name))
 }
 
 // List reads until nothing was deleted meanwhile. A directory is not read in order, so one reading could miss both an
 // object that is pruned and its successor.
-func (l folderLog) List(ctx context.Context, folder, after string) ([]string, error) {
+func (l Log) List(ctx context.Context, folder, after string) ([]string, error) {
 	earlier, err := l.read(folder, after)
 	for err == nil && ctx.Err() == nil {
 		var names []string
@@ -60,8 +59,8 @@ func (l folderLog) List(ctx context.Context, folder, after string) ([]string, er
 	return nil, err
 }
 
-func (l folderLog) read(folder, after string) (names []string, err error) {
-	groups, err := os.ReadDir(filepath.Join(string(l.folder), folder))
+func (l Log) read(folder, after string) (names []string, err error) {
+	groups, err := os.ReadDir(filepath.Join(string(l), folder))
 	if err != nil {
 		return nil, unlessMissing(err)
 	}
@@ -69,7 +68,7 @@ func (l folderLog) read(folder, after string) (names []string, err error) {
 		if !group.IsDir() || folder+group.Name() < groupOf(after) {
 			continue
 		}
-		files, err := os.ReadDir(filepath.Join(string(l.folder), folder, group.Name()))
+		files, err := os.ReadDir(filepath.Join(string(l), folder, group.Name()))
 		if err := unlessMissing(err); err != nil {
 			return nil, err
 		}
@@ -82,12 +81,16 @@ func (l folderLog) read(folder, after string) (names []string, err error) {
 	return names, nil
 }
 
-func (l folderLog) Delete(_ context.Context, name string) error {
+// Delete implements the interface.
+func (l Log) Delete(_ context.Context, name string) error {
 	err := durable.Remove(l.path(name))
-	durable.RemoveEmpty(filepath.Dir(l.path(name))) // one that stays holds nothing
+	if durable.RemoveEmpty(filepath.Dir(l.path(name))) == nil { // the last of its group
+		return errors.Join(unlessMissing(err), RemoveDrafts(string(l)))
+	}
 	return unlessMissing(err)
 }
 
-func (folderLog) Local() bool { return true }
+// Local implements the interface.
+func (Log) Local() bool { return true }
 
-func (l folderLog) String() string { return l.folder.String() }
+func (l Log) String() string { return string(l) }

@@ -1,0 +1,52 @@
+// Package folder keeps an archive's objects in a local directory. It promises that each is stored whole or not at all.
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.org/wick/internal/base/durable"
+)
+
+const (
+	// draftLayout begins the name of a file that is being written, with the time at which that began.
+	draftLayout = ".draft-%d-"
+	// abandonedAfter is longer than anyone waits for a write.
+	abandonedAfter = time.Minute
+)
+
+// Write stores a file somewhere under top. Until it is whole it is at the top, where RemoveDrafts looks.
+func Write(top, path string, body []byte) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(top, fmt.Sprintf(draftLayout, time.Now().Unix()))
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(body)
+	return durable.Replace(path, draft, err)
+}
+
+// RemoveDrafts removes what a program was writing when it was killed. To remove one that is in use only fails that write.
+func RemoveDrafts(top string) error {
+	files, err := os.ReadDir(top)
+	for _, file := range files {
+		var began int64
+		if _, other := fmt.Sscanf(file.Name(), draftLayout, &began); other == nil && time.Since(time.Unix(began, 0)).Abs() > abandonedAfter {
+			err = errors.Join(err, unlessMissing(durable.Remove(filepath.Join(top, file.Name()))))
+		}
+	}
+	return unlessMissing(err)
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
