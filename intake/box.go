@@ -240,7 +240,7 @@ func (sh *shard) checkUnlent(box wick.SessionID) error {
 }
 
 // update takes a step in the session that an ID names, or that is attached to the box which it names.
-func (sh *shard) update(ctx context.Context, restore restorer, id wick.SessionID, step func(*driver.Tx) error) error {
+func (sh *shard) update(ctx context.Context, id wick.SessionID, step func(*driver.Tx) error) error {
 	sh.mu.Lock()
 	holder, hinted := sh.holders[id]
 	sh.mu.Unlock()
@@ -250,7 +250,7 @@ func (sh *shard) update(ctx context.Context, restore restorer, id wick.SessionID
 		}
 	}
 	for {
-		err := sh.tryUpdate(ctx, restore, id, step)
+		err := sh.tryUpdate(ctx, id, step)
 		if err != errLent {
 			return err
 		}
@@ -260,7 +260,7 @@ func (sh *shard) update(ctx context.Context, restore restorer, id wick.SessionID
 	}
 }
 
-func (sh *shard) tryUpdate(ctx context.Context, restore restorer, id wick.SessionID, step func(*driver.Tx) error) error {
+func (sh *shard) tryUpdate(ctx context.Context, id wick.SessionID, step func(*driver.Tx) error) error {
 	holder, err := sh.readLink(holderKey(id))
 	if err != nil {
 		return err
@@ -268,7 +268,7 @@ func (sh *shard) tryUpdate(ctx context.Context, restore restorer, id wick.Sessio
 	if holder != nil {
 		return sh.updateHolder(ctx, *holder, id, step)
 	}
-	r, err := sh.loadBy(func(id wick.SessionID) (*resident, error) { return restore(sh, id) }, id)
+	r, err := sh.loadBy(sh.restoreForCall, id)
 	if err != nil {
 		return err
 	}

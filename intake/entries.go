@@ -55,8 +55,6 @@ func PutEntry(tx *wick.Tx, key string, value []byte) {
 }
 
 // Entries yields the shared entries that start with prefix and sort later than after, in order.
-//
-// A salvage that loses anything leaves an entry under "wick-salvaged/", whose value is its day. It is the service's to delete.
 func (n *Node) Entries(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for e, err := range n.pager(ctx).scan(sharedSpace+prefix, sharedSpace+after) {
