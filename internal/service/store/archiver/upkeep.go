@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"example.org/wick/internal/service/store/archivelog"
@@ -19,7 +18,7 @@ const (
 // An upkeep is what a lane remembers of its reading back.
 type upkeep struct {
 	*lane
-	readAt map[archivelog.Object]int // the turn at which each sound part was last read
+	readAt map[archivelog.Object]int // the turn at which each part was last read and found sound, or zero
 	turn   int
 }
 
@@ -57,13 +56,14 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 	needless := map[archivelog.Object]bool{}
 	for _, o := range listing.Prunable(base) {
 		needless[o] = true
-		delete(u.readAt, o)
-	}
-	if len(needless) > 0 { // so all of the snapshot is read just before it becomes the only one
-		maps.DeleteFunc(u.readAt, func(o archivelog.Object, _ int) bool { return o.Snapshot() })
 	}
 	// A part of a try that failed is not needed, and its damage does not matter.
 	needed := slices.DeleteFunc(listing.Whole(), func(o archivelog.Object) bool { return needless[o] })
+	readAt := map[archivelog.Object]int{}
+	for _, o := range needed {
+		readAt[o] = u.readAt[o]
+	}
+	u.readAt = readAt
 	if err := u.readBack(ctx, needed); err != nil || u.base() != base {
 		return err
 	}
