@@ -3,7 +3,7 @@
 **The problem.** A restore goes back to the last backup, and memos, tenancies and salvage each rebuild a little of what came after. Restores come up in 179 of 727 bugs.
 One rule should replace them: **a recovered cell holds a state that the cell really had, with every act that was confirmed as archived.**
 
-This entry has the design and its model. The rules are `internal/service/store/archivelog`, 850 lines with no clock or I/O. No server calls them yet.
+This entry has the design, its model, and [what was built on it](#the-server). The rules are `internal/service/store/archivelog`, with no clock or I/O, and `archiver` calls them.
 
 ## What the first design got wrong
 
@@ -83,14 +83,46 @@ A running machine that is cloned with its memory would repeat a run, and is not 
 - **After a break, nothing is confirmed until a snapshot is stored.** For that long, more than 2 s is at stake.
 - **A new leader does not know what the last one confirmed.** It mends an archive that was put back, and may raise no alarm.
 
-**Costs, computed and not measured.** Each archive takes 86,400 puts, listings and deletes a day. A quiet line stores 32 KiB a second, or 2.8 GB a day, beside its snapshots.
-A full line's 2.1 MB a second pads to 4 MiB, or 360 GB a day, and snapshots of 2 GiB add 155. Finer steps would save up to half of the first, and show more of the load.
+## The server
+
+| choice | what lost, and why |
+| --- | --- |
+| **The log is encrypted to the service's address,** in its X25519 form, as age does with an SSH key. The root signs claims under a label of their own. | A key of its own in the nodes' file. Every upgraded service would have had to fetch its root before a desk could start. The price is one key that both signs and decrypts. |
+| **A snapshot pages through the spool as it is now,** and fetches a key's earlier value when that changes. | Pinning the database, or holding compaction off. With either, a slow archive makes the spool grow until it is full. |
+| **The leader keeps the latest change to each key,** up to 64 MiB, from a watch. Followers keep nothing. | A buffer of every change, on every node. etcd's own history already has the seconds that a new leader needs. |
+| **The listing after a put reaches back to the last confirmation.** | Leaving that to the survey. An emptied archive would have confirmed segments with no snapshot under them, for up to a minute. |
+| **Lag is counted in beats.** | Seconds. A lone desk that woke from a pause would have taken its archives for down, and confirmed writes after a restore had replaced it. |
+| **A refusal is committed to the spool.** | Asking again at each start, when the archives may be down. |
+| **A recovery streams into the ordinary restore,** which installs nothing until the stream ends. The claim comes just before that end. | A scratch file of the whole log, which is 6 GB. |
+| **A lone node beats early only if every archive is on its machine.** | Early beats for all. Each would show a provider that someone had just written. So a lone desk on a remote bucket takes about a second for each step. |
+| **`salvage` gives a state that the cell had, or nothing.** It still reads past damage to etcd's log and settings, which hold no record. | Deleting it. A sound disk is the only copy of what was written while the archives were down. |
+
+### What it costs
+
+On four cores, with spools in memory-backed files and archives in memory. So there is no TLS, network or disk in these figures.
+
+| | | how |
+| --- | --- | --- |
+| p99 of a commit, in a cell of three with 2 GiB and 2.1 MB/s | 63.4 ms with no log, 62.8 with two archives, and 63.7 while both take a snapshot | `BenchmarkAFullCellsCommits`, 90 s each, once |
+| cores, of all three nodes | 0.57, 0.53 and 0.89 | The same. The segments' cost is within the noise. Two snapshots take about 30 s of a core, which is 0.03 of one over their 20 minutes. |
+| recovery just before a snapshot: 6.1 GB, at 50 ms a request | 24 s, and serving at 64 s | `BenchmarkAFullCellsRecovery`, once. Most of the rest is the new era's first snapshot, a part at a time. |
+| a lone node's write, with archives that answer at once | no wait if they are local, and 0.65 s on average if one is not | 20 writes in virtual time |
+| a quiet day, for each archive | 86,500 puts, 87,900 listings, 104,300 gets and 86,500 deletes; 2.84 GB put | an hour of virtual time, times 24 |
+| a full day, for each archive | 300 GB of segments, and 150 of snapshots in 37,000 parts | 3.5 MB/s was measured. The rest is computed, and each part is also got and deleted. |
+| an idle test's processor time, with two folders | 63 s became 66 for a lone node, and 101 became 105 for three | 25 minutes of virtual time. We had expected to need a switch for idle beats, and did not. |
+
+### What its tests found
+
+`TestTheLogKeepsItsPromisesUnderDrawnFaults` runs real stores whose writers' every state follows from their counts. It draws ten faults, and then loses every disk or replaces the running cell. `WICK_LOG_SEEDS` asks for more than four.
+
+- **A recovery's stream could end early.** A key that came again just after a flush wrote an empty frame, which is how a backup ends. The restore would have installed part of a spool. It showed in one run of four seeds, and `TestADraftThatRepeatsAKeyDoesNotEndEarly` now holds it.
+- **etcd spins while a starting node takes in a spool,** with no pause between its tries at announcing itself. In virtual time that stopped the clock, in 8 of 88 runs of one of the converter's tests. With a pause it was none of 80.
 
 ## The rules for a server
 
 **Keys**
 
-1. Derive each cell's `Secret` from the root. Nodes get `Secret.Public`, and derive a writer's key for the cell from each shared secret. Each cell has a folder of its own in each archive.
+1. The `Secret` is the root key, and its claims name their cell. Nodes have the address, and derive a writer's key for the cell from each shared secret. Each cell has a folder of its own in each archive.
 2. An archive stores an object whole or not at all, and lists in order all that was stored before the listing began. Probe that. A folder is not read in order, so read it until two readings agree.
 
 **Writing**
@@ -99,7 +131,7 @@ A full line's 2.1 MB a second pads to 4 MiB, or 360 GB a day, and snapshots of 2
 4. Each second it commits `History.Next`, on condition that the spool still has the record that it read. The first beat comes before the first survey. The record is not among the logged changes. If the commit fails or is in doubt, begin again from 3.
 5. `Survey` each archive at first, and then at least once a minute. On `ErrUnclaimed`, put the claim's name, which the spool keeps. Get and `Verify` every part in turn, and pass failures to `Damaged`.
 6. Store what `Segment` and `Snapshot` give out, each in its own lane. A segment has every change after beat `From`, up to its own beat, in order. A snapshot is the spool at exactly its beat. Turn a deletion by prefix into single keys.
-7. Keep the changes since a snapshot's beat until it is stored, or a slow snapshot is followed by another for ever. Every node should keep the last half minute's, so that a new leader needs none.
+7. Keep the changes since a snapshot's beat until it is stored, or a slow snapshot is followed by another for ever. A new leader takes the last seconds' from etcd's history, so that it needs no snapshot.
 8. Put the parts in order, each only after the one before has succeeded. **Then** list from `Tail`, and call `Stored`.
 9. On `ErrSuperseded`, stop serving for good. On `ErrBehind`, drop the run, list, and then read the record through a majority. If `History.Check` still fails, refuse the disks. Make that same check before a spool first serves.
 10. Health fails on any `Trouble`, on forged names, and when `Archived` trails by more than 2 s. Count each trouble, since the next beat may mend it.

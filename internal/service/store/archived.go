@@ -12,14 +12,14 @@ import (
 )
 
 // Log returns the node's part in its cell's log.
-func (s *Store) Log() *archiver.Archiver { return s.log }
+func (s *Store) Log() *archiver.Archiver { return s.archiver }
 
 // settle waits until a saved group may be confirmed, and returns the outcome of its commits.
 func (s *Store) settle(g *group) error {
 	if !slices.ContainsFunc(g.commits, func(c commit) bool { return c.shard != nil && c.timed == nil }) {
 		return nil
 	}
-	if s.log.Settle(s.ctx, g.revision) != nil {
+	if s.archiver.Settle(s.ctx, g.revision) != nil {
 		return ErrLost
 	}
 	s.settling.Store(int64(time.Since(g.savedAt)))
@@ -55,7 +55,7 @@ func (s *Store) Swap(ctx context.Context, c Change, revision int64, instead ...E
 	if err := s.Spool.Swap(ctx, c, revision, instead...); err != nil {
 		return err
 	}
-	if err := s.log.Settle(ctx, s.replica.Revision()); err != nil {
+	if err := s.archiver.Settle(ctx, s.replica.Revision()); err != nil {
 		return errors.Join(ErrUnknown, err)
 	}
 	return nil

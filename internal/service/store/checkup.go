@@ -63,7 +63,7 @@ func (s *Store) troubles() (troubles []health.Trouble) {
 	if err := s.replica.Trouble(); err != nil {
 		troubles = append(troubles, health.Trouble{Kind: health.Shared, Why: err.Error()})
 	}
-	if why := s.log.Trouble(); why != "" {
+	if why := s.archiver.Trouble(); why != "" {
 		troubles = append(troubles, health.Trouble{Kind: health.Shared, Why: why})
 	}
 	c.mu.Lock()

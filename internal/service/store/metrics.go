@@ -13,7 +13,7 @@ func newCommitWait() prometheus.Histogram {
 // Register adds the store's metrics to r.
 func (s *Store) Register(r prometheus.Registerer) {
 	s.replica.Register(r)
-	s.log.Register(r)
+	s.archiver.Register(r)
 	r.MustRegister(
 		s.commitWait,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
