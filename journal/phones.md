@@ -6,6 +6,8 @@ The listener is told of differences in the history, and not of `Events`. An even
 
 `gobind` is run from a module that the test makes. In `go.mod` it would raise the versions of `x/tools` and `x/mod` for everyone who imports Wick.
 
+Once, by hand, the generated Java and C ran on a desktop JVM, with stand-ins for Android's log and `Context`. The manual's example sent a tip to a sealed newsroom, had its reply, and resumed.
+
 ## A changed network
 
 A phone's old connections die in silence, and the source found out by a ping. `Session.NetworkChanged` dials the same gateways again at once. It also tells the session that it was cut off,
