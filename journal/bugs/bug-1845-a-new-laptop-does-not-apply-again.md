@@ -7,3 +7,5 @@
 **Cause.** A program displaces another identity only once in a run, so that two computers do not take turns.
 
 **What was tried.** Always displacing an identity that has been enrolled, in `keystore.go`. That passed its test, but came too late to be tested from outside, so neither is kept.
+
+**Mend.** A program remembers the time of the request that it displaced, and displaces again any that is no later. `TestANewLaptopAsksAgainIfARestoreBringsBackTheOldOnesRequest` shows it.

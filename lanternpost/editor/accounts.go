@@ -20,8 +20,8 @@ const whoLasts = time.Second
 type logins struct {
 	// latest is the last token that a desk has vouched for.
 	latest atomic.Pointer[login]
-	// applied says that this run has left its identity at the desks.
-	applied atomic.Bool
+	// displaced is set once this run has left its identity at the desks. It is the time of the request that it found there, or zero.
+	displaced atomic.Pointer[time.Time]
 }
 
 type login struct {

@@ -73,16 +73,24 @@ func (p *Program) exchangeKeys(ctx context.Context) (filing.KeyStore, error) {
 	return store, p.apply(ctx, store.Applicants)
 }
 
-// apply leaves the identity. It displaces another only once in a run, or two computers would take turns for ever.
+// apply leaves the identity. It gives way to a later request, or two computers would take turns for ever.
+// One that it has displaced before is back only if a restore has brought it.
 func (p *Program) apply(ctx context.Context, applicants []filing.Applicant) error {
 	mine := filing.Applicant{Account: p.folder.secrets().Account, Identity: p.me.Identity()}
 	i := slices.IndexFunc(applicants, func(a filing.Applicant) bool { return a.Account == mine.Account })
 	_, enrolled := p.keyring.Load().people[p.me.Identity().Fingerprint()]
-	if enrolled || i >= 0 && (applicants[i].Identity == mine.Identity || p.logins.applied.Load()) {
+	var present filing.Applicant
+	if i >= 0 {
+		present = applicants[i]
+	}
+	displaced := p.logins.displaced.Load()
+	if enrolled || present.Identity == mine.Identity || displaced != nil && present.Time.After(*displaced) {
 		return nil
 	}
 	err := p.desks.AddToKeyStore(ctx, filing.KeyStore{Applicants: []filing.Applicant{mine}})
-	p.logins.applied.Store(err == nil)
+	if err == nil {
+		p.logins.displaced.Store(&present.Time)
+	}
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -65,4 +66,30 @@ func testAHandOverOutlastsARestore(t *testing.T) {
 	w.awaitAudiences(s, 3)
 	w.wantRestrictedTo(s, "lena")
 	lena.reads(s, "tip", "go on")
+}
+
+func TestANewLaptopAsksAgainIfARestoreBringsBackTheOldOnesRequest(t *testing.T) {
+	virtual.Test(t, testANewLaptopAsksAgainIfARestoreBringsBackTheOldOnesRequest)
+}
+
+func testANewLaptopAsksAgainIfARestoreBringsBackTheOldOnesRequest(t *testing.T) {
+	w, _ := sealed(t)
+	asks := func(l *laptop) {
+		t.Helper()
+		w.awaits("its request", func() bool {
+			l.try("GET", "/api/keys", nil)
+			store := must.Get(w.Rooms[0].KeyStore(t.Context()))(t)
+			return slices.ContainsFunc(store.Applicants, func(a filing.Applicant) bool { return a.Identity == l.program.me.Identity() })
+		})
+	}
+	old := w.laptop("omar").join()
+	asks(old)
+	old.stop()
+	restore := w.EndLog(0)
+	fresh := w.laptop("omar").join()
+	asks(fresh)
+	restore()
+	w.startDesk()
+	fresh.join() // its account had been set up again
+	asks(fresh)
 }
