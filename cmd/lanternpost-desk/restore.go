@@ -210,8 +210,8 @@ func (c restoreCmd) confirmEnd(head time.Time) (died time.Time, err error) {
 	const mostLag = 2 * time.Second
 	end := head.UTC().Format(time.RFC3339)
 	switch {
-	case c.Force && c.Died.IsZero():
-		return time.Now(), nil
+	case c.Force && c.Died.IsZero() && time.Since(head).Truncate(time.Second) <= mostLag: // it still runs
+		return head, nil
 	case c.Died.IsZero() && agrees(fmt.Sprintf("The log ends at %s, %v ago. Is that when the cell stopped?", end, time.Since(head).Round(time.Second))):
 		return head, nil
 	case !c.Died.IsZero() && c.Died.Truncate(time.Second).Sub(head).Abs() <= mostLag:

@@ -300,3 +300,21 @@ func testARehearsalOnlyReadsAndARestoreStopsTheEarlierDesk(t *testing.T) {
 	}
 	must.Get(store.Get(ctx, key.Name(), 0))(t)
 }
+
+func TestReplacingACellThatStillRunsIsNotStale(t *testing.T) {
+	virtual.Test(t, testReplacingACellThatStillRunsIsNotStale)
+}
+
+func testReplacingACellThatStillRunsIsNotStale(t *testing.T) {
+	ctx := t.Context()
+	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
+	store := newsroom.Folder(t.TempDir())
+	defer must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: store}))(t).Close()
+	began := time.Now()
+	time.Sleep(10 * time.Second) // as a large log takes to read
+	cfg.Dir = t.TempDir()
+	cfg.Archives = store.Logs()
+	if must.Get(intake.Recover(ctx, cfg, intake.Recovery{Force: true, Died: began}))(t).Stale {
+		t.Error("it is stale")
+	}
+}

@@ -64,6 +64,9 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	if err != nil {
 		return origin, err
 	}
+	if o.Mode == archivelog.Force && !o.Died.IsZero() && r.rules.Time().After(o.Died) { // it ran on until the claim
+		o.Died = r.rules.Time()
+	}
 	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || !r.rules.Stale(o.Died, r.keys.Revocations())}
 	if o.Copy == nil || !was.Time.IsZero() {
 		origin.Time = r.rules.Time()
