@@ -122,7 +122,8 @@ func (f *folder) addIntake(b *bundle, m *machine, node map[string]any) {
 		f.addDesk(b, m)
 	} else {
 		b.addSettings("etc/service.toml", map[string]any{"to": f.hosts.Service.To, "local_is_untrusted": f.hosts.Service.LocalIsUntrusted})
-		unit, err := unitWith(serviceUnitFile, []any{f.hosts.Intake["dir"]})
+		archives, _ := f.hosts.Intake["archive_dirs"].([]any)
+		unit, err := unitWith(serviceUnitFile, append([]any{f.hosts.Intake["dir"]}, archives...))
 		b.add(serviceUnitFile, unit, err)
 	}
 	b.addCopy("etc/"+serviceFile, f.path(serviceFile))
