@@ -74,6 +74,7 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 		if p.self.Role() == scenario.Intake {
 			p.meter.Disk = filepath.Dir(p.Disk) // its own folder is gone after a wipe
 		}
+		p.meter.Closely = p.self.Role() == scenario.Intake || p.self.Role() == scenario.Editor
 		background.Go(func() { p.meter.Run(ctx, p.writer, cfg.Name) })
 	}
 	background.Go(func() { p.profiles(ctx) })

@@ -2,22 +2,19 @@ package record
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"example.org/wick/internal/base/when"
 )
 
-// rssEvery is how many samples share one reading of the peak memory. Reading it
-// for each was a fifth of a quiet relay's profile, and a peak does not go away.
-const rssEvery = 10
+const (
+	// seldomEvery is how many samples share one reading of the peak memory and of the threads' waits. Reading the
+	// peak for each was a fifth of a quiet relay's profile, and neither goes away.
+	seldomEvery = 10
+	// stallEvery is the beat of an intake node's own timers, so watching for stalls wakes it no more often.
+	stallEvery = 20 * time.Millisecond
+)
 
 // A Sample is what one process did since its last sample.
 type Sample struct {
@@ -25,6 +22,14 @@ type Sample struct {
 	CPU     int64 `json:"cpu"`  // microseconds, user and system
 	PeakRSS int64 `json:"peak_rss"`
 	Written int64 `json:"written,omitempty"` // bytes that its disk took, from any process
+
+	// In microseconds.
+	Kernel   int64 `json:"kernel,omitempty"`    // the part of CPU that went on sockets, files and pages
+	Runnable int64 `json:"runnable,omitempty"`  // its threads waited for a processor
+	DiskBusy int64 `json:"disk_busy,omitempty"` // its disk had work, from any process
+	StallMax int64 `json:"stall_max,omitempty"` // the latest that one of its timers ran
+
+	Host Processors `json:"host,omitzero"`
 
 	Forward           int `json:"forward,omitempty"` // packets that sources and readers sent, cover included
 	Cover             int `json:"cover,omitempty"`
@@ -45,6 +50,9 @@ type Sample struct {
 // Its zero value is ready, and it is safe for concurrent use.
 type Meter struct {
 	Disk string // if set, a folder on the disk whose writes are counted
+	// Closely is for a process that every reply passes through. Its stalls are measured, and its waits each second.
+	Closely bool
+	Host    bool // it speaks for the whole machine
 
 	mu     sync.Mutex
 	counts Sample
@@ -64,6 +72,7 @@ func (m *Meter) Add(s Sample) {
 	c.ReadersEnded += s.ReadersEnded
 	c.LagMax = max(c.LagMax, s.LagMax)
 	c.ReadersLagMax = max(c.ReadersLagMax, s.ReadersLagMax)
+	c.StallMax = max(c.StallMax, s.StallMax)
 	c.HeldMax = max(c.HeldMax, s.HeldMax)
 	c.CredentialBytesMax = max(c.CredentialBytesMax, s.CredentialBytesMax)
 }
@@ -72,9 +81,13 @@ func (m *Meter) Add(s Sample) {
 // memory, until ctx ends. The process's name begins with its role, as in
 // "relay-2-31" or "source-3".
 func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
-	last := Now()
-	lastCPU := int64(0)
-	lastWritten := written(m.Disk)
+	if m.Closely {
+		go m.watchForStalls(ctx)
+	}
+	last := totals{at: Now(), disk: diskUnder(m.Disk), runnable: runnable()}
+	if m.Host {
+		last.processors = readProcessors()
+	}
 	rss := int64(0)
 	done := false
 	for n := 0; !done; n++ {
@@ -88,57 +101,46 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 		m.counts = Sample{}
 		m.mu.Unlock()
 
-		if n%rssEvery == 0 || done {
+		now := totals{at: Now(), disk: diskUnder(m.Disk), runnable: last.runnable}
+		now.cpu, now.kernel = cpuTime()
+		seldom := n%seldomEvery == 0 || done
+		if seldom {
 			rss = peakRSS()
 		}
-		now := Now()
-		cpu := cpuTime()
-		written := written(m.Disk)
-		s.Span = now - last
-		s.CPU = cpu - lastCPU
-		s.Written = written - lastWritten
+		if seldom || m.Closely {
+			now.runnable = runnable()
+		}
+		if m.Host {
+			now.processors = readProcessors()
+		}
 		s.PeakRSS = rss
+		s.setChange(last, now)
 		last = now
-		lastCPU = cpu
-		lastWritten = written
-		w.Write(Event{Ev: Sampled, T: now, Node: process, Sample: &s})
+		w.Write(Event{Ev: Sampled, T: now.at, Node: process, Sample: &s})
 	}
 }
 
-func cpuTime() int64 {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000
+// totals are what the kernel has counted so far.
+type totals struct {
+	at, cpu, kernel, runnable int64 // microseconds
+	disk                      disk
+	processors                Processors
 }
 
-// written returns the bytes that have been written to the disk that holds dir, or zero if Linux does not say.
-// Its count for one process is no use: that takes a whole run of cached pages for written when one of them is.
-func written(dir string) int64 {
-	const sectorsField = 6
-	const sector = 512
-	var info unix.Stat_t
-	if dir == "" || unix.Stat(dir, &info) != nil {
-		return 0
-	}
-	device := uint64(info.Dev)
-	counts, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
-	fields := strings.Fields(string(counts))
-	if len(fields) <= sectorsField {
-		return 0
-	}
-	sectors, _ := strconv.ParseInt(fields[sectorsField], 10, 64)
-	return sectors * sector
+func (s *Sample) setChange(from, to totals) {
+	s.Span = to.at - from.at
+	s.CPU = to.cpu - from.cpu
+	s.Kernel = to.kernel - from.kernel
+	s.Runnable = max(to.runnable-from.runnable, 0) // a thread that ends takes its count along
+	s.Written = to.disk.written - from.disk.written
+	s.DiskBusy = to.disk.busy - from.disk.busy
+	s.Host = Processors{All: to.processors.All - from.processors.All, Idle: to.processors.Idle - from.processors.Idle, Stolen: to.processors.Stolen - from.processors.Stolen}
 }
 
-// peakRSS is in bytes. It does not ask getrusage, whose answer starts from the
-// size of the parent process.
-func peakRSS() int64 {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, rest, found := strings.Cut(string(status), "VmHWM:")
-	if !found {
-		_, rest, _ = strings.Cut(string(status), "VmRSS:")
+func (m *Meter) watchForStalls(ctx context.Context) {
+	for ctx.Err() == nil {
+		due := when.OnBeat(time.Now(), stallEvery)
+		time.Sleep(time.Until(due))
+		m.Add(Sample{StallMax: time.Since(due).Microseconds()})
 	}
-	var kib int64
-	fmt.Sscan(rest, &kib)
-	return kib << 10
 }

@@ -92,7 +92,10 @@ func (l *ledger) explain(s *SlowReply, m *message) {
 	turns := l.turns[m.session]
 	slices.SortFunc(turns, func(a, b turn) int { return cmp.Compare(a.t, b.t) })
 	end := min(m.until, l.end)
-	left := min(l.lastPacketLeft(m, turns), end)
+	left := end
+	if last, found := l.lastPacket(m); found {
+		left = min(last.spent, end)
+	}
 
 	at := m.since
 	stretch := func(until moment) Figure {
@@ -141,21 +144,20 @@ func (l *ledger) explain(s *SlowReply, m *message) {
 	s.Crossing = Figure(between(at, end).seconds())
 }
 
-// lastPacketLeft is when the block was spent whose opening lies nearest to a message's arrival.
-func (l *ledger) lastPacketLeft(m *message, turns []turn) moment {
-	left := never
+// lastPacket is the block whose opening lies nearest to a message's arrival.
+func (l *ledger) lastPacket(m *message) (last block, found bool) {
 	nearest := never
-	for _, spend := range turns {
-		opened := l.blocks[spend.block].opened
-		if spend.dry || opened == never || m.until == never {
+	for _, spend := range l.turns[m.session] {
+		b := l.blocks[spend.block]
+		if spend.dry || b.opened == never || m.until == never {
 			continue
 		}
-		if apart := max(opened-m.until, m.until-opened); apart < nearest {
-			left = spend.t
+		if apart := max(b.opened-m.until, m.until-b.opened); apart < nearest {
+			last = b
 			nearest = apart
 		}
 	}
-	return left
+	return last, nearest != never
 }
 
 func (l *ledger) count(r *Round, spend turn) {

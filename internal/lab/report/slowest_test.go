@@ -42,3 +42,21 @@ func TestASlowReplySaysWhereItsTimeWent(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryReplyIsSplitIntoPhases(t *testing.T) {
+	var s story
+	s.add(record.Open, -5, record.Event{})
+	s.deliver("editor", 0, 20, 41)
+	s.add(record.Taken, 23, record.Event{Stream: "chat", From: "editor", Seq: 0, Took: 2e6})
+	s.add(record.Spent, 23, record.Event{Block: "lost", Purpose: record.Data})
+	s.add(record.Spent, 26, record.Event{Block: "the one", Purpose: record.Data})
+	s.add(record.Opened, 35, record.Event{Block: "the one", Holds: 4e6})
+	s.chat(record.Send, 100, "editor", 1) // which never arrives
+
+	got := s.judge(t).Phases
+	for i, name := range phaseNames {
+		if want := Figure(i + 1); got[name] != (Phase{want, want, want, want, want}) {
+			t.Errorf("%s is %v, and should be %v", name, got[name], want)
+		}
+	}
+}
