@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"os"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,32 +14,32 @@ import (
 const hugePage = 2 << 20
 
 // hugePages has the kernel back the heap with huge pages until ctx ends, unless GODEBUG has disablethp=1.
-// A node wakes with a cold cache, and then spends up to a tenth of its time on finding its pages.
-func hugePages(ctx context.Context, parts int, every time.Duration) {
+// It is only for a node that does not serve yet, since that locks the process's memory for up to seconds.
+func hugePages(ctx context.Context) {
 	heap := uintptr(unsafe.Pointer(unsafe.SliceData(inTheHeap))) &^ (hugePage - 1)
 	for {
 		select {
-		case <-when.Beat(every):
+		case <-when.Beat(lookEvery):
 		case <-ctx.Done():
 			return
 		}
-		gather(heap, hugePage, parts)
-		gather(heap-hugePage, -hugePage, parts)
+		gather(heap, hugePage)
+		gather(heap-hugePage, -hugePage)
 	}
 }
 
 var inTheHeap = make([]byte, os.Getpagesize())
 
 // gather goes from start to the end of what is mapped, or until the kernel has no huge page to spare.
-// It takes only stretches that are all in memory but for one part in so many, so that the process can shrink.
-func gather(start uintptr, step, parts int) {
+// It takes only stretches that are all in memory but for a sixteenth, so that the process can shrink.
+func gather(start uintptr, step int) {
 	present := make([]byte, hugePage/os.Getpagesize())
 	for at := start; ; at += uintptr(step) {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&present[0])))
 		if errno != 0 {
 			return
 		}
-		if bytes.Count(present, []byte{0}) > len(present)/parts {
+		if bytes.Count(present, []byte{0}) > len(present)/16 {
 			continue
 		}
 		_, _, errno = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)

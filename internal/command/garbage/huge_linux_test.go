@@ -34,7 +34,7 @@ func TestOnlyWhatIsNearlyAllInMemoryBecomesAHugePage(t *testing.T) {
 		unix.Syscall(unix.SYS_MINCORE, at, 1, uintptr(unsafe.Pointer(&present[0])))
 		return present[0] != 0
 	}
-	gather(start, hugePage, 16)
+	gather(start, hugePage)
 	if firstPageIsPresent(start + hugePage) {
 		t.Error("a stretch that was half given back is all in memory again")
 	}

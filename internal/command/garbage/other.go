@@ -2,13 +2,10 @@
 
 package garbage
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // hugePages needs Linux, as nodes do.
-func hugePages(context.Context, int, time.Duration) {}
+func hugePages(context.Context) {}
 
 func slackenTimers() {}
 
