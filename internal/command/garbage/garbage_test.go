@@ -42,7 +42,7 @@ func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
 		looks, want int
 	}{{0.6, calmLooks - 1, 32}, {0.6, 1, 2}, {1.9, 1, 4}, {3.9, 1, 8}, {3.9, 3 * calmLooks, 8}, {40, 5, 32}, {1.4, calmLooks, 3}} {
 		for range step.looks {
-			c.look(step.cores, 0, 0)
+			c.look(step.cores, 0)
 		}
 		if c.threads != step.want {
 			t.Fatalf("%+v: %d threads", step, c.threads)
@@ -53,31 +53,15 @@ func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
 func TestThreadsThatGetLittleOfABusyMachineAreNotGivenUp(t *testing.T) {
 	c := crew{threads: 2, least: leastThreads, most: 8}
 	for look := range 3 * calmLooks {
-		c.look(0.3, 100*(look%2), 0) // bursts
+		c.look(0.3, 100*(look%2)) // bursts
 	}
 	if c.threads != 2 {
 		t.Errorf("bursts take %d threads", c.threads)
 	}
 	for range 3 * calmLooks {
-		c.look(0.3*float64(c.threads), 100, 0)
+		c.look(0.3*float64(c.threads), 100)
 	}
 	if c.threads != 8 {
 		t.Errorf("a lasting queue has %d threads", c.threads)
-	}
-}
-
-func TestALargeHeapKeepsThreadsForItsCollections(t *testing.T) {
-	for _, step := range []struct {
-		most int
-		live int64
-		want int
-	}{{32, heapPerThread, leastThreads}, {32, 5 * heapPerThread, 5}, {32, 100 * heapPerThread, keptThreads}, {4, 100 * heapPerThread, 4}} {
-		c := crew{threads: leastThreads, least: leastThreads, most: step.most}
-		for range 3 * calmLooks {
-			c.look(0.1, 0, step.live)
-		}
-		if c.threads != step.want {
-			t.Errorf("%+v: %d threads", step, c.threads)
-		}
 	}
 }

@@ -15,10 +15,6 @@ import (
 const (
 	// leastThreads lets an intake node's signs of life go out while something long computes.
 	leastThreads = 2
-	// None can be added during a collection, which a surge soon brings. So a node keeps one for each heapPerThread
-	// that is live, up to keptThreads, and the collection is over before a queue has grown.
-	heapPerThread = 48 << 20
-	keptThreads   = 8
 	// Threads are doubled as soon as they are crowded, and given up once they have been less than roomy for calmLooks.
 	crowded   = 0.8
 	roomy     = 0.5
@@ -39,11 +35,9 @@ type crew struct {
 	queued               int     // the latest looks that found a queue
 }
 
-// look takes the cores that have been in use since the last look, the goroutines that wait for a thread now, and the live heap.
+// look takes the cores that have been in use since the last look, and the goroutines that wait for a thread now.
 // It sets the number of threads.
-func (c *crew) look(cores float64, waiting int, live int64) {
-	least := min(max(c.least, int(min(live/heapPerThread, keptThreads))), c.most)
-	c.threads = max(c.threads, least)
+func (c *crew) look(cores float64, waiting int) {
 	c.queued++
 	if waiting < c.threads {
 		c.queued = 0
@@ -56,7 +50,7 @@ func (c *crew) look(cores float64, waiting int, live int64) {
 		c.queued = 0
 	case c.looks == calmLooks:
 		needed := int(math.Ceil(c.peak / roomy))
-		c.threads = min(c.threads, max(needed, least))
+		c.threads = min(c.threads, max(needed, c.least))
 	default:
 		return
 	}
@@ -71,13 +65,13 @@ func spareThreads(ctx context.Context, least int, every time.Duration) {
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	c := crew{threads: runtime.GOMAXPROCS(0), least: least, most: runtime.GOMAXPROCS(0)}
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/gc/heap/live:bytes"}}
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for ctx.Err() == nil {
 		began := time.Now()
 		used := cpuTime()
 		time.Sleep(every)
-		metrics.Read(samples)
-		c.look(float64(cpuTime()-used)/float64(time.Since(began)), int(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()))
+		metrics.Read(waiting)
+		c.look(float64(cpuTime()-used)/float64(time.Since(began)), int(waiting[0].Value.Uint64()))
 		runtime.GOMAXPROCS(c.threads)
 	}
 }
