@@ -4,7 +4,7 @@
 // It promises that a commit that returned nil survives a crash or a power cut, that any other
 // commit happened in full or not at all, that damage is reported and never read as data, and that
 // once a folder has been opened again its earlier opener can commit nothing. A commit costs two
-// syncs, and between commits a Folder holds no descriptor.
+// fsyncs, and between commits a Folder holds no descriptor.
 package folder
 
 import (
@@ -176,7 +176,7 @@ func (f *Folder) write(changes []Change) error {
 		file.Close() // only read, and Windows renames nothing over an open file
 		return f.rewriteWith(changes)
 	}
-	return errors.Join(f.log.append(logFile{file}, changes), file.Close())
+	return errors.Join(f.log.append(file, changes), file.Close())
 }
 
 func (f *Folder) rewriteWith(changes []Change) error {

@@ -65,9 +65,9 @@ func history(t testing.TB) (file []byte, ends []int) {
 	for i := range byte(3) {
 		commit(t, f, Change{"a", []byte{i}}, Change{"b", []byte{i}})
 		ends = append(ends, int(f.log.end))
-		file = append(file, contents(t, dir)[len(file):f.log.end]...)
+		file = append(file, contents(t, dir)[len(file):]...)
 		if i == 1 {
-			file = contents(t, dir)[:f.log.end]
+			file = contents(t, dir)
 		}
 	}
 	return file, ends
@@ -77,10 +77,10 @@ func TestACommitThatReturnedIsNeverTakenForTorn(t *testing.T) {
 	dir := t.TempDir()
 	f := open(t, dir)
 	commit(t, f, Change{"a", []byte("first")})
-	before := f.log.end
+	before := len(contents(t, dir))
 	commit(t, f, Change{"a", []byte("last")})
 	file := contents(t, dir)
-	for at := before; at < f.log.end; at++ {
+	for at := before; at < len(file); at++ {
 		flipped := bytes.Clone(file)
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, file[:at]} {
@@ -91,28 +91,12 @@ func TestACommitThatReturnedIsNeverTakenForTorn(t *testing.T) {
 	}
 }
 
-func TestTheFileGrowsOnlyInSteps(t *testing.T) {
-	dir := t.TempDir()
-	f := open(t, dir)
-	for i := range 100 {
-		value := bytes.Repeat([]byte{byte(i)}, 7*i)
-		commit(t, f, Change{"a", value})
-		length := int64(len(contents(t, dir)))
-		if length%growBy != 0 || length-f.log.end >= growBy {
-			t.Fatalf("a log of %d bytes has a file of %d", f.log.end, length)
-		}
-		if got := must.Get(Read(dir, testKey))(t); !bytes.Equal(got["a"], value) {
-			t.Fatalf("commit %d was read as %q", i, got)
-		}
-	}
-}
-
 func TestTornCommitIsLeftOutWhole(t *testing.T) {
 	file, ends := history(t)
 	for cut := ends[1]; cut < ends[2]; cut++ {
 		zeroed := append(bytes.Clone(file[:cut]), make([]byte, ends[2]-cut)...)
-		for _, torn := range [][]byte{file[:cut], zeroed, append(bytes.Clone(zeroed), make([]byte, 100)...)} {
-			if bytes.HasPrefix(torn, file) {
+		for _, torn := range [][]byte{file[:cut], zeroed} {
+			if bytes.Equal(torn, file) {
 				continue // the frame happened to end in zeros
 			}
 			got, err := parseLog(torn, testKey)
@@ -252,7 +236,7 @@ func TestACommitThatReturnedIsNotTakenForTornAfterAPowerCut(t *testing.T) {
 	file := &syncedCopy{File: must.Get(os.OpenFile(filepath.Join(dir, logName), os.O_RDWR, 0))(t)}
 	defer file.Close()
 	must.Succeed(t, f.log.append(file, []Change{{"a", []byte("last")}}))
-	file.left[f.log.end-1] ^= 1
+	file.left[len(file.left)-1] ^= 1
 	if got, err := parseLog(file.left, testKey); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the damage was read as %q, with %v", got, err)
 	}

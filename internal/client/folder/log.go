@@ -24,13 +24,12 @@ import (
 //	frame   length (4), nonce (24), the changes sealed with XChaCha20-Poly1305 to the frame's offset
 //	change  the key's length (varint), the key, 0 or the value's length plus 1 (varint), the value
 //
-// The first frame holds all that the folder held when the log was started. Zeros may follow the last.
+// The first frame holds all that the folder held when the log was started.
 type log struct {
 	header [headerSize]byte
 	derive func(purpose string) []byte
 	aead   cipher.AEAD
 	end    int64
-	length int64 // of the file
 }
 
 var logFormat = version.Format{Name: "folder", Newest: 2}
@@ -66,7 +65,7 @@ func startLog(file *os.File, key [32]byte, changes []Change) (*log, error) {
 	if _, err := file.Write(slices.Concat(l.header[:], l.mark(uint64(l.end)))); err != nil {
 		return nil, err
 	}
-	return l, l.append(logFile{file}, changes)
+	return l, l.append(file, changes)
 }
 
 func (l *log) mark(length uint64) []byte {
@@ -87,23 +86,14 @@ type syncer interface {
 	Sync() error
 }
 
-type logFile struct{ *os.File }
-
-func (f logFile) Sync() error { return syncData(f.File) }
-
 func (l *log) append(file syncer, changes []Change) error {
 	frame := l.seal(appendChanges(nil, changes))
 	start := l.end
-	end := start + int64(len(frame))
-	if end > l.length {
-		l.length = (end + growBy - 1) / growBy * growBy
-		frame = append(frame, make([]byte, l.length-end)...)
-	}
 	if _, err := file.WriteAt(frame, start); err != nil {
 		spoil(file, start)
 		return err
 	}
-	l.end = end
+	l.end += int64(len(frame))
 	if err := file.Sync(); err != nil {
 		spoil(file, start)
 		return err
