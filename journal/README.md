@@ -188,7 +188,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [steady-tests](steady-tests.md): the suite on a starved machine found one bug, a race in a set-up, and several tests that measured the machine.
 - [virtual-time](virtual-time.md): a thousand tests of cells run in two minutes, each in a bubble and a process of its own; how to find every lock that is held across a wait.
-- [full-size-level-7](full-size-level-7.md): promise 6 holds again when a site is lost, but the desks wait longer, and we do not know why.
+- [full-size-level-7](full-size-level-7.md): promise 6 holds again when a site is lost, but the desks seem to wait longer.
+- [where-the-time-goes](where-the-time-goes.md): a reply's phases at full size; in a surge the desks' syncs queue behind those of the lab's sources.
 - [storm-in-one-process](storm-in-one-process.md): `record`'s sealed storm and its judge run in virtual time, in every run of the tests; how goroutines are killed.
 - [one-world](one-world.md): one simulated world for the tests and the attacks, with every random draw unchanged; one starter of processes; neither made the code shorter.
 - [checker](checker.md): every process draws the same plan; a session's next owner tells its history again, so no missing line needs an excuse.

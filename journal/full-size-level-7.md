@@ -28,4 +28,13 @@ We first blamed the host, but the run with the quietest host shows it too. Readi
 - the desk's new reads: the calendar each second, and a quorum read every two seconds for the relays' watermarks;
 - the changes to sealing and to a reply's delivery, in the editors' program and the handler.
 
-Bisect with `newsday` at full size, by `desk_wait_s.p99`.
+Single runs, to bisect it:
+
+| scenario | commit | exit | reply | desk |
+| --- | --- | --- | --- | --- |
+| `newsday` | 0372f3c5 | 0 | 1.93 | 0.29 |
+| `newsday` | b1e75ac9 | 0 | 1.93 | 0.15 |
+| `newsday` | 163ed53c | 3 | 2.08 | 0.51 |
+| `site-lost`, with 4% starved | 163ed53c | 0 | 4.46 | 0.65 |
+
+They pointed at what followed b1e75ac9, wrongly: see [where-the-time-goes](where-the-time-goes.md).
