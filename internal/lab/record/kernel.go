@@ -21,7 +21,9 @@ type Processors struct {
 }
 
 func readProcessors() (p Processors) {
-	const idle, awaitingDisk, stolen = 4, 5, 8
+	const idle = 4
+	const awaitingDisk = 5
+	const stolen = 8
 	ticks := numbersIn("/proc/stat", stolen+1) // the first is the line's name
 	for _, n := range ticks {
 		p.All += n
@@ -56,7 +58,8 @@ type disk struct {
 // diskUnder describes the disk that holds dir.
 // Linux's count for one process is no use: that takes a whole run of cached pages for written when one of them is.
 func diskUnder(dir string) disk {
-	const sectorsField, busyField = 6, 9
+	const sectorsField = 6
+	const busyField = 9
 	const sector = 512
 	var info unix.Stat_t
 	if dir == "" || unix.Stat(dir, &info) != nil {

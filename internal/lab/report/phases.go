@@ -73,7 +73,9 @@ func describePhases(all []phases) map[string]Phase {
 			parts[i] = p[phase].seconds()
 		}
 		p := Phase{Mean: mean(parts), Slowest: mean(parts[:slowest])}
-		p.P50, p.P90, p.P99 = quantile(parts, 0.5), quantile(parts, 0.9), quantile(parts, 0.99)
+		p.P50 = quantile(parts, 0.5)
+		p.P90 = quantile(parts, 0.9)
+		p.P99 = quantile(parts, 0.99)
 		described[name] = p
 	}
 	return described
