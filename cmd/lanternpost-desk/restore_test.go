@@ -85,3 +85,16 @@ func TestAConvertedBackupIsWholeOnlyWhileTheArchiveIsAsItWas(t *testing.T) {
 	must.Succeed(t, store.Put(ctx, "later"+archive.MemoSuffix, 0, nil))
 	expect("once the earlier release has left another memo", true, false, true)
 }
+
+func TestASalvagedDiskThatIsBehindGivesWayToTheLog(t *testing.T) {
+	virtual.Test(t, testASalvagedDiskThatIsBehindGivesWayToTheLog)
+}
+
+func testASalvagedDiskThatIsBehindGivesWayToTheLog(t *testing.T) {
+	head := layLog(t)
+	must.Succeed(t, os.RemoveAll("backup/"+archiveBackup))
+	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Died: head}.Run(t.Context()))
+	if needed := must.Get(archive.NeededOnDisk(t.Context(), must.Get(loadConfig("old.toml"))(t).node))(t); len(needed) != 1 {
+		t.Errorf("the spool has %d bundles", len(needed))
+	}
+}

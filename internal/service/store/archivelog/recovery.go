@@ -112,7 +112,7 @@ func (r *Recovery) nextForCopy(l Listing, listings []Listing) (Step, error) {
 	switch {
 	case claimed && l.latestClaim().compare(r.claim) > 0:
 		return Step{}, ErrSuperseded
-	case r.lacking && !r.goBack && !claimed && r.mode != Rehearse:
+	case r.lacking && !r.goBack && !claimed:
 		return Step{}, ErrBehind
 	}
 	r.at.Era = head.Era
