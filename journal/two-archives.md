@@ -48,6 +48,9 @@ Three planted bugs were each caught: no second look after a mend, none after a r
 
 `record/run 7 mirror` empties each bucket in turn under load and other faults, and then damages a third of one. Every promise held, with 176 downloads.
 
+`record/run 8 lone-mirror` lost nothing, and showed two weaknesses. With a third of a folder rotten, the scrub still read four parts a pass, and health was green between finds. And a restart ended the alarm.
+Now one loss has every part read at the greatest pace, and the findings have its time. That run's judge also took the alarm itself for a failed request. In these shapes alone, it now accepts that answer.
+
 `make stores` runs MinIO 2025.01.20 and SeaweedFS 4.18. Both list a log of 1,050 objects in order from any name, and in 200 rounds of two writers who put and then list, one always saw the other. Each was emptied, and mended from the other.
 Then each in turn restored a lone desk that had lost its disk and the other store. That takes three minutes, and needs `micromamba`, so `make test` leaves it out.
 

@@ -1,6 +1,6 @@
 package main
 
-// The shapes in which one archive at a time loses data. The judge excuses nothing for that.
+// The shapes in which one archive at a time loses data. The judge excuses nothing for that but the alarm.
 
 import (
 	"math/rand/v2"
@@ -9,6 +9,21 @@ import (
 	"slices"
 	"strings"
 )
+
+const archiveStruck = "one archive loses data"
+
+// tellsOfAMend reports that /healthz fails only to say that an archive had lost data, which the manual has it do for some minutes.
+func (c *court) tellsOfAMend(e *Event) bool {
+	if e.Op != "healthz" || e.Status != 503 {
+		return false
+	}
+	for line := range strings.Lines(e.Err) {
+		if !strings.Contains(line, " had lost ") {
+			return false
+		}
+	}
+	return e.Err != "" && slices.ContainsFunc(c.events, func(f *Event) bool { return f.Op == archiveStruck && f.T < e.T })
+}
 
 // loseEitherArchive empties one archive, and then the other once the first is filled again. Last, it damages a third of one.
 func (s *storm) loseEitherArchive(r *rand.Rand) {
@@ -47,5 +62,5 @@ func (s *storm) strikeArchive(what string, strike func()) {
 	s.bucket.mu.Lock()
 	defer s.bucket.mu.Unlock()
 	strike()
-	mark(what, "")
+	mark(archiveStruck, what)
 }

@@ -27,12 +27,21 @@ type findings struct {
 	Short, Lost int `json:",omitempty"`
 	// Losses counts, for ever, what was found missing or damaged in an archive that had been filled.
 	Losses int `json:",omitempty"`
+	// LossAt is when the latest was.
+	LossAt time.Time `json:",omitzero"`
 	// Filled names the archives that had everything, when the last pass ended.
 	Filled []string `json:",omitempty"`
 	// Mending is the parts that are being copied, and Hopeless some of the lost. Each pass begins with both.
 	Mending, Hopeless []suspect `json:",omitempty"`
 	// Reported is the parts that readers have found damaged in some archive.
 	Reported []Part `json:",omitempty"`
+}
+
+func (f *findings) addLosses(count int, now time.Time) {
+	if count > 0 {
+		f.Losses += count
+		f.LossAt = now
+	}
 }
 
 // A suspect is a part to be read from every archive.
@@ -44,30 +53,17 @@ type suspect struct {
 // An alarm is one node's view of the findings.
 type alarm struct {
 	mu       sync.Mutex
-	latest   *findings // nil until they have been read
-	lossSeen time.Time
-	lasts    time.Duration // from then
+	latest   findings
+	lasts    time.Duration // from a loss
 	stalled  bool          // this node's passes keep failing
 	filling  bool          // one of this node's archives has yet to be filled
 	reported []Part
 }
 
-func (a *alarm) note(f findings) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.latest != nil && f.Losses > a.latest.Losses {
-		a.lossSeen = time.Now()
-	}
-	a.latest = &f
-}
-
 func (a *alarm) findings() findings {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.latest == nil {
-		return findings{}
-	}
-	return *a.latest
+	return a.latest
 }
 
 func (a *alarm) update(change func()) {
@@ -95,7 +91,7 @@ func (a *alarm) takeReports() (reported []Part) {
 }
 
 // troubles name no archive and no part, since anyone may ask for them. The log does.
-func (a *alarm) troubles() (troubles []string) {
+func (a *alarm) troubles(now time.Time) (troubles []string) {
 	f := a.findings()
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -111,7 +107,7 @@ func (a *alarm) troubles() (troubles []string) {
 		troubles = append(troubles, "an archive is new or was emptied, and is being filled from the other: drop neither until this ends")
 	case f.Short > 0:
 		troubles = append(troubles, fmt.Sprintf("%d parts of documents or history are missing or damaged in one archive, and are being copied from the other: drop neither until this ends", f.Short))
-	case f.Lost == 0 && time.Since(a.lossSeen) < a.lasts:
+	case f.Lost == 0 && now.Sub(f.LossAt).Abs() < a.lasts:
 		troubles = append(troubles, "an archive had lost data, which has been copied back: one desk's log says which, so find out why")
 	}
 	return troubles
@@ -133,7 +129,7 @@ func (c *Client) updateFindings(ctx context.Context, change func(*findings)) err
 			err = c.node.Swap(ctx, e)
 		}
 		if err == nil {
-			c.alarm.note(f)
+			c.alarm.update(func() { c.alarm.latest = f })
 		}
 		if !errors.Is(err, intake.ErrConflict) {
 			return err

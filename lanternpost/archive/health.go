@@ -64,7 +64,7 @@ func (c *Client) Troubles() (troubles []string) {
 	if err := checkDeletes(c.store); err != nil {
 		troubles = append(troubles, ErrKeepsVersions.Error())
 	}
-	return append(troubles, c.alarm.troubles()...)
+	return append(troubles, c.alarm.troubles(c.node.Now())...)
 }
 
 // Failing reports that the archive has failed the latest write, reading or probe.

@@ -19,7 +19,8 @@ type mending struct {
 	wasFilled []string
 	unfilled  []int // among the copies
 	examined  map[Part]bool
-	waiting   int // suspects that are still to be examined
+	waiting   int  // suspects that are still to be examined
+	found     bool // a loss
 	lost      int
 	hopeless  []suspect
 }
@@ -45,7 +46,7 @@ func (m *mending) begin(ctx context.Context) (err error) {
 	for _, i := range m.unfilled {
 		if err == nil && slices.Contains(m.wasFilled, m.copies[i].String()) {
 			m.log.Error("an archive has lost its mark, so it was emptied or is not mounted; it is being filled from the other", "archive", m.copies[i].String())
-			err = m.updateFindings(ctx, func(f *findings) { f.Losses++ })
+			err = m.updateFindings(ctx, func(f *findings) { f.addLosses(1, m.node.Now()) })
 		}
 	}
 	return err
@@ -164,11 +165,12 @@ func (m *mending) raiseAlarm(ctx context.Context, flaws []flaw) (mendable []flaw
 			}
 		}
 	}
+	m.found = m.found || losses > 0
 	return mendable, m.updateFindings(ctx, func(f *findings) {
 		f.Mending = noted
 		f.Short = len(noted) + m.waiting
 		f.Lost = max(f.Lost, m.lost)
-		f.Losses += losses
+		f.addLosses(losses, m.node.Now())
 	})
 }
 
@@ -206,7 +208,7 @@ func (m *mending) end(ctx context.Context, reported []Part) error {
 		m.log.Info("an archive has been filled", "archive", m.copies[i].String())
 	}
 	return m.updateFindings(ctx, func(f *findings) {
-		*f = findings{Lost: m.lost, Hopeless: m.hopeless, Losses: f.Losses, Reported: f.Reported}
+		*f = findings{Lost: m.lost, Hopeless: m.hopeless, Losses: f.Losses, LossAt: f.LossAt, Reported: f.Reported}
 		f.Reported = slices.DeleteFunc(f.Reported, func(p Part) bool { return slices.Contains(reported, p) })
 		for _, a := range m.copies {
 			f.Filled = append(f.Filled, a.String())

@@ -113,6 +113,7 @@ type scrubber struct {
 	copies      []Archive
 	every, rest time.Duration
 	read        Part // the last that was read in its turn
+	hurry       int  // how many are still to be read at the greatest pace
 	readAt      time.Time
 }
 
@@ -164,6 +165,9 @@ func (s *scrubber) pass(ctx context.Context) error {
 		}
 		when.Sleep(ctx, time.Duration(len(batch))*readGap)
 	}
+	if m.found { // an archive that has lost one part has often damaged others
+		s.hurry = parts
+	}
 	return m.end(ctx, earlier.Reported)
 }
 
@@ -174,7 +178,9 @@ func (m *mending) due(parts int) int {
 	}
 	share := time.Since(m.readAt).Seconds() / readCycle.Seconds()
 	m.readAt = time.Now()
-	return min(parts, readLeast+min(int(float64(parts)*share), int(m.rest/readGap)))
+	count := min(parts, readLeast+min(max(int(float64(parts)*share), m.hurry), int(m.rest/readGap)))
+	m.hurry = max(m.hurry-count, 0)
+	return count
 }
 
 func (s *scrubber) takeInventory(ctx context.Context) (all inventory, parts int, err error) {

@@ -382,3 +382,26 @@ func TestWhileOneArchiveHangsReadsGoOnAndReceiptsAndFoldingWait(t *testing.T) {
 		})
 	}
 }
+
+func TestOneDamagedPartHasAllTheRestRead(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := startScrubbed(t, 1, 0)
+		s.StopNetwork()
+		const count = 100
+		for i := range count {
+			key := must.Get(s.Rooms[0].Archive().Keep(t.Context(), nil))(t)
+			must.Succeed(t, s.Rooms[0].Node().Swap(t.Context(), intake.Entry{Key: fmt.Sprint("kept/more-", i), Value: key[:]}))
+		}
+		parts := s.parts(s.folders[1])
+		for _, p := range parts {
+			must.Succeed(t, os.Truncate(pathOf(s.folders[1], p), 9))
+		}
+		s.await("alarm", 6*scrubEvery, s.says("archive"))
+		s.await("mending", 25*scrubEvery, func() bool { // the usual pace would take 40
+			s.await("lasting alarm", 0, s.says("archive"))
+			return !slices.ContainsFunc(parts, func(p archive.Part) bool { return must.Get(os.Stat(pathOf(s.folders[1], p)))(t).Size() == 9 })
+		})
+		s.restartOn(s.mirror())
+		s.await("alarm after a restart", scrubEvery, s.says("archive"))
+	})
+}
