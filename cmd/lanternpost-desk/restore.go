@@ -98,7 +98,11 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	if err := errors.Join(err, unread); err != nil {
 		return err
 	}
-	if err := archive.CheckOwner(ctx, store, address); err != nil {
+	err = archive.CheckOwner(ctx, store, address)
+	if err != nil && len(archive.Copies(store)) > 1 {
+		return fmt.Errorf("%w\nTo go on without an archive that is down or at fault, add --without and a part of its name", err)
+	}
+	if err != nil {
 		return err
 	}
 	got, err := c.recoverSpool(ctx, cfg, store, r)

@@ -98,3 +98,20 @@ func testASalvagedDiskThatIsBehindGivesWayToTheLog(t *testing.T) {
 		t.Errorf("the spool has %d bundles", len(needed))
 	}
 }
+
+func TestAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord(t *testing.T) {
+	virtual.Test(t, testAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord)
+}
+
+func testAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord(t *testing.T) {
+	c := restoreCmd{configArg: configArg{"two.toml"}, Died: layLog(t)}
+	must.Succeed(t, errors.Join(
+		os.WriteFile("two.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\ndocuments = 'old'\nmirror = [{documents = 'faulty'}]"), 0o600),
+		os.MkdirAll("faulty/ma/mark/0", 0o700), // which cannot be read
+	))
+	if err := c.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--without") || exists("spool/member") {
+		t.Fatalf("it gives %v", err)
+	}
+	c.Without = "faulty"
+	must.Succeed(t, c.Run(t.Context()))
+}

@@ -1,6 +1,6 @@
 package archive
 
-// Releases that kept no log left memos in the archive. No desk reads or removes them: wick-convert does, to convert a backup.
+// Releases that kept no log left memos in the archive. No desk reads or removes them. wick-convert reads them, to convert a backup.
 
 import (
 	"context"
