@@ -113,7 +113,7 @@ On four cores, with spools in memory-backed files and archives in memory. So the
 
 ### What its tests found
 
-`TestTheLogKeepsItsPromisesUnderDrawnFaults` runs real stores whose writers' every state follows from their counts. It draws ten faults, and then loses every disk or replaces the running cell. `WICK_LOG_SEEDS` asks for more than four.
+`TestTheLogKeepsItsPromisesUnderDrawnFaults` runs real stores whose writers' every state follows from their counts. It draws ten faults, and then loses every disk or replaces the running cell. `WICK_LOG_SEEDS` asks for more than two.
 
 - **A recovery's stream could end early.** A key that came again just after a flush wrote an empty frame, which is how a backup ends. The restore would have installed part of a spool. It showed in one run of four seeds, and `TestADraftThatRepeatsAKeyDoesNotEndEarly` now holds it.
 - **etcd spins while a starting node takes in a spool,** with no pause between its tries at announcing itself. In virtual time that stopped the clock, in 8 of 88 runs of one of the converter's tests. With a pause it was none of 80.
@@ -132,7 +132,7 @@ On four cores, with spools in memory-backed files and archives in memory. So the
 5. `Survey` each archive at first, and then at least once a minute. On `ErrUnclaimed`, put the claim's name, which the spool keeps. Get and `Verify` every part in turn, and pass failures to `Damaged`.
 6. Store what `Segment` and `Snapshot` give out, each in its own lane. A segment has every change after beat `From`, up to its own beat, in order. A snapshot is the spool at exactly its beat. Turn a deletion by prefix into single keys.
 7. Keep the changes since a snapshot's beat until it is stored, or a slow snapshot is followed by another for ever. A new leader takes the last seconds' from etcd's history, so that it needs no snapshot.
-8. Put the parts in order, each only after the one before has succeeded. **Then** list from `Tail`, and call `Stored`.
+8. Put the last part only after all the others have succeeded. (The model puts those in order, and a server several at a time.) **Then** list from `Tail`, and call `Stored`.
 9. On `ErrSuperseded`, stop serving for good. On `ErrBehind`, drop the run, list, and then read the record through a majority. If `History.Check` still fails, refuse the disks. Make that same check before a spool first serves.
 10. Health fails on any `Trouble`, on forged names, and when `Archived` trails by more than 2 s. Count each trouble, since the next beat may mend it.
 

@@ -42,6 +42,7 @@ type node struct {
 	cfg    store.Config
 	store  atomic.Pointer[store.Store] // nil unless it serves
 	shards [writers]atomic.Pointer[store.Shard]
+	served atomic.Bool
 	stop   func()
 	ended  chan error
 }
@@ -129,6 +130,7 @@ func (n *node) launch() {
 			return
 		}
 		n.store.Store(s)
+		n.served.Store(true)
 		running.Go(func() {
 			<-s.Log().Done()
 			cancel()

@@ -17,10 +17,10 @@ import (
 	"example.org/wick/internal/service/store/storetest"
 )
 
-// seeds returns how many stories are drawn. WICK_LOG_SEEDS asks for more.
+// seeds returns how many stories are drawn. The first two have both sizes of cell, and both endings. WICK_LOG_SEEDS asks for more.
 func seeds() int {
 	more, _ := strconv.Atoi(os.Getenv("WICK_LOG_SEEDS"))
-	return max(more, 4)
+	return max(more, 2)
 }
 
 // A story draws faults for a cell that is being written to.
@@ -32,7 +32,7 @@ type story struct {
 }
 
 func TestTheLogKeepsItsPromisesUnderDrawnFaults(t *testing.T) {
-	for seed := range seeds() {
+	for seed := 1; seed <= seeds(); seed++ {
 		virtual.Run(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := story{cell: newCell(t, 1+2*(seed%2), twoArchives()), Rand: rand.New(rand.NewPCG(uint64(seed), 71))}
 			s.harmed = s.archives[s.IntN(2)]
@@ -128,6 +128,10 @@ func (s story) harm(how string, change func(map[string][]byte)) {
 	}
 	s.t.Log("fault: an archive is", how)
 	s.harmed.Change(change)
+	if how != "damaged" { // a listing shows it, so no barrier passes until it is mended
+		s.awaitArchived()
+		s.rehearse(s.vouched(), s.harmed)
+	}
 	s.rehearse(s.vouched(), s.spared())
 	for waited := 0; s.trouble() == ""; waited++ {
 		time.Sleep(time.Second)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/wick/internal/service/store/archivelog"
 )
 
@@ -21,6 +23,8 @@ const (
 	alarmFor = time.Minute
 	// partGap spreads a snapshot that nothing waits for, so that it takes no processor from the replies: 2 GiB take a minute or two.
 	partGap = 100 * time.Millisecond
+	// putsAtOnce keeps a distant archive's round trips from holding up one that a barrier, or a recovered cell, does wait for.
+	putsAtOnce = 4
 )
 
 // A lane is a run's work on one archive. Segments, listings and confirmations share one goroutine, so that
@@ -154,21 +158,26 @@ func (l *lane) beginSnapshot(b beat, atLeisure bool) {
 	r.tasks.Go(func() { l.put <- l.store(r.ctx, o, b, gap, r.replica.Snapshot(r.ctx, b.revision)) })
 }
 
-// store puts the parts in order (rule 8).
+// store puts the last part once all the others are stored (rule 8). Those go several at a time, with a gap after each.
 func (l *lane) store(ctx context.Context, o archivelog.Object, b beat, gap time.Duration, changes iter.Seq2[archivelog.Change, error]) stored {
+	others, putting := errgroup.WithContext(ctx)
+	others.SetLimit(putsAtOnce)
+	var last archivelog.Part
 	for part, err := range l.in.keys.Seal(o, b.History, changes) {
-		if err == nil {
-			err = l.in.put(ctx, l.in.keys.Name(part.Object), part.Body)
+		if err != nil || putting.Err() != nil {
+			return stored{err: cmp.Or(others.Wait(), err, ctx.Err())}
 		}
-		if err != nil {
-			return stored{err: err}
+		if part.Last {
+			last = part
+			break
 		}
-		o = part.Object
-		if !o.Last && gap > 0 {
-			sleep(ctx, gap)
-		}
+		others.Go(func() error { return l.in.put(putting, l.in.keys.Name(part.Object), part.Body) })
+		sleep(putting, gap)
 	}
-	return stored{beat: b, last: o}
+	if err := others.Wait(); err != nil {
+		return stored{err: err}
+	}
+	return stored{b, last.Object, l.in.put(ctx, l.in.keys.Name(last.Object), last.Body)}
 }
 
 func (l *lane) confirmSnapshot(ctx context.Context, s stored) error {

@@ -125,6 +125,9 @@ func testDisksThatAreBehindTheLogNeverServe(t *testing.T) {
 		}
 		old.expectRefusal(archivelog.ErrBehind)
 		old.stop()
+		if slices.ContainsFunc(old.nodes, func(n *node) bool { return n.served.Load() }) {
+			t.Error("old disks have served before they were refused")
+		}
 
 		// While no archive answers nothing can tell, but no barrier passes. They have more beats than the log by the time that one does.
 		c.archives[0].Down.Store(true)
@@ -278,5 +281,34 @@ func testALoneNodesDamagedDiskIsRecoveredWhole(t *testing.T) {
 	c.judge(next, confirmed)
 	if !origin.Current {
 		t.Error("the recovery is stale")
+	}
+}
+
+func TestTheLogOutlivesARevocation(t *testing.T) { virtual.Test(t, testTheLogOutlivesARevocation) }
+
+func testTheLogOutlivesARevocation(t *testing.T) {
+	c := newCell(t, 1, twoArchives()[:1])
+	diedEarly := c.runFor(2 * time.Second)
+	early := c.archives[0].Objects()
+	revoke := func(c *cell) *cell {
+		cfg := &c.nodes[0].cfg
+		cfg.RevokedKeys = [][32]byte{cfg.Key}
+		cfg.Key = [32]byte{9}
+		return c
+	}
+	died := revoke(c).runFor(3 * time.Second)
+	for name := range c.archives[0].Objects() {
+		if early[name] != nil {
+			t.Errorf("%s is kept, which the revoked key made", name)
+		}
+	}
+	c.successor(1, c.archives...).expectNoRecovery(archiver.Order{Mode: archivelog.Restore, Died: died}, archivelog.ErrForged)
+	next := revoke(c.successor(1, c.archives...))
+	origin := must.Get(next.recover(archiver.Order{Mode: archivelog.Restore, Died: died}))(t)
+	next.start()
+	c.judge(next, c.confirmed(always))
+	stolen := must.Get(revoke(c.successor(1, archiveWith(early))).recover(archiver.Order{Mode: archivelog.Restore, Died: diedEarly}))(t)
+	if !origin.Current || stolen.Current {
+		t.Errorf("the present keys' log gives %+v, and one that a thief could have written %+v", origin, stolen)
 	}
 }
