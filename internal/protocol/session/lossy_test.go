@@ -161,3 +161,40 @@ func TestAToldLossRacesWithinTheServicesBudget(t *testing.T) {
 	})
 	w.require(fastest == racing && w.tally.slots < 500, "it sent %d packets, at up to level %d", w.tally.slots, fastest)
 }
+
+// A source that fell quiet with a short stock could lose all of it to one reply, and would then send only probes.
+func TestANewcomerFillsItsStockThoughMostPacketsAreLost(t *testing.T) {
+	t.Parallel()
+	var stocks []float64
+	for seed := range max(*seeds/10, 150) {
+		w, _ := shapes()["site-and-authority"].world(t, seed, false)
+		w.crashSource(w.Uniform(time.Second, 20*time.Second))
+		w.keepLookoutBusy()
+		w.Freeze(24 * time.Hour)
+		w.killUnseen(0.45)
+		w.until(never, func() bool { return w.source != nil })
+		w.greet()
+		w.run(time.Minute)
+		stocks = append(stocks, float64(w.intake.Stock()))
+	}
+	if short := quantile(stocks, 0.1); short < 43 {
+		t.Errorf("one in ten had %.0f blocks or fewer", short)
+	}
+}
+
+// All talkers do so in a general outage, so it must end.
+func TestASourceInsistsOnlyForAWhile(t *testing.T) {
+	w := newWorld(t, 1, gentle()).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.tally = tally{}
+	w.say(stream.Source, id, 100)
+	w.run(45 * time.Second)
+	insisting := w.tally
+	w.run(time.Minute)
+	w.tally = tally{}
+	w.run(45 * time.Second)
+	w.require(insisting.forward > insisting.slots*3/4 && insisting.slots < 4*45, "%d slots of %d were used", insisting.forward, insisting.slots)
+	w.require(w.tally.issued < insisting.issued/3, "%d blocks were made at first, and %d later", insisting.issued, w.tally.issued)
+}
