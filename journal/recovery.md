@@ -196,7 +196,7 @@ Each was switched off on top of the landed rules, or of all. These shapes do not
 | without | effect | |
 | --- | --- | --- |
 | a source's `doubtedLoss` | none in `site-and-authority` | delete with `tell` |
-| a source's insisting | 6.9, 33 for 7.0, 33 there | delete with `tell` |
+| a source's insisting | 6.9, 33 for 7.0, 33 there | keep: [see below](#the-measured-loss) |
 | the reserve's three states of contact | 6.7, 18 there, and none in `unseen-gateway-outage` | keep: they carry the outages that the authorities miss |
 | the lookout's *lossy* state | 9.4, 66 there: lifting the reserve still matters | let the measured loss lift it, and delete the deficit |
 | the worth below which a block is not spent | a little better in `flapping-site` | delete for relays; gateways that are absent were not tried |
@@ -217,7 +217,18 @@ The trial sent 16 loops a second for ever, and judged by a fading count. The lan
 - A loss must show in three round trips running, so the seconds before a view shows a lost site add no copies. An outage, in which none returns, is no loss.
 - If a quarter of the loops that return are late, there is a queue, and it adds no copies. That is the guard against [the collapse](long-tail.md#first-aid). An overload that drops with no queue would get past it. The quiet, who are the crowd, still send nothing more.
 
-A service can tell any loss. So a source's messages count against the service's budget of racing slots while it goes by one. The lookout's deficit, `seenLoss`, `doubtedLoss` and insisting are gone.
+A service can tell any loss. So a source's messages count against the service's budget of racing slots while it goes by one. The lookout's deficit, `seenLoss` and `doubtedLoss` are gone.
+
+**Wrong guess: that insisting could go too.** The shapes said so, since their sources had all opened before the fault. On real processes, a newcomer of `site-and-authority` (seed 7431) fell quiet with seven blocks, and lost them all to two replies, which never came.
+A source that nothing reaches is never told. So insisting is back, and a conversation under a told loss lasts until its stock is two thirds full. At a loss of 92%, these newcomers' first replies took over 40 s:
+
+| | of 1,000 |
+| --- | --- |
+| with neither | 7 |
+| with insisting | 4.7 |
+| with both | 1.7, and the slowest of 3,000 took 22 minutes |
+
+Smaller receipts from a short stock did not help.
 
 | p99, slowest | before (600 seeds) | after | packets | blocks | commits |
 | --- | --- | --- | --- | --- | --- |
@@ -236,8 +247,9 @@ For its first 13 s a newcomer cannot tell that queue from loss, so the copies mu
 | with the measured loss alone | 28 | 47 | 74 | 92, 80 |
 | only a late answer shows a jam | 13 | 18 | 21 | 118, 127 |
 | a prompt answer or a told loss ends a jam of silence, and rounds are doubled from 4 R to 12 R | 24 | 30 | 38 | 95, 82 |
-| **and silence shows a jam of at most 1.7 R** | **20** | **24** | **34** | 97, 85 |
-| that, but the jam ends at 4 R, and no round is doubled | 19 | 24 | 38 | 99, 87 |
+| and silence shows a jam of at most 1.7 R | 20 | 24 | 34 | 97, 85 |
+| **and those rounds race,** as landed | **19** | **25** | **31** | 98, 86 |
+| not racing, but the jam ends at 4 R, and no round is doubled | 19 | 24 | 38 | 99, 87 |
 
 ### The last try
 
