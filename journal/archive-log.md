@@ -105,7 +105,7 @@ On four cores, with spools in memory-backed files and archives in memory. So the
 | --- | --- | --- |
 | p99 of a commit, in a cell of three with 2 GiB and 2.1 MB/s | 63.4 ms with no log, 62.8 with two archives, and 63.7 while both take a snapshot | `BenchmarkAFullCellsCommits`, 90 s each, once |
 | cores, of all three nodes | 0.57, 0.53 and 0.89 | The same. The segments' cost is within the noise. Two snapshots take about 30 s of a core, which is 0.03 of one over their 20 minutes. |
-| recovery just before a snapshot: 6.1 GB, at 50 ms a request | 24 s, and serving at 64 s | `BenchmarkAFullCellsRecovery`, once. Most of the rest is the new era's first snapshot, a part at a time. |
+| recovery just before a snapshot: 6.1 GB, at 50 ms a request | 41 s, and serving at 55 s | `BenchmarkAFullCellsRecovery`, once, of a lone node, onto a real disk. Peers must then be sent the spool. Into memory it took 24 s, but served only at 64 while the new era's snapshot went a part at a time. |
 | a lone node's write, with archives that answer at once | no wait if they are local, and 0.65 s on average if one is not | 20 writes in virtual time |
 | a quiet day, for each archive | 86,500 puts, 87,900 listings, 104,300 gets and 86,500 deletes; 2.84 GB put | an hour of virtual time, times 24 |
 | a full day, for each archive | 300 GB of segments, and 150 of snapshots in 37,000 parts | 3.5 MB/s was measured. The rest is computed, and each part is also got and deleted. |
@@ -115,8 +115,13 @@ On four cores, with spools in memory-backed files and archives in memory. So the
 
 `TestTheLogKeepsItsPromisesUnderDrawnFaults` runs real stores whose writers' every state follows from their counts. It draws ten faults, and then loses every disk or replaces the running cell. `WICK_LOG_SEEDS` asks for more than two.
 
+Ten bugs were planted in the server by hand: a snapshot with later values, or without replaced ones; segments without deletions; a barrier that takes an earlier beat; a lone node that does not wait; a writer that sees no claim;
+a listing that does not reach back; damage that is ignored; no check at the start; and a recovery that is never stale. The tests first missed the seventh and the ninth, and were made stricter. The sixth needs more than two seeds, or package `intake`'s test.
+
 - **A recovery's stream could end early.** A key that came again just after a flush wrote an empty frame, which is how a backup ends. The restore would have installed part of a spool. It showed in one run of four seeds, and `TestADraftThatRepeatsAKeyDoesNotEndEarly` now holds it.
 - **etcd spins while a starting node takes in a spool,** with no pause between its tries at announcing itself. In virtual time that stopped the clock, in 8 of 88 runs of one of the converter's tests. With a pause it was none of 80.
+
+**Left as it was.** Package `intake` still reads the half-moved sessions that an earlier salvage could leave (`reunite`, `restoreForCall`), since no step of the converter puts those right.
 
 ## The rules for a server
 
