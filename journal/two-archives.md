@@ -49,7 +49,7 @@ Three planted bugs were each caught: no second look after a mend, none after a r
 `record/run 7 mirror` empties each bucket in turn under load and other faults, and then damages a third of one. Every promise held, with 176 downloads.
 
 `record/run 8 lone-mirror` lost nothing, and showed two weaknesses. With a third of a folder rotten, the scrub still read four parts a pass, and health was green between finds. And a restart ended the alarm.
-Now one loss has every part read at the greatest pace, and the findings have its time. That run's judge also took the alarm itself for a failed request. In these shapes alone, it now accepts that answer.
+Now one loss has every part read at the greatest pace, and the findings have its time. That run's judge also took the alarm itself for a failed request, and the next run took it for a desk that was not well. In these shapes alone, the recorder now accepts that answer.
 
 `make stores` runs MinIO 2025.01.20 and SeaweedFS 4.18. Both list a log of 1,050 objects in order from any name, and in 200 rounds of two writers who put and then list, one always saw the other. Each was emptied, and mended from the other.
 Then each in turn restored a lone desk that had lost its disk and the other store. That takes three minutes, and needs `micromamba`, so `make test` leaves it out.
@@ -66,4 +66,4 @@ Every file is written at the folder's top, and renamed into place. Each deletion
 - **The scrub removes nothing that it did not put.** An archive that is put back has parts of what was deleted since, whose keys are gone, until `sweep` (317). To remove them by rule would be a guess: they may be another cell's, or a later spool's.
   Tombstones in the archive would be proof, but would keep the time of each deletion for ever, as memos did.
 - **An unmounted folder looks like an emptied one,** and is filled where it is, if the desk may write there.
-- **`wick serve` takes no archive.** That would link the bucket's client into the program that handles the root key. A service in Go can give `Folder.Logs` or `Bucket.Logs` to `intake.Config`.
+- **`wick serve` takes folders, and no bucket.** That would link the bucket's client into the program that handles the root key. A service in Go can give `Bucket.Logs` to `intake.Config`.

@@ -146,13 +146,13 @@ func asText(text *string) func(*http.Response) error {
 	}
 }
 
-func health(n *node, noted bool) int {
+func health(n *node, noted bool) *Event {
 	e := Event{Op: "healthz"}
 	ask(&e, n, "GET", "/healthz", nil, nil)
 	if noted {
 		note(e)
 	}
-	return e.Status
+	return &e
 }
 
 func oneTimeCode(secret string, step int64) string {

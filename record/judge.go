@@ -374,7 +374,7 @@ func (c *court) request(f *file, e *Event) {
 		c.hold(e.Status != 401, "P47 an editor was signed out", e)
 	}
 	if e.Final && e.Op != "probe" {
-		c.hold(!e.open() || c.tellsOfAMend(e), "P13 a request failed with no fault", e, e.Status, e.Err)
+		c.hold(!e.open() || c.expectsAlarm(e), "P13 a request failed with no fault", e, e.Status, e.Err)
 	}
 	switch e.Op {
 	case "healthz":

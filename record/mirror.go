@@ -12,17 +12,22 @@ import (
 
 const archiveStruck = "one archive loses data"
 
-// tellsOfAMend reports that /healthz fails only to say that an archive had lost data, which the manual has it do for some minutes.
-func (c *court) tellsOfAMend(e *Event) bool {
+// tellsOfAMend reports that /healthz fails only to say that one archive is mended from the other, as the manual has it do for some minutes.
+func tellsOfAMend(e *Event) bool {
 	if e.Op != "healthz" || e.Status != 503 {
 		return false
 	}
 	for line := range strings.Lines(e.Err) {
-		if !strings.Contains(line, " had lost ") {
+		if !strings.Contains(line, " had lost ") && !strings.Contains(line, "are being copied from the other") {
 			return false
 		}
 	}
-	return e.Err != "" && slices.ContainsFunc(c.events, func(f *Event) bool { return f.Op == archiveStruck && f.T < e.T })
+	return e.Err != ""
+}
+
+// expectsAlarm excuses that answer once an archive has been struck.
+func (c *court) expectsAlarm(e *Event) bool {
+	return tellsOfAMend(e) && slices.ContainsFunc(c.events, func(f *Event) bool { return f.Op == archiveStruck && f.T < e.T })
 }
 
 // loseEitherArchive empties one archive, and then the other once the first is filled again. Last, it damages a third of one.

@@ -376,5 +376,8 @@ func (w *world) well() bool {
 	if _, err := w.desks[0].operate(15, "wick", "cluster", "status", "intake.toml"); err != nil {
 		return false
 	}
-	return !slices.ContainsFunc(w.desks, func(n *node) bool { return health(n, false) != 200 })
+	return !slices.ContainsFunc(w.desks, func(n *node) bool {
+		e := health(n, false)
+		return e.Status != 200 && !(w.losesArchives && tellsOfAMend(e))
+	})
 }

@@ -17,6 +17,7 @@ import (
 type mending struct {
 	*scrubber
 	wasFilled []string
+	alarmed   bool  // some parts had no copy, so one that has a single copy may be on its way back
 	unfilled  []int // among the copies
 	examined  map[Part]bool
 	waiting   int  // suspects that are still to be examined
@@ -170,7 +171,9 @@ func (m *mending) raiseAlarm(ctx context.Context, flaws []flaw) (mendable []flaw
 		f.Mending = noted
 		f.Short = len(noted) + m.waiting
 		f.Lost = max(f.Lost, m.lost)
-		f.addLosses(losses, m.node.Now())
+		if !m.alarmed {
+			f.addLosses(losses, m.node.Now())
+		}
 	})
 }
 

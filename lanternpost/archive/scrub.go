@@ -132,7 +132,7 @@ func (s *scrubber) pass(ctx context.Context) error {
 	if err := s.updateFindings(ctx, func(f *findings) { earlier = *f }); err != nil {
 		return err
 	}
-	m := &mending{scrubber: s, wasFilled: earlier.Filled, examined: map[Part]bool{}}
+	m := &mending{scrubber: s, wasFilled: earlier.Filled, alarmed: earlier.Lost > 0, examined: map[Part]bool{}}
 	if err := m.begin(ctx); err != nil {
 		return err
 	}
