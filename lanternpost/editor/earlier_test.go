@@ -98,3 +98,26 @@ func TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSafeTellsAnEntryWithNoDigestFromOneThatWasSealedToOthers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w, mara := sealed(t)
+		s := w.tip(0, "tip")
+		mara.hire("omar", true).restrict(s, "omar")
+		mara.call(204, "POST", "/api/keys/remove", object{"name": "omar"})
+		w.awaits("the source seals to the safe alone", func() bool { return s.Status(t.Context()).Readers.OnlyRecovery })
+		w.say(s, "my name")
+		omar := mara.hire("omar", true)
+		omar.reads(s, "tip", "no_key")
+		var asked request
+		must.Succeed(t, decode(omar.call(200, "GET", "/api/keys/request", nil), &asked, &asked.Format, requestFormat))
+		r := must.Get(omar.safe(false).check(asked))(t)
+		must.Succeed(t, r.rewrap(asked.Wraps, nil))
+		thread := sealing.NewThread(r.me, sealing.Recovery, s.ID, func(id sealing.KeyID) *sealing.Keys { return r.keys[id] })
+		items := r.open(thread, asked.Conversations[0])
+		items[len(items)-1].Under = sealing.Name{}
+		if keys := r.sort(items, 0); len(keys.others) != 1 || keys.unnamed != 1 {
+			t.Errorf("it withholds %d, of which it calls %d unnamed", len(keys.others), keys.unnamed)
+		}
+	})
+}
