@@ -36,7 +36,8 @@ These were weighed by reading. None was built.
 
 `TestWhoMayReadAtADesk` runs a desk, three editors' programs and a source through 21 acts in a drawn order, and tries every entry with every key that there has been.
 Before the change all of its first 8 seeds failed: seven took a note on a silent source, and one changed the readers by a request that failed.
-On 29643fcd, with the test as it is now, 576 seeds passed and none failed: 0 to 74, 78, and 500 to 999. The run was stopped there for want of CPU, so a thousand have not passed on one commit.
+On 29643fcd, with the test as it is now, 576 seeds passed and none failed: 0 to 74, 78, and 500 to 999. The run was stopped there for want of CPU.
+Seeds 0 to 999 then all passed on one build. That had the editors' program and sealing of b8755270, and a desk from before the log in the archives.
 A seed takes about 6 s of CPU. Three planted bugs each fail among the four seeds that `make test` runs: sealing to the named key and not the present one, sharing nothing, and sealing shares to the team.
 
 It found these in the new code, or beside it. Each was mended in the product.
@@ -59,5 +60,5 @@ After conversion each editor read what they had before, the newest key wrote wit
 ## What is left
 
 - A hold of notes from level 6 lasts while one of its editors has a key, even outside the team. The safe does not end it (1951).
-- A source that has yet to hear of a replaced recovery key's hand-over, or to bear it out, goes by the earlier readers until the heir has asked the safe again.
+- A source that has yet to hear of a replaced recovery key's hand-over, or to bear it out, seals only to those whom both audiences name until the heir has asked the safe again.
 - A restriction from before sealing is still the desk's word until an editor signs it, since an account with no key cannot be named.
