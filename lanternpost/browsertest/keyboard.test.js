@@ -146,6 +146,52 @@ test("an editor's busy day", { timeout }, async (t) => {
     }
   });
 
+  await t.test("what she types while the next conversation loads does not run on in its box", async () => {
+    for (const id of ["note", "text"]) {
+      await robin(`conversations/${second}?version=${(await robin(`conversations/${second}`)).version}`, { read: false }, "PATCH");
+      await open(third);
+      await page.evaluate((id) => {
+        const typeOn = () => {
+          document.getElementById(id).focus();
+          document.execCommand("insertText", false, "The clerk is ");
+          fetch("/typed");
+        };
+        addEventListener("beforeunload", () => setTimeout(typeOn)); // Playwright reaches no page that is being left
+      }, id);
+      const typed = page.waitForRequest("**/typed");
+      await page.route("**/next?*", (route) => typed.then(() => route.continue()), { times: 1 });
+      await keyboard.press("Control+Shift+Enter");
+      await page.waitForURL((url) => url.pathname === `/c/${second}`);
+      await keyboard.type("Jan Kowal.");
+      assert.equal(await reply.inputValue(), "");
+      await keyboard.press("Control+Shift+Enter");
+      await see("This is another source.");
+      await picture("3-typed-on");
+      await keyboard.press("Tab");
+      await opened(second);
+      await open(third);
+      assert.equal(await page.inputValue(`#${id}`), "The clerk is ");
+      await page.fill(`#${id}`, "");
+    }
+  });
+
+  await t.test("a tab that is duplicated during a send repeats nothing", async () => {
+    await open(third);
+    let twin;
+    await desk.during(async () => {
+      for (const text of ["First.", "Second."]) {
+        await keyboard.type(text);
+        await keyboard.press("Control+Enter");
+      }
+      [twin] = await Promise.all([page.waitForEvent("popup"), page.evaluate(() => void window.open(location.href))]);
+      await twin.locator("#outbox", { hasText: "is on its way" }).waitFor();
+    });
+    await twin.locator("#outbox:empty").waitFor({ state: "attached" });
+    await twin.close();
+    await page.getByText("Sending…").waitFor({ state: "detached" });
+    assert.deepEqual((await said(third)).filter((text) => /^(First|Second)/.test(text)), ["First.", "Second."]);
+  });
+
   await t.test("going back at once neither asks, nor loses a reply, nor keeps it as a draft", async () => {
     questions.length = 0;
     for (const lost of [false, true]) {

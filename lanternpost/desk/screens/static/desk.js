@@ -146,6 +146,7 @@ function compose(form) {
   let unanswered = ""; // what was sent under the form's id, and may have been saved
   let typedOn = ""; // that, with what was added while it was on its way
   let onItsWay; // the request that waits for an answer, as outbox.js would take it over
+  let followingID = crypto.randomUUID(); // of what waits behind that, in a duplicate of this tab too
   let goesOn = false; // to the next unread conversation, once all is saved
   function outgoing(words, messageID) {
     const body = new URLSearchParams(new FormData(form));
@@ -159,7 +160,7 @@ function compose(form) {
     return onItsWay && after.startsWith(given) ? after.slice(given.length) : after;
   }
   function keep() {
-    const going = onItsWay && [onItsWay, ...(given.trim() ? [outgoing(given, crypto.randomUUID())] : [])];
+    const going = onItsWay && [onItsWay, ...(given.trim() ? [outgoing(given, followingID)] : [])];
     sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered, typedOn, going, rest: going && rest() }));
   }
   boxes.push(() => Boolean(rest().trim()));
@@ -207,6 +208,8 @@ function compose(form) {
     onItsWay = undefined;
     text.setRangeText("", 0, leaving.length, "preserve");
     beginMessage();
+    id.value = followingID;
+    followingID = crypto.randomUUID();
     keep();
     tell(unsent, "");
     $(".scroll").scrollTop = 0;

@@ -37,6 +37,7 @@
     const command = (event.ctrlKey || event.metaKey) && !event.altKey;
     const savedReply = saved[Number(event.code.match(/^Digit([1-9])$/)?.[1]) - 1];
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    if (from.id === "interrupted") return; // those keys were meant for the last page
     let act;
     if (command && event.key === "Enter" && from instanceof HTMLTextAreaElement && (from !== box || !event.shiftKey)) act = () => from.form?.requestSubmit();
     else if (command && event.key === "Enter" && event.shiftKey) act = () => goOn(from);
@@ -47,6 +48,9 @@
     if (!event.repeat || step) act(); // a key that is held down must not run through the inbox
   });
 
+  const interrupted = JSON.parse(sessionStorage.getItem("interrupted") ?? "null");
+  sessionStorage.removeItem("interrupted");
+
   // A conversation opens with the box for a reply ready. A page that is shown again gives the focus back to the note, if that had it.
   const note = /** @type {HTMLTextAreaElement | null} */ (document.querySelector("#noting #note"));
   if (!box || !note) return;
@@ -56,5 +60,24 @@
   for (const field of [box, note]) field.addEventListener("focus", () => sessionStorage.setItem(key, field.id));
   const ready = isAgain && sessionStorage.getItem(key) === note.id ? note : box;
   if (location.hash === "#text") history.replaceState(history.state, "", location.pathname + location.search);
-  if (document.activeElement === document.body) ready.focus({ preventScroll: true });
+
+  // A page stays in sight until the next has come. If the editor turns to a box meanwhile, the rest of that text must not land in another source's.
+  let isLeaving = false;
+  window.addEventListener("beforeunload", () => {
+    isLeaving = true;
+    sessionStorage.removeItem("interrupted");
+  });
+  function noteInterruption() {
+    if (isLeaving) sessionStorage.setItem("interrupted", JSON.stringify({ page: location.pathname, name: document.querySelector("h1")?.textContent }));
+  }
+  for (const field of [box, note]) {
+    field.addEventListener("focus", noteInterruption);
+    field.addEventListener("input", noteInterruption);
+  }
+  if (interrupted && interrupted.page !== location.pathname) {
+    const notice = Object.assign(document.createElement("p"), { id: "interrupted", className: "notice", role: "alert", tabIndex: -1 });
+    notice.textContent = `This is another source. What you had begun in ${interrupted.name} is a draft there. Press Tab to write here.`;
+    box.form?.prepend(notice);
+    notice.focus();
+  } else if (document.activeElement === document.body) ready.focus({ preventScroll: true });
 })();
