@@ -4,7 +4,7 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { openSealed } from "./programs.js";
-import { timeout } from "./stage.js";
+import { stop, timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
 
@@ -79,13 +79,32 @@ test("a source's first minute", { timeout }, async (t) => {
     assert(await tab.isInSight("#compose .primary"));
 
     await tab.fill("#text", "The harbour contract was rigged.");
-    for (const name of ["Investigations and public money", "Harbours, shipping and customs", "Sport"]) await robin("keys/team", { name, members: ["robin"] });
+    for (const name of ["Investigations and public money", "Harbours, shipping, customs and the coastguard", "Sport"]) await robin("keys/team", { name, members: ["robin"] });
     await tab.see("Sport");
+    assert(await tab.isInSight(".teams label:last-of-type"), "the last team is out of sight");
     await read("6-teams", "#compose .primary");
     t.diagnostic(`${words.length} words: ${words.join(" ")}`);
     assert(words.length <= 130, `${words.length} words: ${words.join(" ")}`);
     assert.match(words.join(" "), /Never use a work device.*keep it secret.*Who is to read/);
     assert.doesNotMatch(words.join(" "), /proxy|pacing|sealed|internet address/i);
+  });
+
+  await t.test("with teams and no script, Send is in view in the program's page", async () => {
+    const program = await stage.start("lanternpost", ["--dir=plain", "--network=net/network.toml", stage.address], /http:\S+\n/);
+    const plain = await browser.driver.newPage();
+    await plain.setJavaScriptEnabled(false);
+    await plain.setViewport({ width: 390, height: 720 });
+    await plain.goto(program.match[0].trim());
+    const follow = (control) => Promise.all([plain.waitForNavigation(), plain.$eval(control, (element) => element.click())]);
+    await follow("main button.primary");
+    const words = await plain.$$eval(".words li", (items) => items.map((item) => item.innerText).join(" "));
+    await follow("a.primary");
+    await plain.type("#codename", words);
+    await follow("main button.primary");
+    await until("the teams", () => plain.$(".teams").catch(() => null));
+    assert((await plain.$eval("#compose .primary", (send) => send.getBoundingClientRect().bottom)) <= 720);
+    await plain.close();
+    await stop(program, "SIGTERM");
   });
 
   await t.test("a refused Send, its reason and its message are in view", async () => {
