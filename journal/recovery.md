@@ -273,7 +273,35 @@ Mended relays are back in 30 to 42 s. The floor is each authority's own, so with
 **What failed on the way.** A cumulative sum over the survey alone took 38 s to open a trial. Weighing a pair only once both were overdue made every false trial cost 240 probes.
 Lost probes of a trial first counted towards silence, and a 4 s stall of two layers then evicted gateways (`TestOverloadEvictsNobody`). With controls that were poor themselves, trials were acquitted early.
 
+### On real processes
+
+These are all the runs, on five threads of a busy host. *Beside* marks those that shared them with other runs or tests. Those up to 7417 lack the racing rounds, and those before 7441 lack insisting and the longer conversation. 7411 lacks eviction.
+
+| p99, slowest; opening | target | seed | | |
+| --- | --- | --- | --- | --- |
+| `after-the-flap` | 6, 15 | 7416 | 5.7, 7.6 | |
+| | | 7433 | **9.6**, 12 | beside |
+| | | 7443 | 5.1, 7.4 | |
+| `flapping-site` | 6, 20 | 7412 | 5.6, 8.5 | |
+| | | 7432 | **7.0**, 9.5 | beside |
+| | | 7442 | **7.8**, 10.6 | |
+| `unseen-gateway-outage`, the slowest beyond its 70 s | 20 | 7417 | 2.9 | |
+| | | 7435 | 2.8 | beside |
+| `lossy-relays` | 4 | 7411 | 3.2 | |
+| | | 7413 | 2.3 | with 31% fewer replies |
+| `site-and-authority` | 15, 60; 40 | 7414 | 8.0, 28; **44** | |
+| | | 7431 | 8.7, **never**; 33 | beside |
+| | | 7441 | 13.0, **74**; **70** | |
+| | | 7444 | 11.3, **never**; 35 | |
+| `loss-step`, the opening | 40 | 7415 | 25 | |
+| | | 7434 | 21 | beside |
+
+`heavy-loss`, `bursty-loss`, `crash-looping-relays` and `rolling-restart` met their limits, each once. `bufferbloat` missed as before, with 16 s. `overload` and `newsday` were not run; the simulated calm day has 18.8 packets for 18.9.
+
+**`site-and-authority` still misses its slowest (2180).** In 7441 both slow sessions spent 45 to 55 blocks within ten seconds, all on dead paths, and then had none for a minute. A quiet source is never told of the loss, so its aid is sized for 40% where 74% is lost.
+The likely case is a source that has lost both of its gateways, which the shapes leave out. That was not proved. To try next: keep the reserve under a measured loss, and size the aid after a reconnection for heavy loss while there is no majority.
+
 ### Not landed
 
-Keeping a relay's key through a short cut was to land only if `flapping-site` still missed 6 s. The counter, `fastloss`, `skipfirst`, `tries` and `ration` lost above.
+Keeping a relay's key through a short cut was to land if `flapping-site` still missed 6 s. It does, and its slowest replies went on dead blocks, so that is the next rule (2181). The counter, `fastloss`, `skipfirst`, `tries` and `ration` lost above.
 A budget for refills is the grace period, as section 3 found. For 1981, saving aid at once is a commit for every session at the worst moment, and a notice before a withdrawal would keep a sick desk's sessions longer. Neither was built.
