@@ -75,6 +75,7 @@ type verdict struct {
 	memory             int // the most that an intake node had, in KiB
 	// The times of the last lines of these kinds, or zero.
 	backedUpAt, wentBackAt, crowdedAt int64
+	wentStale                         bool
 }
 
 func newVerdict() *verdict { return &verdict{broken: map[string][]string{}, count: map[string]int{}} }
@@ -168,6 +169,8 @@ func judge(lines []line) *verdict {
 			v.backedUpAt = l.At
 		case wentBack:
 			v.wentBackAt = l.At
+		case wentStale:
+			v.wentStale = true
 		case crowded:
 			v.crowdedAt = l.At
 		case retired:

@@ -116,9 +116,16 @@ func (c *conversation) judgeLists() bool {
 	return true
 }
 
+// doubtedNote is what the newsroom itself tells editors after a stale restore.
+const doubtedNote = "The newsroom was restored from a backup, and has lost the record of which sources had since voided their codenames or withheld their history. " +
+	"So this codename no longer brings back any history. Whoever has returned with it may not be your source."
+
 // judgeDesk checks that all that the newsroom has was sent, and is there once.
 func (c *conversation) judgeDesk() {
 	sent := map[string]lanternpost.Kind{}
+	if c.wentStale {
+		sent[sum([]byte(doubtedNote))] = lanternpost.Note
+	}
 	for _, l := range c.lines {
 		if l.Kind == offered {
 			sent[l.Entry.Sum] = l.Entry.Kind

@@ -43,6 +43,7 @@ func (o *operator) goBack(ctx context.Context) error {
 	o.watch(ctx, everything, 20*time.Second)
 	o.announce("every disk is lost, and a backup is restored")
 	killAll(o.members())
+	o.write(line{Kind: wentStale})
 	if err := o.restore(draw(o.dice, o.members()), backup, "--go-back"); err != nil {
 		return err
 	}
@@ -75,6 +76,7 @@ var documentsGoBack = trial{name: "a backup with documents is restored", run: fu
 	if w.bucket && !w.tell(ctx, emptyFile, w.find("editor"), emptied, recovery) {
 		return errors.New("the bucket was not emptied")
 	}
+	w.write(line{Kind: wentStale})
 	if err := w.restoreDesk(draw(dice, desks), backup, "--go-back"); err != nil {
 		return err
 	}
