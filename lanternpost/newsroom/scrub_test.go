@@ -40,6 +40,7 @@ type scrubbed struct {
 	talks     []*talk
 	documents map[*talk][]byte
 	kept      archive.Key
+	paused    bool // the network
 }
 
 // A tappedFolder lets a test act just before a part is put.
@@ -98,7 +99,17 @@ func (s *scrubbed) serve(node int) {
 	go room.Archive().Scrub(ctx, archive.Keeper{Prefix: "kept/", Key: func(e intake.Entry) archive.Key { return archive.Key(e.Value) }}, scrubEvery)
 }
 
+// pauseNetwork saves the cost of its cover, until a node must start and so needs a view.
+func (s *scrubbed) pauseNetwork() {
+	s.StopNetwork()
+	s.paused = true
+}
+
 func (s *scrubbed) restartOn(a archive.Archive) {
+	if s.paused {
+		s.StartNetwork()
+		s.paused = false
+	}
 	for node := range s.Rooms {
 		s.SetArchive(node, a)
 		s.Restart(node)
@@ -181,7 +192,7 @@ func TestEitherArchiveCanBeEmptiedDamagedOrPutBack(t *testing.T) {
 func drawArchiveFaults(t *testing.T, random *rand.Rand) {
 	ctx := t.Context()
 	s := startScrubbed(t, 3, 2)
-	s.StopNetwork() // whose cover would cost more than all the rest
+	s.pauseNetwork()
 	var deleted []archive.Part
 	faults := []func(f archive.Folder, p archive.Part) error{
 		func(f archive.Folder, _ archive.Part) error { return empty(f) },
@@ -244,7 +255,7 @@ func drawArchiveFaults(t *testing.T, random *rand.Rand) {
 func TestAPartWithNoCopyFailsHealthUntilItIsBack(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := startScrubbed(t, 1, 1)
-		s.StopNetwork()
+		s.pauseNetwork()
 		p := s.parts(s.folders[0])[0]
 		part := must.Get(s.folders[0].Get(t.Context(), p.Name, p.Number))(t)
 		for _, f := range s.folders {
@@ -267,7 +278,7 @@ func TestAMendBringsBackNothingThatIsDeletedUnderIt(t *testing.T) {
 	for _, killed := range []bool{false, true} {
 		virtual.Run(t, fmt.Sprint("killed=", killed), func(t *testing.T) {
 			s := startScrubbed(t, 1, 1)
-			s.StopNetwork()
+			s.pauseNetwork()
 			victim := slices.DeleteFunc(s.parts(s.folders[0]), func(p archive.Part) bool { return p.Name == s.kept.Name() })[0]
 			mending := make(chan struct{})
 			overtaken := make(chan struct{})
@@ -386,7 +397,7 @@ func TestWhileOneArchiveHangsReadsGoOnAndReceiptsAndFoldingWait(t *testing.T) {
 func TestOneDamagedPartHasAllTheRestRead(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := startScrubbed(t, 1, 0)
-		s.StopNetwork()
+		s.pauseNetwork()
 		const count = 100
 		for i := range count {
 			key := must.Get(s.Rooms[0].Archive().Keep(t.Context(), nil))(t)
