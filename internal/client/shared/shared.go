@@ -13,21 +13,8 @@ import (
 type Resources struct {
 	Timers    *when.Queue
 	Envelopes *port.Envelopes
-	Saves     Turns
 	// NoBallast has a reader skip the work that only makes it as slow as a source. Its gateways could tell by the timing.
 	NoBallast bool
-}
-
-// Turns let as many work at once as the channel has room for, or all if it is nil.
-type Turns chan struct{}
-
-// Do waits for a turn.
-func (t Turns) Do(work func() error) error {
-	if t != nil {
-		t <- struct{}{}
-		defer func() { <-t }()
-	}
-	return work()
 }
 
 type key struct{}
