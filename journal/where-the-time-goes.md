@@ -76,8 +76,24 @@ In the field no source shares a desk's disk. But a desk is as slow beside any ne
 | No huge pages gathered while a node serves | Sweeps had taken 1.8 to 4.4 s in a surge. The desks' longest stall fell from 29 to 159 ms to 13 to 60. No change in their wait or cores could be told from noise. | kept |
 | Room ahead in a source's log, and `fdatasync`, to halve its writes (c1ce4ea0) | 3,809, 1,963, 981 against 3,224, 2,105, 1,654, in turn on a slow host. The writes fell by only 3%: this ext4 has no journal, and writes the inode at every sync. | taken out |
 | More threads for a large heap (e42d5dee) | None can be added during a collection, which took up to 0.8 s as a surge began. 3,809, 1,963, 981 against 4,848, 2,389, 1,900, in turn, for 8% more of the desks' cores when calm. | taken out: `cores.network` has no room |
+| Only two or four saves at once in a process of sources, so that they queue outside the kernel (the commit "Try few saves at once") | Desks: 1,278, 920 without; 777, 307 with two; 656, 2,992 with four. But replies: 2,547, 2,115; 5,335, 1,723; 5,334, 4,205. | taken out |
 
-With all three, on that slow host, `newsday` had a p99 of **2.41 s,** a desks' p99 of 0.90 and 7.6 cores, and missed three limits.
+With the first three, on that slow host, `newsday` had a p99 of **2.41 s,** a desks' p99 of 0.90 and 7.6 cores, and missed three limits.
+
+## With the sources off the desks' disk
+
+`newsday` with the sources' folders in memory, once each, in turn on one machine. That is **not the scenario as written,** since a source's save then costs next to nothing.
+
+| | exit | reply p99 | desks' p50, p99 | desks' cores | network's | host |
+| --- | --- | --- | --- | --- | --- | --- |
+| with the archive's log (681e02be) | 0 | 1.90 | 0.048, 0.116 | 2.60 | 6.27 | 52 |
+| before it (bad3490f, and no huge pages) | 0 | 1.93 | 0.049, 0.119 | 2.56 | 6.35 | 20 |
+
+So one pair shows no cost of the log in waiting, and 2% of the desks' cores, which is within the noise. The desks' p99 stayed at 0.13 s or less in every second of the first run's surge.
+Its slowest 1% were 1,647 ms of holds, 419 of waiting for a later copy, 174 of links, 43 of the desk, 3 of the editor and 8 of the source.
+
+**What stands in the way.** As written, on one disk, the throttle's queue. A desk might escape it by writing directly, or by applying while its database is flushed; etcd does neither.
+A source might halve its share with one sync for a commit, if it wrote the frame twice in place of the mark. Neither was built. Past that, only copies are left, and the desk's beat of 60 ms.
 
 ## Wrong guesses
 

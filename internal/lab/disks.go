@@ -15,7 +15,24 @@ import (
 	"example.org/wick/internal/lab/scenario"
 )
 
-func (h *host) disk(p Process) string { return filepath.Join(h.Data, p.Name) }
+// sourcesVariable, if it is set, names another place for the sources' folders. Off their disk, the desks' p99 in a full-size
+// surge falls from about 0.5 s to 0.12. It is off because a machine may have only memory to offer, which spares a source
+// its real syncs. Set it to measure the desks by themselves. See journal/where-the-time-goes.md.
+const sourcesVariable = "WICK_LAB_SOURCES"
+
+func (h *host) disk(p Process) string {
+	if p.Role() == scenario.Source {
+		return filepath.Join(h.sourcesData(), p.Name)
+	}
+	return filepath.Join(h.Data, p.Name)
+}
+
+func (h *host) sourcesData() string {
+	if dir := os.Getenv(sourcesVariable); dir != "" {
+		return filepath.Join(dir, filepath.Base(h.Data))
+	}
+	return h.Data
+}
 
 // format creates the intake's spools, unless an earlier life of this host has.
 func (h *host) format() error {
