@@ -289,6 +289,7 @@ These are all the runs, on five threads of a busy host. *Beside* marks those tha
 | | | 7435 | 2.8 | beside |
 | `lossy-relays` | 4 | 7411 | 3.2 | |
 | | | 7413 | 2.3 | with 31% fewer replies |
+| | | 7445 | 2.1 | beside |
 | `site-and-authority` | 15, 60; 40 | 7414 | 8.0, 28; **44** | |
 | | | 7431 | 8.7, **never**; 33 | beside |
 | | | 7441 | 13.0, **74**; **70** | |
