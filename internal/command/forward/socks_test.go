@@ -120,6 +120,13 @@ func TestTheProxyKeepsASessionWhileItIsUsed(t *testing.T) {
 	command := &Connect{Network: s.Net.NetworkFile, Dir: t.TempDir(), Fast: true}
 	b := newSwitchboard(command, must.Get(command.config())(t))
 	b.most = 1
+	second := wick.Address{2} // stands for another service
+	b.dial = func(ctx context.Context, address wick.Address, cfg wick.Config) (*forwarder, error) {
+		if address == second {
+			address = s.Address
+		}
+		return command.dial(ctx, address, cfg)
+	}
 	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
@@ -136,15 +143,33 @@ func TestTheProxyKeepsASessionWhileItIsUsed(t *testing.T) {
 	unknown := wick.Address{1}.String() + ":80"
 
 	web, first := ask("80")
-	shell, second := ask("22")
-	if _, err := client.Dial("tcp", unknown); err == nil || !strings.Contains(err.Error(), "general SOCKS server failure") || first != second {
-		t.Errorf("two connections had the sessions %s and %s, and one to a service too many gave %v", first, second, err)
+	shell, same := ask("22")
+	if _, err := client.Dial("tcp", unknown); err == nil || !strings.Contains(err.Error(), "general SOCKS server failure") || first != same {
+		t.Errorf("two connections had the sessions %s and %s, and one to a service too many gave %v", first, same, err)
 	}
 	web.Close()
 	shell.Close()
-	testnet.Eventually(t, "an unknown service to take the idle one's place, and be refused", func() bool {
+	testnet.Eventually(t, "an unknown service to be tried, and refused", func() bool {
 		_, err := client.Dial("tcp", unknown)
 		return err != nil && strings.Contains(err.Error(), "host unreachable")
+	})
+	web, same = ask("80")
+	web.Close()
+	if same != first {
+		t.Error("an unknown service has taken the idle one's place")
+	}
+	testnet.Eventually(t, "another service to take the idle one's place", func() bool {
+		conn, err := client.Dial("tcp", second.String()+":80")
+		if err == nil {
+			must.Get(io.ReadAll(conn))(t)
+			conn.Close()
+		}
+		return err == nil
+	})
+	testnet.Eventually(t, "that one to be idle", func() bool {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.idlest() != nil
 	})
 	again, third := ask("80")
 	again.Close()

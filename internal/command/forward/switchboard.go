@@ -19,8 +19,10 @@ var (
 )
 
 // A switchboard is the SOCKS5 proxy. It gives each service a session of its own, for as long as that is used.
+// Only a session that has opened takes a place, so addresses at which nobody answers cost the others nothing.
 type switchboard struct {
-	command *Connect
+	dial    func(context.Context, wick.Address, wick.Config) (*forwarder, error)
+	turns   chan struct{} // holds a value for each opening under way
 	cfg     wick.Config
 	idle    time.Duration
 	most    int
@@ -41,13 +43,15 @@ type service struct {
 	retire context.CancelFunc
 
 	// Guarded by the switchboard's lock.
+	placed   bool
 	users    int
 	lastUsed time.Time
 }
 
 func newSwitchboard(c *Connect, cfg wick.Config) *switchboard {
 	return &switchboard{
-		command: c, cfg: cfg, idle: limits.IdleSession, most: limits.MostServices,
+		dial: c.dial, turns: make(chan struct{}, limits.MostServices),
+		cfg: cfg, idle: limits.IdleSession, most: limits.MostServices,
 		services: map[wick.Address]*service{}, told: map[string]time.Time{},
 	}
 }
@@ -132,7 +136,7 @@ func (b *switchboard) use(address wick.Address) (*service, error) {
 	}
 	s := b.services[address]
 	if s == nil {
-		if len(b.services) >= b.most && !b.retireIdlest() {
+		if b.full() && b.idlest() == nil {
 			return nil, errCrowded
 		}
 		ctx, retire := context.WithCancel(context.Background())
@@ -151,19 +155,41 @@ func (b *switchboard) release(s *service) {
 	s.lastUsed = time.Now()
 }
 
-// retireIdlest needs the lock.
-func (b *switchboard) retireIdlest() (found bool) {
-	var idlest wick.Address
-	for address, s := range b.services {
-		if s.users == 0 && (!found || s.lastUsed.Before(b.services[idlest].lastUsed)) {
-			idlest = address
-			found = true
+// full needs the lock.
+func (b *switchboard) full() bool {
+	placed := 0
+	for _, s := range b.services {
+		if s.placed {
+			placed++
 		}
 	}
-	if found {
-		b.retire(idlest)
+	return placed >= b.most
+}
+
+// idlest returns the service that has been unused for longest, or nil. It needs the lock.
+func (b *switchboard) idlest() (idlest *wick.Address) {
+	for address, s := range b.services {
+		if s.users == 0 && (idlest == nil || s.lastUsed.Before(b.services[*idlest].lastUsed)) {
+			idlest = &address
+		}
 	}
-	return found
+	return idlest
+}
+
+// place finds room for a session that has opened, or closes it.
+func (b *switchboard) place(s *service) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.full() {
+		idlest := b.idlest()
+		if idlest == nil {
+			b.running.Go(func() { s.f.session.Close() })
+			return errCrowded
+		}
+		b.retire(*idlest)
+	}
+	s.placed = true
+	return nil
 }
 
 // admit counts a connection among those that the session's end must answer for, unless that end has begun.
@@ -191,6 +217,9 @@ func (b *switchboard) keep(ctx context.Context, address wick.Address, s *service
 		}
 	}
 	s.f, s.err = b.open(ctx, address)
+	if s.err == nil {
+		s.err = b.place(s)
+	}
 	if s.err != nil {
 		forget()
 		close(s.opened)
@@ -219,6 +248,12 @@ func (b *switchboard) keep(ctx context.Context, address wick.Address, s *service
 func (b *switchboard) open(ctx context.Context, address wick.Address) (*forwarder, error) {
 	ctx, cancel := context.WithTimeout(ctx, limits.Opening)
 	defer cancel()
+	select {
+	case b.turns <- struct{}{}:
+		defer func() { <-b.turns }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("too many other sessions are being opened: %w", ctx.Err())
+	}
 	cfg := b.cfg
 	cfg.OnTrouble = func(trouble error) {
 		if trouble == wick.ErrUnknownService && ctx.Err() == nil {
@@ -227,5 +262,5 @@ func (b *switchboard) open(ctx context.Context, address wick.Address) (*forwarde
 			printTrouble(trouble)
 		}
 	}
-	return b.command.dial(ctx, address, cfg)
+	return b.dial(ctx, address, cfg)
 }

@@ -1,0 +1,59 @@
+package forward
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	protocol "example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+func TestUploadsThatAreNotReadShareOneWindow(t *testing.T) {
+	t.Parallel()
+	const uploads = 24
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	session := must.Get(s.Dial(wick.Config{Network: s.Network}))(t)
+	var streams []*wick.Stream
+	for range uploads {
+		stream := must.Get(session.OpenStream(t.Context(), wick.Bulk))(t)
+		must.Get(stream.Write(make([]byte, 2*protocol.BulkWindow/uploads)))(t)
+		streams = append(streams, stream)
+	}
+	written := make(chan error)
+	for _, stream := range streams {
+		go func() {
+			_, err := streamSide{stream}.Write([]byte("more"))
+			written <- err
+		}()
+	}
+
+	late := streamSide{must.Get(session.OpenStream(t.Context(), wick.Bulk))(t)}
+	must.Get(io.WriteString(late, "a request is not held up"))(t)
+	select {
+	case err := <-written:
+		t.Fatalf("an upload that had twice its share took more, and gave %v", err)
+	case <-time.After(rarestLook):
+	}
+
+	streams[0].Reset()
+	if err := <-written; err == nil {
+		t.Error("a write to a stream that was reset succeeded")
+	}
+	for _, stream := range streams[2:] {
+		stream.Reset()
+	}
+	failed := 0
+	for range streams[1:] {
+		if <-written != nil {
+			failed++
+		}
+	}
+	if failed == uploads-1 {
+		t.Error("the upload that was left did not go on")
+	}
+}
