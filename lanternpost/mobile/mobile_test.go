@@ -61,12 +61,14 @@ func TestAnAppConversesWithASealedNewsroom(t *testing.T) {
 		editor := office.Editor("ed")
 		office.Publish(map[uint16][]string{0: {"ed"}})
 		proxy := proxytest.Start(t)
+		var readerDir string // the latest device's
 		device := func(key byte) *mobile.Reader {
 			config := mobile.NewConfig()
 			config.Network = string(must.Get(os.ReadFile(r.NetworkFile()))(t))
 			config.Address = r.Address.String()
 			config.DeviceKey = bytes.Repeat([]byte{key}, 32)
-			config.Dir = t.TempDir()
+			readerDir = t.TempDir()
+			config.Dir = readerDir
 			config.Proxy = proxy.URL
 			reader := must.Get(mobile.OpenReader(config))(t)
 			t.Cleanup(func() { reader.Close() })
@@ -77,6 +79,9 @@ func TestAnAppConversesWithASealedNewsroom(t *testing.T) {
 		dir := t.TempDir()
 		codename := mobile.NewCodename()
 		first := newScreen()
+		if _, err := phone.Begin(codename, readerDir+"/", first); err == nil || !strings.Contains(err.Error(), "reader's") {
+			t.Fatalf("a conversation in the reader's folder gave %v", err)
+		}
 		conversation := must.Get(phone.Begin(codename, dir, first))(t)
 		for range 2 {
 			must.Get(conversation.Send("1", "a tip"))(t)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"sync"
 
 	"example.org/wick"
@@ -35,6 +36,7 @@ func NewConfig() *Config { return new(Config) }
 // A Reader is the app's standing connection, which looks like a quiet source.
 type Reader struct {
 	address wick.Address
+	dir     string
 	reader  *lanternpost.Reader
 	life    context.Context
 	end     context.CancelFunc
@@ -61,7 +63,7 @@ func OpenReader(config *Config) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{address: address, reader: reader}
+	r := &Reader{address: address, dir: config.Dir, reader: reader}
 	r.life, r.end = context.WithCancel(context.Background())
 	return r, nil
 }
@@ -79,7 +81,7 @@ func NewCodename() string {
 // Begin starts a conversation in dir, under a codename from NewCodename. It takes a second and 256 MiB, and then
 // waits for the newsroom until the reader is closed. So call it off the main thread.
 func (r *Reader) Begin(codename, dir string, listener Listener) (*Conversation, error) {
-	parsed, err := check(codename, dir, listener)
+	parsed, err := r.check(codename, dir, listener)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +100,7 @@ func (r *Reader) Begin(codename, dir string, listener Listener) (*Conversation, 
 // Resume takes up the conversation in dir, even offline. If dir has none, it waits as Begin does, and fetches
 // the codename's from the newsroom. That ends the session of any other device.
 func (r *Reader) Resume(codename, dir string, listener Listener) (*Conversation, error) {
-	parsed, err := check(codename, dir, listener)
+	parsed, err := r.check(codename, dir, listener)
 	if err != nil {
 		return nil, err
 	}
@@ -136,9 +138,12 @@ func (r *Reader) resume(secret lanternpost.Secret, dir string) (*lanternpost.Con
 	return nil, err
 }
 
-func check(codename, dir string, listener Listener) (lanternpost.Codename, error) {
+func (r *Reader) check(codename, dir string, listener Listener) (lanternpost.Codename, error) {
 	if dir == "" || listener == nil {
 		return "", errors.New("a conversation needs a folder and a listener")
+	}
+	if r.dir != "" && filepath.Clean(dir) == filepath.Clean(r.dir) {
+		return "", errors.New("that is the reader's folder: give the conversation one of its own")
 	}
 	return lanternpost.ParseCodename(codename)
 }
