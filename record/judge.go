@@ -585,26 +585,16 @@ func (c *court) filing(f *file, e *Event) {
 		case s.Arg == "false":
 			return min(1, all) <= t.Unread && t.Unread <= all || after == all && t.Unread == all
 		}
-		if f.mayHaveAlerted(s, e) {
+		surely, maybe := c.alerted(f, s, e)
+		if surely {
+			after = min(max(after, 1), all)
+		}
+		if maybe {
 			unsure = min(unsure+1, all)
 		}
 		return after <= t.Unread && t.Unread <= unsure
 	}
 	c.hold(slices.ContainsFunc(f.lastReads(e), fits), "P50 the count of what is unread is wrong", e, t.Unread)
-}
-
-// mayHaveAlerted reports that a colleague's note, or assignment to e's editor, may have marked the conversation unread since a reading.
-// A partOfAPage may have left an earlier such mark in place.
-func (f *file) mayHaveAlerted(read, e *Event) bool {
-	isNote := func(token string) bool {
-		kind, _ := kindOf(token)
-		return kind == 'n'
-	}
-	return slices.ContainsFunc(f.events, func(s *Event) bool {
-		alerts := s.Op == "assignee" && s.Arg == e.Who || s.Op == "write" && slices.ContainsFunc(s.Toks, isNote)
-		between := s.T0 < e.T && (until(s) >= read.T0 || read.Arg == partOfAPage)
-		return s.Kind == "editor" && s.Who != e.Who && alerts && between && (s.good() || s.open())
-	})
 }
 
 // cameAfter and cameBefore report that an entry surely did.

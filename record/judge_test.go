@@ -37,36 +37,58 @@ func TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem(t *testing.T) {
 	}
 }
 
-// Ada read three messages from 50 to 51.
-func TestOnlyAColleaguesLaterNoteOrAssignmentExcusesOneUnread(t *testing.T) {
+// Ada read three messages from 50 to 51, and looks at the count at 70.
+func TestOnlyAColleaguesNoteOrAssignmentThatConcernsAnEditorLeavesOneUnread(t *testing.T) {
+	write := func(at float64, who, token string, status int) *Event {
+		return &Event{T0: at, T: at + 1, Kind: "editor", Who: who, Op: "write", Toks: []string{token}, Status: status}
+	}
+	note := func(at float64, who string) *Event { return write(at, who, "s01n001q00001", 200) }
+	assign := func(at float64, to string) *Event {
+		return &Event{T0: at, T: at + 1, Kind: "editor", Who: "bob", Op: "assignee", Arg: to, Status: 200}
+	}
 	for _, c := range []struct {
-		act  Event
-		most int
+		name        string
+		acts        []*Event
+		news        float64 // when a fourth message came
+		least, most int
 	}{
-		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "ada"}, 1},
-		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"s01n001q00001"}}, 1},
-		{Event{T0: 60, Who: "bob", Op: "write", Toks: []string{"s01r001q00001"}}, 0},
-		{Event{T0: 60, Who: "ada", Op: "write", Toks: []string{"s01n001q00001"}}, 0},
-		{Event{T0: 40, Who: "bob", Op: "write", Toks: []string{"s01n001q00001"}}, 0},
-		{Event{T0: 60, Who: "bob", Op: "assignee", Arg: "cyd"}, 0},
+		{"an assignment", []*Event{assign(60, "ada")}, 0, 1, 1},
+		{"one that changes nothing", []*Event{assign(20, "ada"), assign(60, "ada")}, 0, 0, 0},
+		{"one to another", []*Event{assign(60, "cyd")}, 0, 0, 0},
+		{"a note", []*Event{note(60, "bob")}, 0, 1, 1},
+		{"a note on hers", []*Event{assign(20, "ada"), note(60, "bob")}, 0, 1, 1},
+		{"a note on another's", []*Event{assign(20, "cyd"), note(60, "bob")}, 0, 0, 0},
+		{"a note that races an assignment", []*Event{assign(60, "cyd"), note(60, "bob")}, 0, 0, 1},
+		{"a note that races her reading", []*Event{note(50, "bob")}, 0, 0, 1},
+		{"a note with no answer", []*Event{write(60, "bob", "s01n001q00001", 503)}, 0, 0, 1},
+		{"a note whose first try was earlier", []*Event{write(40, "bob", "s01n001q00001", 503), note(60, "bob")}, 0, 0, 1},
+		{"a note after news", []*Event{note(60, "bob")}, 55, 1, 1},
+		{"a note before news", []*Event{note(60, "bob")}, 65, 1, 2},
+		{"an earlier note", []*Event{note(40, "bob")}, 0, 0, 0},
+		{"her own note", []*Event{note(60, "ada")}, 0, 0, 0},
+		{"a reply", []*Event{write(60, "bob", "s01r001q00001", 200)}, 0, 0, 0},
 	} {
-		c.act.T = c.act.T0 + 1
-		c.act.Kind = "editor"
-		c.act.Status = 200
-		f := &file{events: []*Event{&c.act, {T0: 50, T: 51, Kind: "editor", Who: "ada", Op: "mark read", Arg: "page", Status: 200}}}
+		f := &file{events: append(c.acts, &Event{T0: 50, T: 51, Kind: "editor", Who: "ada", Op: "mark read", Arg: "page", Status: 200}), offers: map[string]*Event{}}
 		thread := new(Thread)
-		for pos, tok := range []string{"a", "b", "c"} {
-			f.facts = append(f.facts, fact{tok, pos, 10, 11})
-			thread.Entries = append(thread.Entries, Entry{Kind: "source", Tok: tok, Pos: pos})
+		for pos, at := range []float64{10, 10, 10, c.news} {
+			if tok := string(rune('a' + pos)); at > 0 {
+				f.offers[tok] = &Event{T0: at}
+				f.facts = append(f.facts, fact{tok, pos, at, at + 1})
+				thread.Entries = append(thread.Entries, Entry{Kind: "source", Tok: tok, Pos: pos})
+			}
 		}
-		if c.act.Op == "assignee" {
-			thread.Assignee = c.act.Arg
+		for _, act := range c.acts {
+			if act.Op == "assignee" {
+				thread.Assignee = act.Arg
+			} else if f.offers[act.Toks[0]] == nil {
+				f.offers[act.Toks[0]] = act
+			}
 		}
 		for thread.Unread = range 4 {
-			judge := &court{findings: map[string][]string{}, checks: map[string]int{}}
+			judge := &court{files: map[string]*file{"faults": {}}, findings: map[string][]string{}, checks: map[string]int{}}
 			judge.filing(f, &Event{T0: 70, T: 71, Who: "ada", Thread: thread})
-			if taken := len(judge.findings) == 0; taken != (thread.Unread <= c.most) {
-				t.Errorf("after %+v, a count of %d gives %v", c.act, thread.Unread, judge.findings)
+			if taken := len(judge.findings) == 0; taken != (c.least <= thread.Unread && thread.Unread <= c.most) {
+				t.Errorf("after %s, a count of %d gives %v", c.name, thread.Unread, judge.findings)
 			}
 		}
 	}
