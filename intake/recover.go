@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/service/keyfile"
@@ -55,6 +56,8 @@ type Recovered struct {
 	Stale bool
 	// From is the [Node.Era] of the cluster whose log it was, or zero.
 	From uint64
+	// Earlier has the last few eras before From, for as far back as none of the recoveries between was stale.
+	Earlier []uint64
 	// Rehearsal repeats [Recovery.Rehearse].
 	Rehearsal bool
 }
@@ -131,7 +134,7 @@ func (r Recovery) restore(ctx context.Context, spool store.Config, stream io.Rea
 }
 
 func recovered(o archiver.Origin) Recovered {
-	return Recovered{Time: o.Time, Stale: !o.Current, From: o.From, Rehearsal: o.Rehearsal}
+	return Recovered{Time: o.Time, Stale: !o.Current, From: o.From, Earlier: slices.Clone(o.Earlier), Rehearsal: o.Rehearsal}
 }
 
 // Recovered repeats what [Recover] returned when it made this node's cluster. A cluster that was made in any other way is Stale.

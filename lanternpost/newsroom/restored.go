@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (n *Newsroom) nextEra(last conversation.Restores) conversation.Restores {
 	next.Time = latest(n.clock(), last.Time.Add(time.Millisecond)).Truncate(time.Millisecond)
 	next.Uncompared = true
 	// A cluster that never saved its era may itself have been stale.
-	if from := n.node.Recovered(); from.Stale || from.From != 0 && from.From != last.Era {
+	if from := n.node.Recovered(); from.Stale || from.From != 0 && from.From != last.Era && !slices.Contains(from.Earlier, last.Era) {
 		next.Stale = next.Time
 		next.Withheld = next.Time
 		next.Suspended = next.Time

@@ -72,13 +72,29 @@ func (r *Rig) logged(node int) intake.Config {
 	return cfg
 }
 
+// RecoverHalfway restores a cell, which stops once it has begun its log, and before its newsroom has opened.
+func (r *Rig) RecoverHalfway(node int, stale bool) {
+	r.Stop(node)
+	var how intake.Recovery
+	if !stale {
+		how.Died = must.Get(intake.LogHead(r.t.Context(), r.logged(node)))(r.t)
+	}
+	r.rebuild(node, how)
+	must.Succeed(r.t, must.Get(intake.Listen(r.t.Context(), r.logged(node)))(r.t).Close())
+}
+
 func (r *Rig) restore(node int, how intake.Recovery) {
+	r.t.Helper()
+	r.rebuild(node, how)
+	r.Restart(node)
+}
+
+func (r *Rig) rebuild(node int, how intake.Recovery) {
 	r.t.Helper()
 	r.Stop(node)
 	how.Force = true // which spares the wait to see that the log stands still
 	must.Succeed(r.t, os.RemoveAll(r.Dir(node)))
 	must.Get(intake.Recover(r.t.Context(), r.logged(node), how))(r.t)
-	r.Restart(node)
 }
 
 // CopyAll is [archive.Copy] for every part.

@@ -15,7 +15,19 @@ type Origin struct {
 	Time      time.Time `json:",omitzero"` // of the last beat that was recovered
 	Current   bool      `json:",omitzero"` // the recovery showed that no confirmed act is missing
 	From      uint64    `json:",omitzero"` // the cluster that it was recovered from
+	Earlier   []uint64  `json:",omitzero"` // those that From descends from by current recoveries, the latest first
 	Rehearsal bool      `json:",omitzero"`
+}
+
+// maxEarlier keeps each beat small.
+const maxEarlier = 8
+
+// lineage returns the Earlier of a cluster that is recovered from one of this origin.
+func (o Origin) lineage() []uint64 {
+	if !o.Current || o.From == 0 {
+		return nil
+	}
+	return append([]uint64{o.From}, o.Earlier[:min(len(o.Earlier), maxEarlier-1)]...)
 }
 
 // A record is what each beat commits.

@@ -68,6 +68,7 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 		o.Died = r.rules.Time()
 	}
 	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || !r.rules.Stale(o.Died, r.keys.Revocations())}
+	origin.Earlier = was.Origin.lineage()
 	if o.Copy == nil || !was.Time.IsZero() {
 		origin.Time = r.rules.Time()
 	}
