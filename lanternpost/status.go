@@ -37,7 +37,7 @@ type Status struct {
 	// RestoredAt is how many entries this device had when it was told.
 	Restored   time.Time
 	RestoredAt int
-	// Withholding says that this device has chosen no history, or heard of that, and Withheld that the newsroom has saved the choice.
+	// Withholding says that this device has chosen no history, or heard of that, and Withheld that the newsroom has confirmed the choice.
 	Withholding, Withheld bool
 	// Unshown counts the returns which have found that another device has sent or fetched something, which that choice keeps from this one.
 	// UnshownAt is how many entries this device had at the last.
@@ -85,7 +85,7 @@ func statusOf(d *device.Device) Status {
 		Returning: d.Returning() || d.Stage == device.Ready && d.OpeningHistory(),
 		Stored:    d.Gap != nil && d.Gap.Stored,
 		Lost:      d.Gap != nil && !d.Gap.Unavailable && !d.Gap.Stored, Unavailable: d.Gap != nil && d.Gap.Unavailable,
-		Withheld: d.Withheld(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(), VoidingStopped: d.VoidingStopped,
+		Withheld: d.WithheldForGood(), Voiding: d.Choices[format.Void].Wanted, Voided: d.Voided(), VoidingStopped: d.VoidingStopped,
 	}
 	if d.Stage == device.Unknown || d.Denied() && d.Denial.Voided {
 		status.Unknown = unknownError(d.Denial)

@@ -135,12 +135,6 @@ func choice(choose func(*rig.Source, context.Context) error) taking {
 		c.tip(s, "the ferry")
 		return func() {
 			must.Succeed(c.t, choose(s, testservice.Context(c.t)))
-			testnet.Eventually(c.t, "the choice has no chore left", func() bool {
-				for range c.Rooms[0].Node().Records(c.t.Context(), s.Box(), "chore/") {
-					return false
-				}
-				return true
-			})
 			s.Close()
 		}, func() { c.wantNothingBack(s, "a codename brings back what its source had closed") }
 	}}

@@ -33,7 +33,7 @@ func testARestoreHasEveryTipAndSendsTheRepliesThatWaited(t *testing.T) {
 	ctx := testservice.Context(t)
 	r, log := startLogged(t, 1)
 	sources := tips(t, r, 2)
-	withhold(t, r, sources[1])
+	must.Succeed(t, sources[1].WithholdHistory(testservice.Context(t)))
 	for _, s := range sources {
 		s.Say("the proof")
 		must.Succeed(t, s.WaitSent(ctx))
@@ -169,7 +169,7 @@ func TestAChoiceHoldsForTheCodenamesEarlierConversation(t *testing.T) {
 			sources, goBack := tipAndBackUp(t, r, 2)
 			must.Succeed(t, beginAgain(ctx, t, r, sources[0], cell).Void(ctx))
 			again := beginAgain(ctx, t, r, sources[1], cell)
-			withhold(t, r, again)
+			must.Succeed(t, again.WithholdHistory(testservice.Context(t)))
 			expire(ctx, t, r, again)
 			loseDisk(t, r, log)
 			for _, s := range sources {

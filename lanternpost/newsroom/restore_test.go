@@ -66,17 +66,6 @@ func startLogged(t *testing.T, cells int) (*rig.Rig, *rig.DownLog) {
 	return rig.StartCells(t, cells, 1, newsroom.Config{Archive: log}), log
 }
 
-// withhold returns once the newsroom has confirmed that.
-func withhold(t *testing.T, r *rig.Rig, s *rig.Source) {
-	must.Succeed(t, s.WithholdHistory(testservice.Context(t)))
-	testnet.Eventually(t, "the choice has no chore left", func() bool {
-		for range r.Rooms[0].Node().Records(t.Context(), s.Box(), "chore/") {
-			return false
-		}
-		return must.Get(r.Rooms[0].Look(t.Context(), s.ID))(t).NoHistory
-	})
-}
-
 // expire deletes a conversation in the way that nobody waits for.
 func expire(ctx context.Context, t *testing.T, r *rig.Rig, s *rig.Source) {
 	must.Succeed(t, r.Rooms[wick.SessionID(s.ID).Cell()].Expire(ctx, s.ID, time.Now().AddDate(1, 0, 0)))
@@ -100,7 +89,7 @@ func testASourcesChoicesHoldAfterARestore(t *testing.T) {
 	unvisited := sources[2]
 	plain := sources[3]
 	moved := must.Get(comeBack(t, r, void))(t) // so that the backup has another session than the one that voids
-	withhold(t, r, withheld)
+	must.Succeed(t, withheld.WithholdHistory(ctx))
 	must.Succeed(t, errors.Join(moved.Void(ctx), unvisited.Void(ctx)))
 	loseDisk(t, r, log)
 
@@ -143,6 +132,40 @@ func testAVoidingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T)
 	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("after a restore, it gives %v", err)
 	}
+}
+
+func TestAWithholdingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
+	virtual.Test(t, testAWithholdingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt)
+}
+
+func testAWithholdingHoldsAtOnceAndIsConfirmedOnceNoRestoreCouldUndoIt(t *testing.T) {
+	ctx := testservice.Context(t)
+	r, log := startLogged(t, 1)
+	s := tips(t, r, 1)[0]
+	wantNoHistory := func(when string) {
+		if history := must.Get(must.Get(comeBack(t, r, s))(t).History(ctx))(t); len(history) > 0 {
+			t.Errorf("a return %s brings %d entries", when, len(history))
+		}
+	}
+	wantUnconfirmed := func() {
+		waiting, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		if s.WithholdHistory(waiting) == nil || s.Status(ctx).Withheld {
+			t.Fatal("the source is told that it is certain, and a restore would undo it")
+		}
+	}
+	log.Down.Store(true)
+	must.Succeed(t, s.BeginWithholding(ctx))
+	wantUnconfirmed()
+	wantNoHistory("meanwhile")
+	failsOpenly(t, s.Session())
+	must.Succeed(t, s.Reconnect(ctx))
+	must.Succeed(t, s.WaitReady(ctx))
+	wantUnconfirmed() // though its welcome says that the history is withheld
+	log.Down.Store(false)
+	must.Succeed(t, s.WithholdHistory(ctx))
+	loseDisk(t, r, log)
+	wantNoHistory("after a restore")
 }
 
 // A thief has the folder of the session before.

@@ -54,7 +54,7 @@ func testARestoreGivesBackNoReplyOfAWithheldHistory(t *testing.T) {
 	folder := newsroom.Folder(t.TempDir())
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
 	s, restore := replyAndBackUp(t, r)
-	withhold(t, r, s)
+	must.Succeed(t, s.WithholdHistory(testservice.Context(t)))
 	s.Close()
 	restore()
 	wantNothingBack(t, r, s)
@@ -79,7 +79,7 @@ func TestAStaleRestoreOpensNoHistoryThatItsSourceClosed(t *testing.T) {
 			must.Succeed(t, os.CopyFS(earlier, os.DirFS(string(log.Folder))))
 			r.Restart(0)
 			must.Succeed(t, sources[0].Void(testservice.Context(t)))
-			withhold(t, r, sources[1])
+			must.Succeed(t, sources[1].WithholdHistory(testservice.Context(t)))
 			for _, s := range sources {
 				s.Close()
 			}

@@ -349,7 +349,8 @@ func testOnlyASourceWhoHasBeenToldBeginsADeletedConversationAgain(t *testing.T) 
 	}
 	must.Succeed(t, c.Send(ctx, "", "again"))
 	settle(t, c)
-	if v := must.Get(c.View(ctx))(t); v.Tone() != Good || !v.NoHistory || c.current().conversation.ID() == *p.id {
+	testnet.Eventually(t, "the choice is confirmed again", func() bool { return must.Get(c.View(ctx))(t).NoHistory })
+	if v := must.Get(c.View(ctx))(t); v.Tone() != Good || c.current().conversation.ID() == *p.id {
 		t.Errorf("the source is shown %+v", v)
 	}
 }

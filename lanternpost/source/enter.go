@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/base/durable"
@@ -145,7 +146,7 @@ func (c *Client) connect(ctx context.Context, o *opened, e Entrance) error {
 	}
 	await := o.conversation.WaitReady
 	if e.NoHistory {
-		await = o.conversation.WithholdHistory
+		await = o.withholdOnEntering
 	}
 	err := o.conversation.Reconnect(ctx) // if this is what a crash has left, and its session is over
 	if err == nil {
@@ -158,6 +159,20 @@ func (c *Client) connect(ctx context.Context, o *opened, e Entrance) error {
 		return err
 	}
 	return await(ctx)
+}
+
+// confirmPatience is how long a source that enters waits for its choice to be confirmed.
+const confirmPatience = 10 * time.Second
+
+// withholdOnEntering lets no archive that is down keep a source out. The view then says that the choice is under way.
+func (o *opened) withholdOnEntering(ctx context.Context) error {
+	if err := o.conversation.BeginWithholding(ctx); err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	o.conversation.WithholdHistory(waiting)
+	return nil
 }
 
 // giveUp clears away an entering that has failed, unless its subfolder must stay.

@@ -221,7 +221,7 @@ func verdictItem(l *words.Language, e lanternpost.Entry, r *lanternpost.Readers)
 // flawItem goes before an entry that is out of place. It is no alarm if something else explains it.
 func flawItem(l *words.Language, e lanternpost.Entry, status lanternpost.Status, afterUnread bool) Item {
 	restored := !status.Restored.IsZero()
-	explained := restored || afterUnread || status.Withheld || status.Lost || status.Unavailable || status.Stored || status.Returning
+	explained := restored || afterUnread || status.Withholding || status.Withheld || status.Lost || status.Unavailable || status.Stored || status.Returning
 	item := notice(e, e.Order, "")
 	switch {
 	case e.Order == sealing.Missing && explained:

@@ -32,13 +32,13 @@ func (s *Step) send() error {
 			return err
 		}
 		s.welcome()
+		if s.Welcome > 0 { // a page acknowledges that only once it has shown the history, and may await a choice before then
+			s.sendNotices()
+		}
 		return nil
 	}
-	if len(s.Notices) > 0 {
-		if !s.write(s.Notices) {
-			return nil
-		}
-		s.Notices = nil
+	if !s.sendNotices() {
+		return nil
 	}
 	if !s.Void {
 		if err := s.sendLog(); err != nil {
@@ -47,6 +47,14 @@ func (s *Step) send() error {
 	}
 	s.answerPoll()
 	return nil
+}
+
+// sendNotices reports whether none is left waiting.
+func (s *Step) sendNotices() bool {
+	if len(s.Notices) > 0 && s.write(s.Notices) {
+		s.Notices = nil
+	}
+	return len(s.Notices) == 0
 }
 
 // notify has the source sent a short frame, if it has a session. One that returns later is told afresh.

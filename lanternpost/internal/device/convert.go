@@ -116,7 +116,7 @@ func Convert(old Map, left Leftovers, tries []Map, placeOf func(session [16]byte
 	}
 	for option, end := range h.Choices {
 		if option == format.NoHistory || option == format.Void {
-			d.Choices[option] = Choice{Wanted: true, Saved: end == 0}
+			d.Choices[option] = Choice{Wanted: true, Saved: end == 0, Lasting: end == 0 && option == format.NoHistory}
 		}
 	}
 	if h.Tally.Session != [16]byte{} {

@@ -116,7 +116,7 @@ func (d *Device) Send(chat Chat) {
 	if !d.underWay() {
 		return
 	}
-	if d.Choices[format.NoHistory].Wanted && !d.Withheld() && !d.sendChoice(chat, format.NoHistory) {
+	if d.Choices[format.NoHistory].Wanted && !d.WithheldForGood() && !d.sendChoice(chat, format.NoHistory) {
 		return // or a history could be had in between
 	}
 	if d.MayWrite() && !d.AwaitsView() {

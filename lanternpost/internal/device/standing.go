@@ -101,6 +101,9 @@ func (d *Device) AllSent() bool {
 // Withheld reports whether the newsroom has saved the choice of no history.
 func (d *Device) Withheld() bool { return d.Choices[format.NoHistory].Saved }
 
+// WithheldForGood reports that no restore could undo that choice.
+func (d *Device) WithheldForGood() bool { return d.Choices[format.NoHistory].Lasting }
+
 // Returning reports that a return is under way, or is about to be.
 func (d *Device) Returning() bool { return d.Stage == Returning || d.Stage == Leaving && d.Next.Return }
 
