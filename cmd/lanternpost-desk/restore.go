@@ -1,7 +1,7 @@
 package main
 
-// A restore rebuilds one cell from the log in its archives. A backup supplies the spool only if they have none, or the operator
-// chooses it. A rehearsal does the same work in a scratch folder, and only reads.
+// A restore rebuilds one cell from the log in its archives. A backup supplies the spool only if they have none, or it is later, or
+// the operator chooses it. A rehearsal does the same work in a scratch folder, and only reads.
 
 import (
 	"bytes"
@@ -27,9 +27,12 @@ import (
 // askPatience is how long the mending of an archive waits for a cell that is restarting. Tests shorten it.
 var askPatience = 30 * time.Second
 
+// mostLag is how far the log's end trails a cell whose archives work.
+const mostLag = 2 * time.Second
+
 type restoreCmd struct {
 	configArg
-	Folder string    `arg:"" optional:"" help:"A backup. It supplies what the archives have lost, and the spool if they have no log."`
+	Folder string    `arg:"" optional:"" help:"A backup. It supplies what the archives have lost, and the spool if they have no log as late."`
 	Root   string    `placeholder:"FILE" help:"The root key, which alone opens the log."`
 	Died   time.Time `placeholder:"TIME" xor:"end" help:"When the cell stopped, such as 2027-01-31T23:59:00Z. Without it, you are asked."`
 	Stale  bool      `xor:"end" help:"The log may end too soon, so suspend every account and withhold every history."`
@@ -151,6 +154,13 @@ func (c restoreCmd) recoverSpool(ctx context.Context, cfg config, store newsroom
 		} else if !errors.Is(err, intake.ErrOldCopy) {
 			return got, err
 		}
+	} else if made := c.timeOfBackup(ctx, cfg); made.Sub(head) > mostLag {
+		if !c.Stale {
+			return got, fmt.Errorf("the log ends at %s, but the backup shows that the cell still ran at %s, so every archive has been put back: find a later copy of one, "+
+				"or add --stale, which takes the backup, suspends every account and withholds every history", head.UTC().Format(time.RFC3339), made.UTC().Format(time.RFC3339))
+		}
+		r.GoBack = true
+		rebuild = c.recoverCopy
 	}
 	if !c.Stale {
 		r.Died, err = c.confirmEnd(head)
@@ -159,6 +169,16 @@ func (c restoreCmd) recoverSpool(ctx context.Context, cfg config, store newsroom
 		}
 	}
 	return rebuild(ctx, cfg, r)
+}
+
+// timeOfBackup is zero unless one is named, and can be read. A restore from the log does not need it.
+func (c restoreCmd) timeOfBackup(ctx context.Context, cfg config) time.Time {
+	if c.Folder == "" {
+		return time.Time{}
+	}
+	cfg.node.Archives = nil
+	got, _ := rehearseIn(ctx, cfg, intake.Recovery{}, c.recoverCopy, nil)
+	return got.Time
 }
 
 // A rebuilder makes a spool in cfg's folder.
@@ -211,7 +231,6 @@ func recoverShowing(ctx context.Context, cfg config, r intake.Recovery) (intake.
 
 // confirmEnd has the operator say that the log ends when the cell stopped. No log shows that its own end is missing.
 func (c restoreCmd) confirmEnd(head time.Time) (died time.Time, err error) {
-	const mostLag = 2 * time.Second
 	end := head.UTC().Format(time.RFC3339)
 	switch {
 	case c.Force && c.Died.IsZero() && time.Since(head).Truncate(time.Second) <= mostLag: // it still runs

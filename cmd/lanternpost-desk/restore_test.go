@@ -23,7 +23,10 @@ import (
 )
 
 // layLog leaves a backup of an empty newsroom, and a folder with the log of one that has a bundle. It returns when that ends.
-func layLog(t *testing.T) (head time.Time) {
+func layLog(t *testing.T) (head time.Time) { return layLogAfter(t, func() {}) }
+
+// layLogAfter calls first once the log has begun, and before the backup.
+func layLogAfter(t *testing.T, first func()) (head time.Time) {
 	ctx := testservice.Context(t)
 	layFolders(t, "old").Close()
 	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
@@ -33,7 +36,9 @@ func layLog(t *testing.T) (head time.Time) {
 	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
 	defer admin.Close()
 	var spool bytes.Buffer
-	must.Succeed(t, errors.Join(room.Archive().Claim(ctx), admin.Backup(ctx, &spool), backUp(t, spool.Bytes(), "")))
+	must.Succeed(t, errors.Join(room.Archive().Claim(ctx), room.Archived(ctx)))
+	first()
+	must.Succeed(t, errors.Join(admin.Backup(ctx, &spool), backUp(t, spool.Bytes(), "")))
 	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Archive().Keep(ctx, []byte("lines")))(t)}))(t)
 	must.Succeed(t, errors.Join(room.Node().Swap(ctx, intake.Entry{Key: archive.KeptPrefix + "1", Value: bundle}), room.Archived(ctx), room.Close()))
 	cfg.Archives = newsroom.Folder("old").Logs()
@@ -96,6 +101,31 @@ func testASalvagedDiskThatIsBehindGivesWayToTheLog(t *testing.T) {
 	must.Succeed(t, restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Died: head}.Run(t.Context()))
 	if needed := must.Get(archive.NeededOnDisk(t.Context(), must.Get(loadConfig("old.toml"))(t).node))(t); len(needed) != 1 {
 		t.Errorf("the spool has %d bundles", len(needed))
+	}
+}
+
+func TestABackupThatIsLaterThanTheLogShowsItStaleAndIsTaken(t *testing.T) {
+	virtual.Test(t, testABackupThatIsLaterThanTheLogShowsItStaleAndIsTaken)
+}
+
+func testABackupThatIsLaterThanTheLogShowsItStaleAndIsTaken(t *testing.T) {
+	ctx := t.Context()
+	head := layLogAfter(t, func() { // the archive will be put back to this
+		must.Succeed(t, os.CopyFS("earlier", os.DirFS("old")))
+		time.Sleep(time.Minute)
+	})
+	must.Succeed(t, errors.Join(os.RemoveAll("old"), os.Rename("earlier", "old")))
+	cfg := must.Get(loadConfig("old.toml"))(t)
+	cfg.node.Archives = newsroom.Folder("old").Logs()
+	c := restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Died: must.Get(intake.LogHead(ctx, cfg.node))(t)}
+	if err := c.Run(ctx); err == nil || !strings.Contains(err.Error(), "--stale") || exists("spool/member") {
+		t.Fatalf("it gives %v", err)
+	}
+	c.Died = time.Time{}
+	c.Stale = true
+	got := must.Get(c.recoverSpool(ctx, cfg, newsroom.Folder("old"), intake.Recovery{}))(t)
+	if !got.Stale || head.Sub(got.Time) > mostLag {
+		t.Errorf("it gives %+v, and the backup is of %v", got, head)
 	}
 }
 
