@@ -28,6 +28,18 @@ func (n *Newsroom) era() uint32 {
 	return uint32(n.node.Era()) | 1
 }
 
+// catchUp tries until it has what must come before any step. It fails only if the node does, as when an archive refuses its spool.
+func (n *Newsroom) catchUp() error {
+	stopped := make(chan error, 1)
+	go func() { stopped <- n.node.Wait() }()
+	for errors.Join(n.readEra(n.ctx), n.keys.CatchUp(n.ctx)) != nil && sleep(n.ctx, minRetry) == nil {
+		if len(stopped) > 0 {
+			return <-stopped
+		}
+	}
+	return nil
+}
+
 // readEra learns how the era stands, before any step is taken. The first node to see a new one saves it.
 func (n *Newsroom) readEra(ctx context.Context) error {
 	last, e, err := n.lastRestore(ctx)
