@@ -79,6 +79,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [restart](restart.md): a proof goes on from the sum that reading the disk made, and the best log stands at once; what is left is etcd's index; a sweep spares a page once.
 - [absence-notes](absence-notes.md): a model of how a majority can start alone, through changes of members; what that can lose.
 - [archive-log](archive-log.md): a log of beats in the archive, fenced by listing; its model runs the real rules.
+- [attacking-the-fence](attacking-the-fence.md): two writers, stale copies, bad logs and the root key, tried on the real programs.
 - [switching-to-the-log](switching-to-the-log.md): where the newsroom waits for the log, when a restore is stale, and what became of memos.
 - [two-archives](two-archives.md): a mirror by default, and a scrub that goes by the spool.
 - [watermarks](watermarks.md): each block's first relay can tell a power cut from disks put back, so a restarted cell keeps its blocks; and what is left of `blackout`.
