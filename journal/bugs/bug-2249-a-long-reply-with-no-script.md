@@ -1,0 +1,6 @@
+# 2249: with no script, a long reply opens at its end
+
+**To see it,** open the program's page at 390 by 720 with scripts off, send a message, and have an editor answer with 250 words.
+
+The thread is a frame that reloads, and its pane is reversed so as to start at the newest line. Only `replies.js` scrolls to a reply's start.
+A fragment in the frame's address might do the same. That has not been tried.
