@@ -83,7 +83,7 @@ An argument had to cover the whole row. **Three rows left the list: 279, K56 and
 **The page itself** was wrong in four places, now mended. It said that one authority down costs nothing (K110), and that a cell which is down delays only its own (K98). It said that two old disks always catch up, where the cell
 may now [be refused](refusing-old-disks.md#the-outside-test). And limit 5 said that a source sees only what the service answers, which is untrue of its loops.
 
-## Put again, and not yet challenged
+## Put again
 
 [Old data](old-data.md) has the arguments about what earlier releases stored. K152 was struck: it named no screen, and the note that it came from is lost.
 
@@ -97,6 +97,41 @@ may now [be refused](refusing-old-disks.md#the-outside-test). And limit 5 said t
 | 278 | 3 | A request with no answer is sent again, so `Method.Ask` promises at least once. A line that is on its way crosses a deletion, and loses the name at the next sweep, as the lines that were there do. | A request ID, saved with the write, would give exactly once. |
 | 2034 | 3 | A document and a message travel apart, and can cross. The sender shows the order in which they were written, and the others that in which they arrived. Both are true. | The newsroom could state each position, unless the history is withheld. |
 | K27, 694 | none | Neither is a wrong answer. The page of results says that near words count, and no act on them destroys a tip. The desk says "Not seen", which is true, and the source asked for all to be erased. | Each is a choice, so it belongs in the manual and not on that page. |
+
+## The second challenge
+
+Someone who wrote neither the arguments nor the code looked for a design that would end each row. That was by reading, and none was built. **One row left the list: K68.**
+
+| row | verdict | the design that would end it |
+| --- | --- | --- |
+| K68 | **Stands,** by limits 1 and 3. | None was found. The act was never confirmed, and all three of its copies are gone. A copy on the editor's computer can be off or lost too. To refuse the act leaves access wider during the outage, and an archive can still fail halfway. On three real desks the editor was told "a restore would undo it", `restore` asked whether the cell had run on, and after `--stale` the shut-out editor got 401. |
+| 1401 | Refuted | The program of an editor whom the source last heard of signs the audience again, unasked. Meanwhile a source seals only to those whom both its audience and the desk name, as for a doubted hand-over. |
+| 1335 | Refuted | To narrow needs no key. The desk gives such a conversation's documents only to members of the team that the source chose, unless the safe signed the change. |
+| 1642 | Refuted | Doubt need not widen. Keep it to its named readers, and have the first who lifts that choose between the source's signed team and all editors. Today the converter tells only the operator. |
+| 2031 | Refuted, for a source that connects again | Its device knows whom the entry was for, and could sign that unasked. For one that never does, no design was found, but `--hand-over` could name one conversation, and not take all in the request. |
+| 1681, 1951 | Refuted | The key is there, so limit 1 does not apply. Let the notes' own editors open them apart from the conversation, or seal them to the safe. |
+| K36 | Refuted | Give a fresh ID at the conversion, and redirect the old one until a voiding. Pins and programs then move beforehand, and only an unused link dies. Its 404 should say why. |
+| 1270 | Refuted | Restore a backup's conversations from before level 5 as set aside, with a note that they may have been deleted. The rest is K54. |
+| K37 | Refuted | Mark the reply as one that may have been shown before. The device has the same text, and could fold the two. |
+| K42 | Refuted | Leave the account out of each restriction that the audit log does not date after its invitation, until another reader or the safe confirms it. |
+| 1523 | Refuted | Seal to neither key, and have the editor enrol again. |
+| K146 | Refuted | Store the plain form's hash at the first sign-in, and try the full-width form too. That leaves an editor who can no longer type a mixed form, and the sign-in page tells them nothing. |
+| K17 | Refuted | A guide is no default. Refuse a masthead with one recipient unless its file says so, and have the root's spare read back before the first certificate. |
+| K40 | Refuted | Keep the boot's ID and the time since boot with each guessed date, and put it right once the time is agreed. |
+| K34 | Refuted | A cell that is working says so as it goes, and silence belongs to the question and not to the cell. It is a stall, and no wrong answer. |
+| 159 | Refuted | A client that connects, sends and closes sees no reset, so exit 0 does tell of success. Stop handshakes before draining the queue, as on Linux. Where a system cannot, exit with "unknown". |
+| 221 | Refuted | A dead link is known after 10 s, and the rest is grace. End the grace, and give `wick network status` the age. |
+| 278 | Refuted | Save a request's ID with its write, under the caller's lease. File an audit line in the commit that checks for the deletion. |
+| 2034 | Refuted | Put the position in each receipt. With no history there is no second device to differ from. |
+| K27 | No limit | Match exactly, and offer the near words by a link. The page does tell, and no tip is destroyed, but *All that match* can still mark the near ones as spam. |
+| 694 | No limit | Half-close, as before: the device shows, or offers to show, what came before the voiding was saved. |
+| K6, 119 | Refuted | A default that loses data. A service needs an archive, or says in its file that it has none, as a newsroom does of its second. |
+| K14 | Refuted | A cold start waits for one archive, or for each node that the signed view lists for the cell. |
+| 1231 | Refuted | Limit 4 has one side wait. Desks confirm only under a lease, which either an archive or the signed view renews, and `restore --force` outwaits it before its last reading of the log. |
+| K54 | Refuted, but for a backup that is all that is left | `--go-back` has the log, so it can repeat every later deletion and restriction but those that the operator names. A conversation's key could be half in the archives, which would close old disks and laptops. |
+| 318 | Refuted | After a stale restore a codename alone begins a new conversation, and only a device with the old session's key goes on. Or the authorities keep the hashes of void codenames. |
+
+[Seven mends were attacked](bugs/bug-2205-what-seven-mends-left.md) at the same time.
 
 ## Not candidates
 

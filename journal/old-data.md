@@ -16,7 +16,7 @@ Each was looked at again, with the question whether *anything* stored, with any 
 
 ## Arguments that the rest are facts about old data
 
-Nobody has yet tried to refute these, so the rows stay listed.
+[Each has been challenged](fault-model.md#the-second-challenge) but K35, and none made its row a limit.
 
 | row | the argument | what the user is told | weakest point |
 | --- | --- | --- | --- |

@@ -91,7 +91,7 @@ func (c purgeCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Ended %d idle sessions, deleted %d conversations that had nothing from their sources, and set %d aside.\n", purged.Sessions, purged.Conversations-purged.Aside, purged.Aside)
 	if purged.Aside > 0 {
-		fmt.Println(`Editors can search those under "Set aside", and a source who returns brings its own back. They leave the spool only if the desk has a folder or a bucket.`)
+		fmt.Println(`Editors can search those under "Set aside", and a source who returns brings its own back.`)
 	}
 	return nil
 }
