@@ -12,7 +12,7 @@ An outside test of 5a52ab63, with every node, source and editor's program its ow
 | 772 | 085e5acd | Two texts with one CRC-32, as replies and as notes, after a fold. The other text got 409, and the retry its position. With the archives down both got 503, and a new message was saved. |
 | 1022 | | A hand-over, a new recovery key, a return on a new device, and its restart. The source sealed to the safe alone, and said so. The heir was warned, and the safe gave her both tips, and the earlier editor none. |
 | K39 | | With the wrongly retired cell down, its codename was not called unknown, nor after the other cell had restarted. The source got in once it was back. |
-| 1401 | 34c37f7a | A newcomer restricted a team's conversation. Its page gave the step, and `--hand-over` mended it, for the team and through a return. Outsiders got nothing by the same flag. 1641's own kind was not run. |
+| 1401 | 34c37f7a | A newcomer restricted a team's conversation. Its page gave the step, and `--hand-over` mended it, for the team and through a return. Outsiders got nothing by the same flag. One try at making 1641's own kind failed, since the old safe signed nothing. That conversation recovered whole after the upgrade. |
 | 1932 | | With `spool_mib = 1`, a stranger stopped at 16 documents, and 16 more after a return. A purge destroyed nothing, a source's 24 documents all arrived in the end, and a newcomer got in. The flood was two sessions, so the bound's sums were not tested. |
 
 With the leader's machine down, and not empty, the first run of 2011 waited for it, as [426](../../docs/deploy.md#a-second-fault) says.
