@@ -266,8 +266,13 @@ func (s *storm) backUp(r *rand.Rand) bool {
 
 const archiveToo = "and the archive"
 
-// logLag is the most seconds that a restore from the log may lose.
-const logLag = 2
+// logLag is the most seconds that a restore from the log may lose. A lone desk confirms nothing that its archives lack.
+func (s shape) logLag() float64 {
+	if s.nodesPerCell == 1 {
+		return 0
+	}
+	return 2
+}
 
 // disaster loses every disk of one cell or of all, and perhaps the archive, and restores them as the manual says.
 func (s *storm) disaster(r *rand.Rand) {
@@ -297,7 +302,7 @@ func (s *storm) disaster(r *rand.Rand) {
 	s.stop(syscall.SIGKILL, lost...)
 	backup := filepath.Join(s.dir, "backup")
 	if s.salvages {
-		backup = s.salvage(first, e.T0)
+		backup = s.salvage(first)
 	}
 	for _, n := range lost {
 		must(os.RemoveAll(n.spool()))
@@ -309,8 +314,8 @@ func (s *storm) disaster(r *rand.Rand) {
 		s.bucket.mu.Lock()
 		must(os.RemoveAll(s.bucket.dir))
 		s.bucket.mu.Unlock()
-	} else if !s.salvages {
-		note(Event{Kind: "fault", Op: "backup", Arg: "the log", T0: e.T0 - logLag, T: e.T0})
+	} else {
+		note(Event{Kind: "fault", Op: "backup", Arg: "the log", T0: e.T0 - s.logLag(), T: e.T0})
 	}
 	if s.upgrades {
 		s.convert(r, first, "backup", "desk.toml", backup, backup+"-converted")
@@ -354,11 +359,10 @@ func (s *storm) disaster(r *rand.Rand) {
 }
 
 // salvage makes a backup of one disk. Its desk was well when it was killed, so that has all but the last moments.
-func (s *storm) salvage(n *node, killed float64) (folder string) {
+func (s *storm) salvage(n *node) (folder string) {
 	folder = filepath.Join(s.dir, "salvage")
 	must(os.MkdirAll(folder, 0o700))
 	s.operator("restore", n, "wick", "cluster", "salvage", "intake.toml", filepath.Join(folder, "spool.backup"), "--accept-loss")
-	note(Event{Kind: "fault", Op: "backup", Arg: "a salvage", T0: killed - noting, T: killed})
 	return folder
 }
 

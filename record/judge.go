@@ -32,6 +32,13 @@ type fact struct {
 type wipe struct {
 	from, until, keeps  float64
 	restore, archiveToo bool
+	logged              bool // the restore is from the log
+}
+
+// spares reports that a restore must have kept an editor's act that takes access away. A 202 says that the log may lack it.
+func (w wipe) spares(act *Event) bool {
+	takes := act.Op == "delete" || act.Op == "shred" || act.Op == "editors" && act.Arg != ""
+	return w.logged && takes && act.good() && act.Status != 202 && act.T < w.from
 }
 
 // A file is all that the record has of one source.
@@ -84,7 +91,11 @@ func (f *file) began(op string, before float64, tok ...string) bool {
 
 func (f *file) excused(a fact, by float64) bool {
 	tip := f.offers[a.tok] != nil && f.offers[a.tok].Op != "write"
+	receipt := tip && f.offers[a.tok].Op == "upload" && a.pos < 0
 	return slices.ContainsFunc(f.wipes, func(w wipe) bool {
+		if w.logged && receipt && a.known < w.from {
+			return false
+		}
 		clearance := slices.ContainsFunc(f.cleared, func(e *Event) bool { return e.T0 == w.from }) // which may take no tip
 		return w.from < by && w.until > a.from && a.known > w.keeps && !(tip && clearance)
 	})
@@ -154,7 +165,7 @@ func (f *file) possible(e *Event, is func(*Event) bool) (may []*Event) {
 	for _, s := range f.events {
 		if s.Kind == "editor" && (is(s) || s.Op == "delete") && s != e && s.T0 < e.T && (s.good() || s.open()) {
 			sets = append(sets, s)
-			undone := slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.restore && w.from < e.T && w.until > s.T0 && s.T > w.keeps })
+			undone := slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.restore && w.from < e.T && w.until > s.T0 && s.T > w.keeps && !w.spares(s) })
 			if s.good() && s.T < e.T0 && !undone && s.Arg != partOfAPage {
 				settled = max(settled, s.T0)
 			}
@@ -253,7 +264,7 @@ func (c *court) gather() {
 			backup = e.T0
 		case e.Op == "disaster":
 			disasters = append(disasters, e)
-			c.restores = append(c.restores, wipe{e.T0, e.T, backup, true, e.Arg == archiveToo})
+			c.restores = append(c.restores, wipe{e.T0, e.T, backup, true, e.Arg == archiveToo, e.Arg != archiveToo})
 		case e.Op == "read" && e.Final && e.Thread != nil:
 			c.threads[e.Conv] = e.Thread
 		}
@@ -278,7 +289,7 @@ func (c *court) gather() {
 		for _, e := range f.events {
 			f.byOp[e.Op] = append(f.byOp[e.Op], e)
 			if e.Op == "delete" && (e.good() || e.open()) {
-				f.wipes = append(f.wipes, wipe{e.T0, until(e), -1, false, false})
+				f.wipes = append(f.wipes, wipe{from: e.T0, until: until(e), keeps: -1})
 			}
 			f.noteID(e)
 			for _, tok := range e.Toks {
@@ -503,11 +514,13 @@ func (c *court) thread(f *file, e *Event) {
 		}
 	}
 	for _, d := range f.events {
-		if !d.good() || d.T > e.T0 || f.restored(d.T0, e.T) {
+		undoes := func(w wipe) bool { return w.restore && w.from < e.T && w.until > d.T0 && !w.spares(d) }
+		if !d.good() || d.T > e.T0 || slices.ContainsFunc(f.wipes, undoes) {
 			continue
 		}
 		if d.Op == "shred" {
-			c.hold(len(places[d.Toks[0]]) == 0 || f.wiped(e.T) || f.sentAgain(d.Toks[0], d.T0-late), "P55 a deleted document is still there", e, d.Toks)
+			wiped := slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.from < e.T && !w.spares(d) })
+			c.hold(len(places[d.Toks[0]]) == 0 || wiped || f.sentAgain(d.Toks[0], d.T0-late), "P55 a deleted document is still there", e, d.Toks)
 		}
 		for _, a := range f.facts {
 			if d.Op == "delete" && a.known < d.T0 && a.tok != "" {

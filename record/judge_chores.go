@@ -26,7 +26,7 @@ func (f *file) spared(by *Event) bool {
 func (c *court) noteClearances(f *file) {
 	for _, e := range c.events {
 		if (e.Op == "purge" || e.Op == "delete all" && e.Src == f.name) && (e.good() || e.open()) && !f.spared(e) {
-			f.wipes = append(f.wipes, wipe{e.T0, until(e), -1, false, false})
+			f.wipes = append(f.wipes, wipe{from: e.T0, until: until(e), keeps: -1})
 			f.cleared = append(f.cleared, e)
 		}
 	}

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -210,6 +212,42 @@ func TestADeletionExcusesAHistoryOnlyIfNoConversationIsLeftToWithhold(t *testing
 		f.wipes = []wipe{{from: deleted, until: deleted + 1, keeps: -1}, {from: 200, until: 210, keeps: 100, restore: true}}
 		if c.withholds(f, &Event{Op: "withhold", T0: 150, T: 151}, 300) != withholds {
 			t.Errorf("after a deletion at %v, the choice stands: %t", deleted, !withholds)
+		}
+	}
+}
+
+// The disks are lost at 200, and the log may lack all from 198. Each act is confirmed at 199, and an editor reads at 300.
+func TestTheLogsLastSecondsExcuseOnlyChat(t *testing.T) {
+	const tok = "s00d001q00001"
+	whole := &Thread{Entries: []Entry{{Kind: "document", Tok: tok, State: "verified"}}}
+	for _, c := range []struct {
+		offer  string
+		act    Event
+		thread *Thread
+		broken string
+	}{
+		{"send", Event{Kind: "view", View: &View{Items: []Item{{Tok: tok, State: saved}}}}, new(Thread), ""},
+		{"upload", Event{Kind: "view", View: &View{Items: []Item{{Tok: tok, State: saved}}}}, new(Thread), "P23"},
+		{"upload", Event{Kind: "editor", Op: "shred", Toks: []string{tok}, Status: 202}, whole, ""},
+		{"upload", Event{Kind: "editor", Op: "shred", Toks: []string{tok}, Status: 204}, whole, "P55"},
+		{"upload", Event{Kind: "editor", Op: "editors", Arg: "bob", Status: 202}, whole, ""},
+		{"upload", Event{Kind: "editor", Op: "editors", Arg: "bob", Status: 204}, whole, "P54"},
+	} {
+		c.act.Src = "s00"
+		c.act.T0 = 198.5
+		c.act.T = 199
+		judge, f := hearing(
+			&Event{Kind: "source", Op: "begin", Src: "s00", T0: 10, T: 11},
+			&Event{Kind: "source", Op: c.offer, Src: "s00", Toks: []string{tok}, T0: 190, T: 191},
+			&c.act,
+			&Event{Kind: "fault", Op: "backup", T0: 198, T: 200},
+			&Event{Kind: "fault", Op: "disaster", T0: 200, T: 210},
+		)
+		judge.request(f, &Event{Kind: "editor", Op: "read", Who: "ada", Src: "s00", Status: 200, T0: 300, T: 301, Thread: c.thread})
+		for _, promise := range []string{"P23", "P54", "P55"} {
+			if strings.Contains(fmt.Sprint(judge.findings), promise) != (promise == c.broken) {
+				t.Errorf("after %s and %+v, it finds %v", c.offer, c.act, judge.findings)
+			}
 		}
 	}
 }

@@ -26,8 +26,10 @@ func testADeskServesNoEditorOnceAnotherClusterHasTakenOver(t *testing.T) {
 	if err := c.all[0].node.Wait(); !errors.Is(err, intake.ErrSuperseded) {
 		t.Errorf("the node gives %v", err)
 	}
-	if status, _ := ada.do("GET", "/readyz", nil); status != 503 {
-		t.Errorf("it is ready: %d", status)
+	for _, path := range []string{"/readyz", "/api/conversations", api} {
+		if status, _ := ada.do("GET", path, nil); status != 503 {
+			t.Errorf("%s gives %d", path, status)
+		}
 	}
 }
 

@@ -170,7 +170,7 @@ func testACodenameOfACellThatWasWronglyRetiredIsNotCalledUnknown(t *testing.T) {
 	r.Forget(1)
 	r.Stop(1)
 	back := openIn(r, 0, s.Config.Secret, true)
-	time.Sleep(20 * time.Second)
+	time.Sleep(testservice.Patience)
 	if back.Status(t.Context()).Unknown != nil {
 		t.Fatal("the codename is called unknown")
 	}
