@@ -100,6 +100,12 @@ func (s *Supplier) planRenewal(now time.Time) {
 	}
 }
 
+// StrandedUnseen reports that the source has had to leave the gateways of its blocks, though no gateway has gone
+// from the view since then, which may be nil.
+func (s *Supplier) StrandedUnseen(then Network) bool {
+	return then != nil && surviving(then, s.net, gateways) == 1 && s.blocks.Stranded(s.stale)
+}
+
 // AwaitStragglers says that all gateways have just restarted, so those that are still absent will soon follow.
 func (s *Supplier) AwaitStragglers(now time.Time) {
 	s.stragglersUntil = now.Add(stragglers)
