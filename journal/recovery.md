@@ -300,9 +300,39 @@ These are all the runs, on five threads of a busy host. *Beside* marks those tha
 `heavy-loss`, `bursty-loss`, `crash-looping-relays` and `rolling-restart` met their limits, each once. `bufferbloat` missed as before, with 16 s. `overload` and `newsday` were not run; the simulated calm day has 18.8 packets for 18.9.
 
 **`site-and-authority` still misses its slowest (2180).** In 7441 both slow sessions spent 45 to 55 blocks within ten seconds, all on dead paths, and then had none for a minute. A quiet source is never told of the loss, so its aid is sized for 40% where 74% is lost.
-The likely case is a source that has lost both of its gateways, which the shapes leave out. That was not proved. To try next: keep the reserve under a measured loss, and size the aid after a reconnection for heavy loss while there is no majority.
+[Section 6](#6-a-source-that-has-lost-both-gateways) has the cause.
 
 ### Not landed
 
 Keeping a relay's key through a short cut was to land if `flapping-site` still missed 6 s. It does, and its slowest replies went on dead blocks, so that is the next rule (2181). The counter, `fastloss`, `skipfirst`, `tries` and `ration` lost above.
 A budget for refills is the grace period, as section 3 found. For 1981, saving aid at once is a commit for every session at the worst moment, and a notice before a withdrawal would keep a sick desk's sessions longer. Neither was built.
+
+## 6. A source that has lost both gateways
+
+`site-and-authority` names no sites, so one source in 15 loses both first choices, and with them every block. It moves to its standby, and sent a quiet source's first aid, sized for a loss of 40% where 81% is lost.
+In the records, most sessions that stalled skip some 70 block numbers, which would be that aid. The records do not name a source's gateways, so this is inferred. The shapes had always left a source one gateway.
+
+Such a source now counts as in conversation, so it insists until it is answered, and is told the loss. A crowd does not: the rule needs a move to the standby, and a view in which no gateway has gone.
+A cut of all the gateways that no view shows would still wake those whose standby is back first. That was not measured, and no attack was run against the rule.
+
+| 1,000 such sources, four replies within 90 s | p99 | slowest | over 60 s | packets before the replies |
+| --- | --- | --- | --- | --- |
+| 163ed53c, before the measured loss | 198 | 416 | 41 | 25 |
+| with the measured loss | 221 | 474 | 35 | 26 |
+| **in conversation** | **7.7** | **19** | **0** | 73 |
+
+So it was no regression. Nor is lifting the reserve to blame: of 3,000 sources that keep a gateway, six waited over a minute at 163ed53c, and one with the measured loss.
+
+**That one is what is left of 2180.** With one gateway dead, 62 blocks are all lost twice in 1,000 times. The source knows which blocks are dead, but replacing them would tell the service its gateway.
+Openings are as they were: the slowest sent no hello that arrived from its 17th second to its 75th.
+
+| on real processes, beside other work | p99, slowest; opening | |
+| --- | --- | --- |
+| 7444 | 8.5, 19; **77** | |
+| 7441 | 7.0, **71**; 31 | 62 blocks lost in a row, and no sign of aid |
+
+**`overload` meets its limits with the measured loss.** The slowest reply took 54 s on five threads, and 122 s on two. No node was evicted, and a message took 2.1 and 1.35 blocks.
+In both runs relays queued and dropped nothing, so an overload that drops is still untried.
+
+**The new signals, by reading alone.** The outage and an eviction each take a majority. A told loss is capped, and has a source send nothing that the service's own bytes could not.
+Relays that delay a quarter of the loops that return can switch the measured loss off, which leaves the view's figure. In a layer of three, one relay is enough.
