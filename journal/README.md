@@ -231,6 +231,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [outside-tests](outside-tests.md): each pass of the testers, its finds, and what is next.
 - [faults-of-the-tests](faults-of-the-tests.md): unsteady tests, and excuses in the judges.
 - [second-reading-level-7](second-reading-level-7.md): whether the tests that changed with level 7 are as strict, and the rules for recovery.
+- [second-reading-archive-log](second-reading-archive-log.md): whether the tests that changed with the log are as strict, and which promises are weaker.
 - [ordinary-clients](ordinary-clients.md): SOCKS5, ports, 256 streams, and why `serve` refuses a loopback address.
 - [a-stranger](a-stranger.md): the developers' manual, followed by someone who had not written it.
 - [planning](planning.md): the runs behind `wick network plan`, and where it is rough.
