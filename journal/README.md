@@ -81,6 +81,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [archive-log](archive-log.md): a log of beats in the archive, fenced by listing; its model runs the real rules.
 - [attacking-the-fence](attacking-the-fence.md): two writers, stale copies, bad logs and the root key, tried on the real programs.
 - [switching-to-the-log](switching-to-the-log.md): where the newsroom waits for the log, when a restore is stale, and what became of memos.
+- [outages](outages.md): lost disks, failing archives and killed restores, on the real programs under load.
 - [two-archives](two-archives.md): a mirror by default, and a scrub that goes by the spool.
 - [watermarks](watermarks.md): each block's first relay can tell a power cut from disks put back, so a restarted cell keeps its blocks; and what is left of `blackout`.
 - [disks-lie](disks-lie.md): a node checks its own pages and log, and compares a digest with its peers; salvage runs no etcd; what a lone node still cannot see.

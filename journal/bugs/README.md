@@ -693,6 +693,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2011 to 2014](bug-2011-a-converted-disk-passes-for-a-fork.md): a converted disk that comes late passes for another history, and three smaller faults of the converter.
 - [2021](../second-reading-level-7.md#2021-a-view-that-still-showed-an-outage-stalled-replies): a view that still showed an outage stalled replies.
 - [2031 to 2034](bug-2031-what-an-upgrade-left-to-editors.md): after an upgrade, the safe and a converted folder leave entries closed, and a desk served an earlier program; two devices differed in order.
+- [2125 to 2128](bug-2125-what-outages-showed.md): the log trails when the leader is cut off or the archives are slow, and a second restore passed for stale.
 - [2205 to 2207](bug-2205-what-seven-mends-left.md): documents wait with nobody told, lists pass over a wrongly retired cell, and a late disk's last write is set aside.
 - [2105 to 2110](bug-2105-what-the-barrier-missed.md): a withheld history was confirmed before the archives had it, and five more about restores.
 - [2145](../second-reading-archive-log.md#weaker-because-the-promise-is): a backup replaces a part that an earlier spool in its folder needs.

@@ -1,0 +1,29 @@
+# 2125 to 2128: what outages showed
+
+[outages](../outages.md) has the rig.
+
+## 2125: a leader that alone is cut off from the archives (open)
+
+Have both buckets leave the leader's requests unanswered, and serve the other two desks. After 19 s, kill all three and remove their spools.
+`restore` says that the log ends 19 s too soon. With that time as `--died`, every message and reply of those seconds is missing. No receipt was given meanwhile, and a deletion got a 202.
+Left for a minute, the lead had moved, and the restore lost 0.3 s.
+
+The log's lag is no sign to `health`, which waits 10 s for the archive's own probe and then 20 s more. A follower could put the segments for a leader that cannot, or the lead alone could move sooner, as it does for a slow disk.
+Neither was tried. The second would move the lead in every outage that all desks share, since they notice it at different moments.
+
+## 2126: a whole log passed for stale, after a restore that was cut short (mended)
+
+Restore, start the desks, and lose their disks again just after their first snapshot. Restore again, with the time that it prints. `restore` reported nothing amiss, but the desks
+suspended every account and withheld every history. The first cluster had not yet saved its era, so nothing said whether it had been stale.
+
+An origin now carries the last eight eras from which it descends by current recoveries. `TestRestoresThatWereCutShortAreStaleOnlyIfOneOfThemWas` has both sides, and the real programs passed with three desks and with one.
+If the restore that was cut short was stale, the next still is, and only the desks' logs say so.
+
+## 2127: slow archives (open)
+
+Have both buckets hold each request for 1.5 s, and lose every disk. A lane puts a segment and then lists, and begins no other meanwhile, so the log ended 2 to 3 s early.
+A lone desk takes an archive that trails by two beats for down, and lost 12 writes that it had confirmed, the oldest 2.04 s before. `/healthz` had failed within 3 s, but passes now and then while that lasts.
+
+## 2128: a silent minute (open)
+
+Have one bucket take connections and answer none, and run `restore`. `archive.CheckOwner` has only the client's own limit.
