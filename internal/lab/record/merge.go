@@ -147,7 +147,7 @@ func (m *merger) dropped(e *Event) bool {
 // was written at the time, and never for two: two deliveries stay two lines.
 func (m *merger) copy(line []byte) error {
 	switch eventOf(line) {
-	case Taken, Starved, Dry, Routed, Unopened, Link, Sampled, Named, Crashed, Clock:
+	case Taken, Starved, Dry, Routed, Unopened, Link, Sampled, Named, Crashed, Clock, Moved:
 		return m.write(m.samples, line)
 	case Recv, Acked, Failed:
 		if saidAgain(line) {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"strings"
 	"testing"
 
 	"example.org/wick/internal/lab/record"
@@ -48,5 +49,20 @@ func TestAReportSaysWhatThreadsDid(t *testing.T) {
 	s.add(record.Sampled, whole.Seconds(), record.Event{Node: "intake-0", Sample: &record.Sample{Span: span, CPU: 3 * span, Kernel: span, Runnable: 4 * span}})
 	if got := s.judge(t).Use["intake"]; got != (Use{Computing: 2, Kernel: 1, Runnable: 4}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAReportSaysIfTheSourcesWereMoved(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		s := soundStory()
+		if moved {
+			s.add(record.Moved, -9, record.Event{Node: "host-0"})
+		}
+		r := s.judge(t)
+		var printed strings.Builder
+		r.Print(&printed)
+		if r.SourcesMoved != moved || strings.Contains(printed.String(), "not as written") != moved {
+			t.Errorf("moved is %v, but the report has %v, and prints:\n%s", moved, r.SourcesMoved, &printed)
+		}
 	}
 }
