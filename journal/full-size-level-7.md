@@ -38,3 +38,27 @@ Single runs, to bisect it:
 | `site-lost`, with 4% starved | 163ed53c | 0 | 4.46 | 0.65 |
 
 They pointed at what followed b1e75ac9, wrongly: see [where-the-time-goes](where-the-time-goes.md).
+
+## With the archive's log
+
+These ran as written, at ccd84ccb, once each and in this order on one machine of 32 threads. Nothing was undelivered, no promise was broken, and nothing crashed. Waits are in seconds, and **bold** marks a miss.
+
+| | `site-lost` | `newsday` | `no-quorum` |
+| --- | --- | --- | --- |
+| exit | 3, for **an intake node's memory** | 3 | 0 |
+| reply: median, p99, slowest | 1.12, 4.61, 15.1 | 0.96, **2.12**, 5.75 | 0.99, 23.7, 27.3, with the outage |
+| desk: median, p99, slowest | 0.168, 0.667, 1.57 | 0.057, 0.625, 1.14 | 0.037, 0.090, 0.134 |
+| resuming: p99, slowest | | | 6.71, 8.41 |
+| starved | 2.7% | 0.1% | 2.8% |
+| packets forward, and the cover among them | 2,160,363; 1,173,593 | 1,780,566; 1,059,886 | 212,430; 111,061 |
+| reply packets | 766,022 | 687,492 | 55,222 |
+| cores: the network's, and the desks' among them | 7.58, 3.11 | 6.41, 2.43 | 1.22, 0.55 |
+| the report's `strain.limit` | `lab`: sources fell 1.0 s behind | `none` | `none` |
+| host, s | 81 | 29 | 1 |
+
+[Where the time goes](where-the-time-goes.md#as-written-with-the-archives-log) has the replies' phases.
+
+**`site-lost` went over its limit of 1,536 MiB, by half a MiB at most** (2165): the figure printed as 1536. The run's record was not kept, so we know neither which node it was, nor when.
+It met that limit at 0da22744 and 163ed53c, but we did not note by how much, so this does not show that the log is the cause. It was not run again. To look for it:
+
+    make build && bin/wick-lab run scenarios/site-lost.toml --out out/site-lost --profile intake

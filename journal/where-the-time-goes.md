@@ -95,6 +95,39 @@ Its slowest 1% were 1,647 ms of holds, 419 of waiting for a later copy, 174 of l
 **What stands in the way.** As written, on one disk, the throttle's queue. A desk might escape it by writing directly, or by applying while its database is flushed; etcd does neither.
 A source might halve its share with one sync for a commit, if it wrote the frame twice in place of the mark. Neither was built. Past that, only copies are left, and the desk's beat of 60 ms.
 
+## As written, with the archive's log
+
+`newsday` again, at ccd84ccb: one run, on 32 threads and one disk. The machine waited 29 s for its host. Nothing was undelivered, and **it missed the limit of 1.95 s again,** and no other.
+
+| phase, ms | median | p90 | p99 | mean | mean of the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| at the editor, behind the session's last request | 1 | 42 | 285 | 17 | 98 |
+| the desk and its commit | 46 | 164 | 388 | 66 | 152 |
+| until the winning copy left | 0 | 293 | 769 | 79 | 446 |
+| its three holds | 612 | 1,106 | 1,658 | 661 | 1,611 |
+| links, ticks and queues | 177 | 236 | 291 | 177 | 189 |
+| the source's save | 2 | 38 | 88 | 10 | 23 |
+| **the whole** | **961** | | **2,115** | 1,010 | 2,519 |
+
+| role, in cores | computing | kernel | runnable |
+| --- | --- | --- | --- |
+| relays | 2.36 | 0.66 | 1.49 |
+| gateways | 0.50 | 0.32 | 0.39 |
+| authorities | 0.11 | 0.03 | 0.08 |
+| desks | 1.84 | 0.59 | 1.62 |
+| the lab's sources | 4.88 | 1.39 | 6.46 |
+| the lab's editors | 0.29 | 0.13 | 0.53 |
+
+No phase's mean is more than 3 ms from the first table's, and the desks took 2.43 cores against 2.41. So this run shows no cost of the log either, though it is one run against one, on different machines.
+The report names neither the host nor the lab as the limit: at worst the machine was 81% busy, and the disk 60%. But that verdict does not look at the disk's queue. The desks' p99 was 0.63 s, as in bug 1990.
+
+Two scenarios with faults ran on the same machine ([their figures](full-size-level-7.md#with-the-archives-log)). Their slowest 1% mostly waited for a later copy to leave:
+
+| mean of the slowest 1%, ms | editor | desk | until the winning copy left | holds | links | source | host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `site-lost` | 97 | 218 | 4,378 | 1,137 | 186 | 48 | 81 |
+| `no-quorum` | 2 | 41 | 24,004 | 517 | 74 | 1 | 1 |
+
 ## Wrong guesses
 
 - **That one of the day's changes had done it.** Four good runs and four bad ones, sorted by commit, looked like proof.
