@@ -13,10 +13,12 @@ in a session with no disk. `serve` has a budget, and stayed under 360 MiB. Now t
 | 255, not read | over 17,000 | 370 | 143 |
 | 200 of 300 KiB | 580 | 530 | 246 |
 
+That has a price. With `--fast`, those 200 took 38.2 and 37.1 s, in turn with 30.3 and 30.3 s before. With the bound at 256 KiB they took 33.1 s, once. One upload of 30 MiB, and eight of 4 MiB, were no slower.
+
 **2226: sixteen well-formed addresses at which nobody answers shut out a good service,** and ended its idle session. Any page can name those. Now only a session that has opened takes a place,
 and openings take turns, sixteen at a time. Beside 40 such names an open service answered in 0.4 s, and a new one in 7.4 s.
 
-**2227: the plant `trial-clean-end` had been removing the wrong line** since `socket.go` was split from `splice.go`. Both have that line, and only the first decides what a kill does.
+**2227: the plant `trial-clean-end` had been removing the wrong line** since `socket.go` was split from `splice.go`. Both have that line, and only the first decides what a kill does. As it stood the plant was not caught, and now it is.
 
 `mobile` took the reader's folder for a conversation, or failed obscurely, by chance. Its manual lacked a `go get`, without which a program that imports it does not build.
 
@@ -34,3 +36,4 @@ So the exception stands. It takes nothing from the promise for TCP.
 - network.md from `make dist`, with the tests' stand-ins for ssh and systemd, and a second service added later.
 - Both ways of installing, as far as a reply. An outside program on `mobile` had a reply 1.2 s after `NetworkChanged`, though its old links were not dead.
 - Files with a byte-order mark, CRLF and the like were read, or refused.
+- The plan's test with `-lab`: the cores were planned as 0.72 to 0.96 of the runs', and the memory as 0.88 to 1.17. It does not measure bandwidth again.
