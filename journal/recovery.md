@@ -310,7 +310,7 @@ A budget for refills is the grace period, as section 3 found. For 1981, saving a
 ## 6. A source that has lost both gateways
 
 `site-and-authority` names no sites, so one source in 15 loses both first choices, and with them every block. It moves to its standby, and sent a quiet source's first aid, sized for a loss of 40% where 81% is lost.
-In the records, most sessions that stalled skip some 70 block numbers, which would be that aid. The records do not name a source's gateways, so this is inferred. The shapes had always left a source one gateway.
+In the records, several sessions that lost a whole stock then skip some 70 block numbers, which would be that aid. The records do not name a source's gateways, so this is inferred. The shapes had always left a source one gateway.
 
 Such a source now counts as in conversation, so it insists until it is answered, and is told the loss. A crowd does not: the rule needs a move to the standby, and a view in which no gateway has gone.
 A cut of all the gateways that no view shows would still wake those whose standby is back first. That was not measured, and no attack was run against the rule.
@@ -330,6 +330,8 @@ Openings are as they were: the slowest sent no hello that arrived from its 17th 
 | --- | --- | --- |
 | 7444 | 8.5, 19; **77** | |
 | 7441 | 7.0, **71**; 31 | 62 blocks lost in a row, and no sign of aid |
+| 7431 | 7.0, 16; 33 | |
+| 8101 | 8.8, 19; 28 | a fresh seed |
 
 **`overload` meets its limits with the measured loss.** The slowest reply took 54 s on five threads, and 122 s on two. No node was evicted, and a message took 2.1 and 1.35 blocks.
 In both runs relays queued and dropped nothing, so an overload that drops is still untried.
