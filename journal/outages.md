@@ -16,3 +16,13 @@ After each restore, and at the end, what the clients had been told was compared 
 
 Two things are unexplained, and both came while the processors were starved. With one archive hanging, a newcomer, a return and a sign-in each failed to get through in 70 s; in a calmer run all three did.
 And in some long runs sources' messages took ever longer to be shown as saved, up to 43 s, with the archives up or down. Replies were not held up.
+
+## `record`'s shapes with restores
+
+Ten fresh seeds ran to an end, on the same three cores. None showed a loss or a wrong answer, and none was run again.
+
+| outcome | runs |
+| --- | --- |
+| Every promise held | `restore` 71954 and 71960; `lone-restore` 71902, 71951, 71953 and 71955 |
+| P49: a search called itself incomplete, after the faults | `restore` 71901 (eight searches, which took 9 to 11 s); `cells-restore` 71904 (one, in which the other cell was silent). Starved processors are the likely cause, which was not shown. |
+| No verdict | `restore` 71952 had too little in it. `sealed-restore` 71903 ran out of time while still in its storm. |
