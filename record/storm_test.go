@@ -73,12 +73,12 @@ var deck = []card{
 	func(s *storm, r *rand.Rand) bool { return s.archiveDown(r, "403") },
 	func(s *storm, r *rand.Rand) bool { return s.toSomeSource(r, killSource) },
 	func(s *storm, r *rand.Rand) bool {
-		s.toSomeSource(r, func(p *person) {
+		played := s.toSomeSource(r, func(p *person) {
 			p.hurry.Store(true)
 			within(120, func() bool { return !p.hurry.Load() && !p.moving.Load() })
 		})
 		// An editor may have deleted the conversation.
-		return slices.ContainsFunc(s.people, func(p *person) bool { return p.returned.Load() })
+		return played && slices.ContainsFunc(s.people, func(p *person) bool { return p.returned.Load() })
 	},
 }
 
