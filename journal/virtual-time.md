@@ -92,7 +92,10 @@ Each wait in a browser test keeps its limit. A whole test's limit is now ten of 
 | run | took | what failed, and why |
 | --- | --- | --- |
 | 163ed53c, a quick machine, beside other work | 15 min | `flood` shared its four cores with four cold builds: even the control's sources waited 31 s, for 0.7. It is unchanged, and alone holds 0.04 to 0.10 of the seats, for a limit of 0.5. And the test below |
+| the new lanes, on 27 cores beside eight other jobs | 22 min | Only three planted bugs that no longer fitted. Every test in real time had passed after 13 minutes |
 
 **`TestNoClockIsBlamedForAViewThatHasLapsed` failed one time in ten,** in virtual time. It slept until the gateway's first view lapsed, but the relay sometimes gave the gateway a view of the next epoch, which the source rightly took. It now sleeps until the latest has lapsed.
 
 Over half of a virtual test's time is the race detector's. Leaving the curve's arithmetic and ChaCha20 unwatched saved 15% of one test. Only the field's arithmetic is now left out, since ChaCha20 alone touches some of its caller's bytes.
+
+**The storm's seed 2 failed three times of three,** with no return. The return that it deals fell to a source whose conversation an editor had just deleted. That card is now played until a return finds its conversation.
