@@ -36,6 +36,9 @@ The operator has said something untrue, but the old desks were on the network al
 The key that opens the log is the root's own scalar, and the claim is the root's signature. So `restore --root /dev/stdin` puts the one key that cannot be revoked on a desk, and the manual invites that for every rehearsal on a live one.
 A restore used to need no root. A mend would make the claim, and unwrap the parts' keys, where the root is. Or the log could go to a key of its own, derived anew at each revocation, which would also end what a stolen one opens.
 
-## 2110: a key's removal does not say that it is unconfirmed (open)
+## 2110: a key's removal does not say that it is unconfirmed (mended)
 
-Cut off the archives, and `POST /api/keys/remove`. It gives 204, where every other act of an editor's gives 202. `PublishList` drops the barrier's error.
+Cut off the archives, and `POST /api/keys/remove`. It gives 204, where every other act of an editor's gives 202. `PublishList` dropped the barrier's error.
+
+The desk now answers it. A list is published in the background, so the request hands the desks their own list again once the view has it, and any failure of that is a 202.
+A repeat adds no line to the audit log. Test: TestAKeysRemovalIsNotConfirmedWhileTheArchiveIsDown.

@@ -36,7 +36,9 @@ The conversation is not there, and `incomplete` is false. It was so after 75 s, 
 
 **Cause,** by reading. [K39's mend](bug-K39-retiring-the-wrong-cell.md) counts such a cell for returns, and not for lists.
 
-**Design.** Lists count it as silent too, until it is off the roster.
+**The mend.** The inbox, searches, the audit log and the People page count it as silent too, until it is off the roster. Test: TestListsNameAWronglyRetiredCellThatIsDown, for the inbox and the audit log.
+
+**Left,** by reading. A request for one conversation, a purge and the feed of changes still pass over that cell. `Cells.Listed` would serve for the last two.
 
 ## 2207: a late converted disk's last confirmed write is set aside with no alarm
 

@@ -143,7 +143,7 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 	if err != nil {
 		return nil, rest, err
 	}
-	others, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), auditMethod, after, fanout.Patience)
+	others, silent := fanout.Gather(ctx, d.cells, d.cells.Listed()[1:], auditMethod, after, fanout.Patience)
 	// Two cells may have the lines of one that is closing.
 	lines = firstLines(append(lines, slices.Concat(others...)...))
 	if len(lines) > auditPageSize {

@@ -84,7 +84,7 @@ func (r roster) heirs(a audience) []string {
 
 // audiences counts the conversations of each audience, in the cells that answer.
 func (d *Desk) audiences(ctx context.Context) (map[audience]int, fanout.Silence) {
-	cells, silent := fanout.Gather(ctx, d.cells, d.cells.All(), audiencesMethod, fanout.None{}, fanout.Patience)
+	cells, silent := fanout.Gather(ctx, d.cells, d.cells.Listed(), audiencesMethod, fanout.None{}, fanout.Patience)
 	all := map[audience]int{}
 	for _, cell := range cells {
 		for a, count := range cell {

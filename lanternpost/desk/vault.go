@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 
@@ -41,10 +42,12 @@ func (d vault) PublishList(ctx context.Context, signed, personnel []byte) error 
 			return err
 		}
 		next := filing.KeyStore{List: signed, Personnel: [][]byte{personnel}}
-		if err := d.record(v, "published a key list", describeList(keyListOf(store), keyListOf(next))); err != nil {
-			return err
+		if len(signed) == 0 || !bytes.Equal(signed, store.List) { // a repeat changes nothing
+			if err := d.record(v, "published a key list", describeList(keyListOf(store), keyListOf(next))); err != nil {
+				return err
+			}
 		}
-		return d.room.PublishList(v.ctx, signed, personnel)
+		return d.confirmed(v, func() error { return d.room.PublishList(v.ctx, signed, personnel) })
 	}, none{})
 }
 

@@ -117,3 +117,23 @@ func testARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
 		t.Errorf("it is kept to %q, and has the labels %q", v.Editors, v.Labels)
 	}
 }
+
+func TestAKeysRemovalIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
+	virtual.Test(t, testAKeysRemovalIsNotConfirmedWhileTheArchiveIsDown)
+}
+
+func testAKeysRemovalIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
+	w, store := folding(t)
+	mara := w.enrolling()
+	omar := mara.hire("omar", true)
+	store.Down.Store(true)
+	for range 2 {
+		mara.call(202, "POST", "/api/keys/remove", object{"name": "omar"})
+		if mara.program.keyring.Load().List.Member(omar.program.me.Identity().Fingerprint(), 0) {
+			t.Fatal("his key is still on the list")
+		}
+	}
+	store.Down.Store(false)
+	w.awaits("the archive has caught up", func() bool { return w.Rooms[0].Archived(t.Context()) == nil })
+	mara.call(204, "POST", "/api/keys/remove", object{"name": "omar"})
+}

@@ -5,6 +5,7 @@ package editor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -34,6 +35,8 @@ var (
 	errNotEnroller = screens.Refusal(http.StatusForbidden, "This is for the administrator whose program has the enrolment key that the root names.")
 	errUnpublished = unavailable("The desks have not published the new key list, so the change is not in force yet. This program goes on trying. " +
 		"If it cannot wait, download the list under Keys, and have an authority's operator publish it. Until the desks take it too, only the safe opens new tips.")
+	errListUnconfirmed = screens.Refusal(screens.StatusUntold, "The new key list is in force, but the desks have not confirmed that their archives have it, so a restore could undo it. "+
+		"It is safe to repeat this. If it goes on, tell your operator.")
 	errUsurped      = conflict("The published key list was not made by this folder. Unless this folder is an old copy, its enrolment key has been stolen, and must be replaced.")
 	errNeedsRestart = conflict("The newsroom had editors under an earlier enrolment key. Begin this key's list under Keys, with each editor's code.")
 )
@@ -116,14 +119,14 @@ func (p *Program) Enrol(ctx context.Context, name, code string, earlier bool) er
 		}
 		return err
 	})
-	if err != nil || !earlier {
+	if err != nil && err != errListUnconfirmed || !earlier {
 		return err
 	}
 	if err := p.confirmWraps(ctx, past); err != nil { // a list is published even if the desks refuse these
 		problem, _ := errors.AsType[screens.Problem](local(err))
 		return screens.Refusal(problem.Status, editor.Name+" is enrolled, but may not have the past. A colleague can share that. "+problem.Text)
 	}
-	return p.shareConversations(ctx, editor)
+	return cmp.Or(p.shareConversations(ctx, editor), err)
 }
 
 // Remove makes an editor's key former, and gives their teams new keys. Their account is the desks' affair.
@@ -278,7 +281,7 @@ func (p *Program) inherited(store filing.KeyStore, oldKey string) (*revision, er
 	return s.succeeding(store, oldKey)
 }
 
-// revise publishes a revision, and waits until the view has it.
+// revise publishes a revision, and waits until the view and the archives have it.
 func (p *Program) revise(ctx context.Context, begin func(filing.KeyStore) (*revision, error), edit func(*revision, filing.KeyStore) error) error {
 	if _, err := p.Masthead(ctx); err != nil {
 		return err
@@ -306,7 +309,10 @@ func (p *Program) revise(ctx context.Context, begin func(filing.KeyStore) (*revi
 	if p.folder.secrets().usurped() {
 		return errUsurped
 	}
-	return local(p.learn(nil, func(s *secrets) { s.takePersonnel(store, p.me.Identity().Fingerprint()) }))
+	if err := p.learn(nil, func(s *secrets) { s.takePersonnel(store, p.me.Identity().Fingerprint()) }); err != nil {
+		return local(err)
+	}
+	return p.confirmList(ctx, serial)
 }
 
 // issue signs and saves the revision that draft returns, and has keepKeys hand it to the desks until they take it.

@@ -274,10 +274,29 @@ func (p *Program) putBackList(ctx context.Context, store filing.KeyStore, latest
 	if err != nil || ours.Address != p.folder.secrets().Card.Delegate {
 		return nil
 	}
-	if had, err := directory.ParseCharter(store.List); err == nil && had.Address == ours.Address && had.Serial >= ours.Serial {
+	if hasList(store, ours.Address, ours.Serial) {
 		return nil
 	}
 	return p.desks.PublishList(ctx, latest.Signed, latest.Personnel)
+}
+
+// hasList reports that the desks have an enrolment key's list of that serial, or a later one.
+func hasList(store filing.KeyStore, enrolment [32]byte, serial uint64) bool {
+	had, err := directory.ParseCharter(store.List)
+	return err == nil && had.Address == enrolment && had.Serial >= serial
+}
+
+// confirmList follows a list that is in force, and returns nil only if no restore could undo it.
+// It hands the desks their own list again, which they answer once the archives have it.
+func (p *Program) confirmList(ctx context.Context, serial uint64) error {
+	store, err := p.desks.KeyStore(ctx)
+	if err != nil || len(store.Personnel) == 0 || !hasList(store, p.folder.secrets().Card.Delegate, serial) {
+		return errListUnconfirmed
+	}
+	if p.desks.PublishList(ctx, store.List, store.Personnel[0]) != nil {
+		return errListUnconfirmed
+	}
+	return nil
 }
 
 func (p *Program) storeWraps(ctx context.Context, wraps []filing.Wrap) error {

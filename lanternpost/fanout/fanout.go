@@ -70,6 +70,19 @@ func (c *Cells) Others() (others []wick.Cell) {
 // All returns every cell, with this node's own first.
 func (c *Cells) All() []wick.Cell { return append([]wick.Cell{c.node.Cell()}, c.Others()...) }
 
+// Listed is [Cells.All] for a list, which must say what it leaves out. It also has the cells that the root has retired
+// and that are down, but were never shown to be empty. [Gather] counts those as silent.
+func (c *Cells) Listed() []wick.Cell {
+	list := c.node.CellList()
+	others := list.Lost
+	for _, info := range list.Cells {
+		if info.Cell != c.node.Cell() && !slices.Contains(others, info.Cell) {
+			others = append(others, info.Cell)
+		}
+	}
+	return append([]wick.Cell{c.node.Cell()}, others...)
+}
+
 // Several reports whether the newsroom has more than one cell.
 func (c *Cells) Several() bool { return len(c.Others()) > 0 }
 

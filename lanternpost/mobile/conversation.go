@@ -57,6 +57,7 @@ type Conversation struct {
 	codename     lanternpost.Codename
 	life         context.Context
 	end          context.CancelFunc
+	release      func() // lets its folder be erased
 	closing      sync.Once
 }
 
@@ -81,6 +82,7 @@ func (c *Conversation) Close() (err error) {
 	c.closing.Do(func() {
 		c.end()
 		err = c.conversation.Close()
+		c.release()
 	})
 	return err
 }

@@ -100,6 +100,9 @@ func TestAnAppConversesWithASealedNewsroom(t *testing.T) {
 			t.Error("nothing was dialled when the network changed")
 		}
 
+		if err := mobile.Erase(dir + "/."); err == nil {
+			t.Fatal("an open conversation was erased")
+		}
 		must.Succeed(t, conversation.Close())
 		editor.Write(id, lanternpost.FromEditor, "are you there")
 		history = append(history, "received are you there")
@@ -118,6 +121,15 @@ func TestAnAppConversesWithASealedNewsroom(t *testing.T) {
 		second.await(t, mobile.Over, history...)
 		must.Succeed(t, conversation.Reconnect())
 		second.await(t, mobile.Connected, history...)
+
+		must.Succeed(t, conversation.Close())
+		must.Succeed(t, other.Close())
+		for _, closed := range []string{dir, empty} {
+			must.Succeed(t, mobile.Erase(closed))
+			if left, _ := os.ReadDir(closed); len(left) > 0 {
+				t.Errorf("erasing has left %v", left)
+			}
+		}
 	})
 }
 

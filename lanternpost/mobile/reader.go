@@ -85,6 +85,7 @@ func (r *Reader) Begin(codename, dir string, listener Listener) (*Conversation, 
 	if err != nil {
 		return nil, err
 	}
+	defer use(dir)()
 	_, fresh := drawn.LoadAndDelete(lanternpost.Codename(codename))
 	if fresh {
 		parsed = lanternpost.Codename(codename)
@@ -94,7 +95,7 @@ func (r *Reader) Begin(codename, dir string, listener Listener) (*Conversation, 
 	if err != nil {
 		return nil, err
 	}
-	return r.adopt(opened, parsed, listener)
+	return r.adopt(opened, dir, parsed, listener)
 }
 
 // Resume takes up the conversation in dir, even offline. If dir has none, it waits as Begin does, and fetches
@@ -104,11 +105,12 @@ func (r *Reader) Resume(codename, dir string, listener Listener) (*Conversation,
 	if err != nil {
 		return nil, err
 	}
+	defer use(dir)()
 	for _, spelling := range parsed.Spellings() {
 		var opened *lanternpost.Conversation
 		opened, err = r.resume(spelling.Secret(r.address.String()), dir)
 		if err == nil {
-			return r.adopt(opened, spelling, listener)
+			return r.adopt(opened, dir, spelling, listener)
 		}
 		if !errors.Is(err, wick.ErrWrongKey) && !errors.Is(err, lanternpost.ErrUnknown) {
 			break
@@ -148,13 +150,13 @@ func (r *Reader) check(codename, dir string, listener Listener) (lanternpost.Cod
 	return lanternpost.ParseCodename(codename)
 }
 
-func (r *Reader) adopt(opened *lanternpost.Conversation, codename lanternpost.Codename, listener Listener) (*Conversation, error) {
+func (r *Reader) adopt(opened *lanternpost.Conversation, dir string, codename lanternpost.Codename, listener Listener) (*Conversation, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {
 		return nil, errors.Join(wick.ErrClosed, opened.Close())
 	}
-	c := &Conversation{conversation: opened, codename: codename}
+	c := &Conversation{conversation: opened, codename: codename, release: use(dir)}
 	c.life, c.end = context.WithCancel(r.life)
 	r.conversation = c
 	go c.watch(listener)
@@ -185,9 +187,6 @@ func (r *Reader) Close() error {
 	}
 	return err
 }
-
-// Erase destroys the closed conversation in dir. The newsroom's copy stays, and the codename still brings it back.
-func Erase(dir string) error { return lanternpost.Erase(dir) }
 
 func text(err error) string {
 	if err == nil {

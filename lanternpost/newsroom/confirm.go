@@ -24,7 +24,7 @@ const ArchivedMethod = intake.Method[fanout.None, bool]("newsroom.archived/1")
 // ErrUnconfirmed means that an act is done, and that a restore could still undo it.
 var ErrUnconfirmed = errors.New("the archives do not have that yet")
 
-// An acts is the deletions and restrictions that wait to be confirmed together.
+// An acts is the deletions, restrictions and key lists that wait to be confirmed together.
 type acts struct {
 	mu      sync.Mutex
 	cells   map[wick.Cell]bool
@@ -33,7 +33,7 @@ type acts struct {
 
 type actsKey struct{}
 
-// Confirming returns a context in which deletions and restrictions do not wait for the archives, and a function that waits
+// Confirming returns a context in which deletions, restrictions and key lists do not wait for the archives, and a function that waits
 // for them all, or gives [ErrUnconfirmed]. In any other context each waits by itself, and does not say if that fails.
 func (n *Newsroom) Confirming(ctx context.Context) (_ context.Context, confirm func() error) {
 	a := &acts{cells: map[wick.Cell]bool{}}
@@ -48,19 +48,28 @@ func (n *Newsroom) Confirming(ctx context.Context) (_ context.Context, confirm f
 
 // confirm follows an act on a box. One that has deleted it also waits a while for its parts to leave the archive.
 func (n *Newsroom) confirm(ctx context.Context, box wick.SessionID, deleted bool) {
+	var gone []wick.SessionID
+	if deleted {
+		gone = append(gone, box)
+	}
+	n.confirmIn(ctx, []wick.Cell{box.Cell()}, gone)
+}
+
+// confirmIn follows an act in some cells.
+func (n *Newsroom) confirmIn(ctx context.Context, cells []wick.Cell, deleted []wick.SessionID) {
 	a, later := ctx.Value(actsKey{}).(*acts)
 	if !later {
 		ctx, confirm := n.Confirming(ctx)
-		n.confirm(ctx, box, deleted)
+		n.confirmIn(ctx, cells, deleted)
 		confirm() // the log goes on trying, and health says if it fails
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.cells[box.Cell()] = true
-	if deleted {
-		a.deleted = append(a.deleted, box)
+	for _, cell := range cells {
+		a.cells[cell] = true
 	}
+	a.deleted = append(a.deleted, deleted...)
 }
 
 // Archived returns once the archives have all that any cell had saved before the call, or gives [ErrUnconfirmed].

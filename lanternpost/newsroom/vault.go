@@ -59,7 +59,7 @@ func (n *Newsroom) AddToKeyStore(ctx context.Context, more filing.KeyStore) erro
 func (n *Newsroom) PublishList(ctx context.Context, signed, personnel []byte) error {
 	err := n.keys.Publish(ctx, signed, personnel)
 	if err == nil {
-		n.Archived(ctx) // a removal holds without it, and any editor's program puts the list back after a restore
+		n.confirmIn(ctx, n.cells.All(), nil)
 	}
 	return err
 }

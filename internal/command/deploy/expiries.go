@@ -62,7 +62,7 @@ func Expiries(ctx context.Context, path string, ahead time.Duration, out io.Writ
 	for _, e := range all {
 		left := e.ends.Sub(now)
 		date := e.ends.UTC().Format(time.DateOnly)
-		days := fmt.Sprint(int(left / day))
+		days := fmt.Sprint(daysUntil(e.ends, now))
 		state := "ok"
 		switch {
 		case e.ends.IsZero():
@@ -84,6 +84,11 @@ func Expiries(ctx context.Context, path string, ahead time.Duration, out io.Writ
 		return fmt.Errorf("%d of %d are due, have expired, or could not be seen", pressing, len(all))
 	}
 	return nil
+}
+
+// daysUntil uses no [time.Duration] for the span, since that ends at 292 years.
+func daysUntil(ends, now time.Time) int64 {
+	return (ends.UnixMicro() - now.UnixMicro()) / day.Microseconds()
 }
 
 // serviceExpiries returns the intake nodes' certificates, and the newsrooms' key lists.
