@@ -52,6 +52,8 @@ PROGRAMS := TestATheft|TestALeak|TestASealedNewsroom|TestTheGuide|TestTheGuideFr
 TEST_FILES       = grep -rlE --include='*_test.go' 'virtual\.(Test|Run)\(' .
 VIRTUAL          = ^($$($(TEST_FILES) | xargs awk '/^func /{ split($$2, name, "(") } /virtual\.(Test|Run)\(/ && name[1] ~ /^Test/ { print name[1] }' | sort -u | paste -sd '|'))$$
 VIRTUAL_PACKAGES = $(shell $(TEST_FILES) | xargs dirname | sort | uniq -c | sort -rn | awk '{ print $$2 }')
+# These have few, but long ones, which would else run alone at the end.
+LONG             = ./cmd/wick ./internal/service/store/archiver
 OTHER_PACKAGES   = $(filter-out $(PURE) ./internal/lab ./internal/lab/attack,$(patsubst example.org/wick%,.%,$(shell $(GO) list ./...)))
 
 # No test needs a debugger's tables, which take an eighth of the compiler's time.
@@ -85,7 +87,7 @@ test-lab:
 
 test-cells: TEST_ENV = $(IN_MEMORY)
 test-cells:
-	$(LAST) env $(RACE) -p $(PARTS) -parallel $(if $(filter 1,$(PARTS)),$(CORES),16) -run "$(VIRTUAL)" $(filter-out $(PURE),$(VIRTUAL_PACKAGES))
+	$(LAST) env $(RACE) -p $(if $(filter 1,$(PARTS)),1,6) -parallel $(if $(filter 1,$(PARTS)),$(CORES),16) -run "$(VIRTUAL)" $(LONG) $(filter-out $(PURE) $(LONG),$(VIRTUAL_PACKAGES))
 
 test-pure:
 	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
