@@ -123,7 +123,7 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	}
 	fmt.Println("Start this desk, and the others of its cell with empty folders.")
 	if fills && err == nil {
-		err = c.fill(ctx, store, needed)
+		err = c.fill(ctx, store, needed, archive.Overrule)
 	}
 	if err != nil {
 		return fmt.Errorf("the spool is restored, but not every document. To try those again, add --archive-only: %w", err)
@@ -272,8 +272,11 @@ func asOf(got intake.Recovered) string {
 	return ", as of " + got.Time.UTC().Format(time.RFC3339)
 }
 
+// A copier is [archive.Copy] or [archive.Overrule].
+type copier func(ctx context.Context, to, from newsroom.Archive, needed ...archive.Part) (int64, error)
+
 // fill gives the archives those of some parts that they lack, from the backup.
-func (c restoreCmd) fill(ctx context.Context, store newsroom.Archive, needed []archive.Part) error {
+func (c restoreCmd) fill(ctx context.Context, store newsroom.Archive, needed []archive.Part, give copier) error {
 	parts, err := filesIn(string(c.kept()))
 	if err != nil {
 		return err
@@ -282,7 +285,7 @@ func (c restoreCmd) fill(ctx context.Context, store newsroom.Archive, needed []a
 	if len(parts) == 0 { // it is of a newsroom that had no archive
 		return errors.Join(copied(0, archive.Verify(ctx, store, needed...)))
 	}
-	return errors.Join(copied(archive.Copy(ctx, store, c.kept(), needed...)))
+	return errors.Join(copied(give(ctx, store, c.kept(), needed...)))
 }
 
 func (c restoreCmd) rehearse(ctx context.Context, cfg config, store newsroom.Archive, r intake.Recovery) error {
@@ -327,12 +330,12 @@ func (c restoreCmd) mendOnce(ctx context.Context, cfg config, store newsroom.Arc
 		needed, unasked = neededIn(cfg, ask)
 	}
 	if unasked == nil {
-		return c.fill(ctx, store, needed)
+		return c.fill(ctx, store, needed, archive.Overrule)
 	}
 	needed, err := archive.Needed(cfg.node, c.spool(), archive.KeptBy)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.spool(), err)
 	}
-	return errors.Join(c.fill(ctx, store, needed), fmt.Errorf("the desks could not all be asked what they need, so this went by the backup. "+
+	return errors.Join(c.fill(ctx, store, needed, archive.Copy), fmt.Errorf("the desks could not all be asked what they need, so this went by the backup. "+
 		"Newer parts may still be lost, and deleted ones back. Once every cell serves, run this again, and then `sweep`: %w", unasked))
 }

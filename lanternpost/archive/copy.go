@@ -26,6 +26,7 @@ const (
 // A copying is one pass over an archive.
 type copying struct {
 	to, from      Archive
+	overrules     bool // see [Overrule]
 	count, unread atomic.Int64
 	lost          chan error
 }
@@ -33,10 +34,18 @@ type copying struct {
 // Copy gives an archive those of some parts that it lacks or that have rotted, from another, and reads each back.
 // It then gives it the other's signatures and mark. It refuses to copy from one that has no mark, or to another newsroom's.
 //
-// A part that is damaged, cannot be read or is nowhere is left out. Copy then finishes the rest,
-// and names some in an error that is [ErrLost].
+// A part that is damaged, cannot be read or is nowhere is left out. So is one that is there already under the key of
+// another copy of the spool, which may need it. Copy then finishes the rest, and names some in an error that is [ErrLost].
 func Copy(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
-	c := new(copying)
+	return new(copying).fill(ctx, to, from, needed)
+}
+
+// Overrule is [Copy], but replaces a part that is under another spool's key. It is for the needs of the spool that is to serve from the archive.
+func Overrule(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
+	return (&copying{overrules: true}).fill(ctx, to, from, needed)
+}
+
+func (c *copying) fill(ctx context.Context, to, from Archive, needed []Part) (copied int64, err error) {
 	for _, one := range Copies(to) {
 		m, err := c.run(ctx, one, from, needed, isSignature)
 		if err == nil {
@@ -158,7 +167,13 @@ func (c *copying) all(ctx context.Context, needed []Part, wanted func(Part) bool
 
 // mend copies a needed part unless it can be read in its new place.
 func (c *copying) mend(ctx context.Context, part Part) error {
-	if sealed, err := c.to.Get(ctx, part.Name, part.Number); err == nil && part.opens(sealed) {
+	sealed, err := c.to.Get(ctx, part.Name, part.Number)
+	if err == nil && part.opens(sealed) {
+		return nil
+	}
+	if err == nil && !c.overrules {
+		c.leaveOut(fmt.Errorf("%s/%d %w: %s has it under the key of another copy of the spool, and keeps that. "+
+			"If this is a backup, make it in a new folder", part.Name, part.Number, ErrLost, c.to))
 		return nil
 	}
 	return c.one(ctx, part, true)

@@ -285,10 +285,22 @@ func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 
 func testNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
 	r, needed, live, other := withOtherKey(t)
+	last := needed[len(needed)-1]
+	before := must.Get(other.Get(r.ctx, last.Name, last.Number))(t)
 	if _, err := archive.Copy(r.ctx, Folder(t.TempDir()), other, needed...); !errors.Is(err, ErrLost) {
 		t.Errorf("a restore from a folder that has it gives %v", err)
 	}
-	must.Get(archive.BackUp(r.ctx, other, live, needed...))(t) // which replaces it
-	must.Succeed(t, archive.Verify(r.ctx, other, needed...))
+	if _, err := archive.Copy(r.ctx, other, live, needed...); !errors.Is(err, ErrLost) {
+		t.Errorf("a restore to a bucket that has it gives %v", err)
+	}
+	if _, err := archive.BackUp(r.ctx, other, live, needed...); !errors.Is(err, ErrLost) {
+		t.Errorf("a backup to a folder that has it gives %v", err)
+	}
+	if !bytes.Equal(must.Get(other.Get(r.ctx, last.Name, last.Number))(t), before) {
+		t.Error("the other spool has lost its part")
+	}
 	must.Get(archive.BackUp(r.ctx, Folder(t.TempDir()), live, needed...))(t)
+
+	must.Get(archive.Overrule(r.ctx, other, live, needed...))(t) // as a restore does, for the spool that it has made
+	must.Succeed(t, archive.Verify(r.ctx, other, needed...))
 }
