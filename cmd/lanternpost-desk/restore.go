@@ -30,6 +30,12 @@ var askPatience = 30 * time.Second
 // mostLag is how far the log's end trails a cell whose archives work.
 const mostLag = 2 * time.Second
 
+// longSilence is how long an archive may take to answer before the operator is told. It is still waited for.
+const longSilence = 3 * time.Second
+
+// withoutHint is for an operator who has another archive.
+const withoutHint = "To go on without an archive that is down or at fault, add --without and a part of its name"
+
 type restoreCmd struct {
 	configArg
 	Folder string    `arg:"" optional:"" help:"A backup. It supplies what the archives have lost, and the spool if they have no log as late."`
@@ -62,6 +68,11 @@ func (c restoreCmd) Run(ctx context.Context) error {
 	if _, err := filesIn(string(c.kept())); err != nil && c.Folder != "" {
 		return err
 	}
+	if !c.Rehearse || c.Folder == "" { // a backup's rehearsal asks no archive
+		asking, stop := context.WithCancel(ctx)
+		defer stop()
+		tellOfSilence(asking, store)
+	}
 	if c.ArchiveOnly {
 		return errors.Join(c.mendArchive(ctx, cfg, store), cfg.giveFolderToDesk())
 	}
@@ -71,6 +82,16 @@ func (c restoreCmd) Run(ctx context.Context) error {
 		return c.rehearse(ctx, cfg, store, r)
 	}
 	return errors.Join(c.restore(ctx, cfg, store, r), cfg.giveFolderToDesk())
+}
+
+func tellOfSilence(ctx context.Context, store newsroom.Archive) {
+	hint := ""
+	if len(archive.Copies(store)) > 1 {
+		hint = " " + withoutHint + "."
+	}
+	archive.NameSilent(ctx, store, longSilence, func(one newsroom.Archive) {
+		fmt.Printf("Still waiting for %s, which has not answered in %v.%s\n", one, longSilence, hint)
+	})
 }
 
 func (c restoreCmd) spool() string { return filepath.Join(c.Folder, spoolBackup) }
@@ -103,7 +124,7 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	}
 	err = archive.CheckOwner(ctx, store, address)
 	if err != nil && len(archive.Copies(store)) > 1 {
-		return fmt.Errorf("%w\nTo go on without an archive that is down or at fault, add --without and a part of its name", err)
+		return fmt.Errorf("%w\n%s", err, withoutHint)
 	}
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -144,4 +145,35 @@ func testAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord(t *testing.T) {
 	}
 	c.Without = "faulty"
 	must.Succeed(t, c.Run(t.Context()))
+}
+
+func TestARestoreSoonNamesAnArchiveThatHangs(t *testing.T) {
+	virtual.Test(t, testARestoreSoonNamesAnArchiveThatHangs)
+}
+
+func testARestoreSoonNamesAnArchiveThatHangs(t *testing.T) {
+	c := restoreCmd{configArg: configArg{"two.toml"}, Died: layLog(t)}
+	answer := make(chan struct{})
+	bucket := virtual.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		<-answer
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer bucket.Close()
+	must.Succeed(t, errors.Join(
+		os.WriteFile("two.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\ndocuments = 'old'\n"+
+			"mirror = [{url = '"+bucket.URL+"/tips', region = 'here', credentials = 'credentials'}]"), 0o600),
+		os.WriteFile("credentials", []byte("user\nsecret\n"), 0o600),
+	))
+	defer func(was *os.File) { os.Stdout = was }(os.Stdout)
+	os.Stdout = must.Get(os.Create("said"))(t)
+	defer os.Stdout.Close()
+	done := make(chan error)
+	go func() { done <- c.Run(t.Context()) }()
+	time.Sleep(5 * time.Second)
+	said := string(must.Get(os.ReadFile("said"))(t))
+	close(answer)
+	err := <-done
+	if strings.Count(said, "\n") != 1 || !strings.Contains(said, "/tips") || !strings.Contains(said, "--without") {
+		t.Errorf("it says %q, and then %v", said, err)
+	}
 }

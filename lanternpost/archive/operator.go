@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.org/wick"
 )
@@ -25,6 +26,17 @@ func CheckOwner(ctx context.Context, a Archive, address wick.Address) error {
 		_, _, err := user{Address: address.String()}.check(ctx, one, false)
 		return err
 	})
+}
+
+// NameSilent asks each of an archive's copies for its mark, in the background, and calls silent with any that has neither answered nor refused in time.
+func NameSilent(ctx context.Context, a Archive, patience time.Duration, silent func(Archive)) {
+	for _, one := range Copies(a) {
+		go func() {
+			late := time.AfterFunc(patience, func() { silent(one) })
+			defer late.Stop()
+			findMark(ctx, one) // whoever uses the archive finds its faults
+		}()
+	}
 }
 
 // CheckNew fails if a cell has used an archive, which may be nil.
