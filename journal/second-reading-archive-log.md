@@ -17,7 +17,7 @@ Every fault test, judge and plant that changed from 163ed53c to 523ce74b was rea
   Nothing stored is lost, and every account is suspended meanwhile. A backup of an earlier release still has its memos acted on, if no log has begun. The changelog named only the suspension, and now names this.
 - **A damaged database is refused.** Of the 24 faults in `TestALoneDiskThatGoesBad`, 14 were salvaged, and are now refused. A salvage may no longer be wrong at all.
   A lone desk loses nothing, since it has a log. **A lone service with the default file has none, and one bad bit now costs it all since its last backup (K6).** That is a step back, and an option is no fix. A damaged spool of an earlier level is salvaged by its own release.
-- **A backup replaces a part that its spool cannot open (2145),** which [626](bugs/bug-626-a-backup-had-a-part-under-another-key.md) had tried and dropped. `TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen` was turned round to expect that.
+- **A backup replaces a part that its spool cannot open (2145),** which [626](bugs/bug-626-a-backup-had-a-part-under-another-key.md) had tried and dropped. `TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen` was turned round to expect that. Both have since been put back.
 - A restore no longer names what another cell has lost. That cell's `/healthz` does.
 
 ## Left loose

@@ -696,7 +696,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2125 to 2128](bug-2125-what-outages-showed.md): the log trails when the leader is cut off or the archives are slow, and a second restore passed for stale.
 - [2205 to 2207](bug-2205-what-seven-mends-left.md): documents wait with nobody told, lists pass over a wrongly retired cell, and a late disk's last write is set aside.
 - [2105 to 2110](bug-2105-what-the-barrier-missed.md): a withheld history was confirmed before the archives had it, and five more about restores.
-- [2145](../second-reading-archive-log.md#weaker-because-the-promise-is): a backup replaces a part that an earlier spool in its folder needs.
+- [2145](bug-626-a-backup-had-a-part-under-another-key.md#2145-it-came-back): a backup replaced a part that an earlier spool in its folder needs.
 - [2165](bug-2165-memory-when-a-site-is-lost.md): an intake node went over its memory when a site was lost.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.

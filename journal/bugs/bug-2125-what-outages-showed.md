@@ -24,6 +24,8 @@ If the restore that was cut short was stale, the next still is, and only the des
 Have both buckets hold each request for 1.5 s, and lose every disk. A lane puts a segment and then lists, and begins no other meanwhile, so the log ended 2 to 3 s early.
 A lone desk takes an archive that trails by two beats for down, and lost 12 writes that it had confirmed, the oldest 2.04 s before. `/healthz` had failed within 3 s, but passes now and then while that lasts.
 
-## 2128: a silent minute (open)
+## 2128: a silent minute
 
 Have one bucket take connections and answer none, and run `restore`. `archive.CheckOwner` has only the client's own limit.
+That limit stays, since a slow archive may have the later log. But `restore` now asks each archive for its mark in the background, and after three seconds names any that is silent, with the way round. One that begins to hang later is not named early.
+Test: TestARestoreSoonNamesAnArchiveThatHangs.

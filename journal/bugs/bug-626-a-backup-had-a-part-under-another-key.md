@@ -19,3 +19,8 @@ Nor did the second, restored onto the bucket that had survived. Both restores su
 **Attacked** for false alarms, on the real programs, with two cells and three revocations. The documents were sealed ones: tiny, of one part exactly and a byte more, under way, resumed, left unfinished, cancelled, declined, deleted, and copied by a return.
 Backups to reused and new folders, `restore --archive-only`, both runs of a move, restores to the surviving bucket and to an empty one, and a salvage of a sound disk named no part. After each whole restore the documents of eight conversations opened.
 By reading, the check opens a part exactly as a download does. Unsealed documents, parts that were cut short by a full spool, and a salvage with losses were not run. The test fails without the fix.
+
+## 2145: it came back
+
+With the log, every copy began to replace such a part, and the test was turned round. By reading, that also let `restore --archive-only`, when it could not ask the desks, put an old backup's part over the live one in every archive.
+A backup and that fallback now keep the part and name it, and the test has its first assertions again. Only `archive.Overrule` replaces one, for a spool that has just been restored or that the desks have just given.
