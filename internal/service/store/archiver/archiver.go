@@ -14,6 +14,7 @@
 //	tail.go      and keep the changes between them
 //	lane.go      store those in one archive, with snapshots
 //	upkeep.go    read them back, and prune
+//	reach.go     pass the lead on, if only others reach the archives
 //	barrier.go   wait until they are stored
 //	archive.go   an archive's folder, with a limit on each request
 //	recover.go   rebuild a spool, with replay.go
@@ -55,6 +56,8 @@ type Archiver struct {
 	run     atomic.Pointer[run] // nil unless this node leads
 	trouble atomic.Pointer[string]
 	metrics metrics
+
+	passedAt time.Time // when this node last passed the lead on. It belongs to the run.
 }
 
 // Open returns once the archives that answer have no objection to the spool. ctx bounds only the wait.
@@ -80,6 +83,7 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	if err := a.check(ctx); err != nil {
 		return nil, err
 	}
+	reachMethod.Serve(a.cfg.Methods, a.serveReach)
 	a.running.Go(a.keepLeading)
 	a.running.Go(a.keepReading)
 	if err := a.awaitFirstConfirmation(ctx); err != nil {

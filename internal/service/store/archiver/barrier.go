@@ -88,10 +88,10 @@ func (a *Archiver) serveBarrier(ctx context.Context, _ peer.None) (why string, e
 func (a *Archiver) Alone() bool { return len(a.archives) > 0 && a.replica.Lone() }
 
 // Settle returns once a write that was saved at a revision may be confirmed. A lone node waits for each
-// archive until that has the write, or trails so far that the alarm is raised (rule 12).
+// archive until that has the write, or is down. One that is only slow is waited for (rule 12).
 func (a *Archiver) Settle(ctx context.Context, revision int64) error {
 	for a.Alone() && a.ctx.Err() == nil {
-		if r := a.run.Load(); r != nil && r.await(ctx, revision, (*lane).trails) == nil {
+		if r := a.run.Load(); r != nil && r.await(ctx, revision, (*lane).isDown) == nil {
 			return nil
 		}
 		if !sleep(ctx, pollEvery) {

@@ -48,6 +48,8 @@ type lane struct {
 	failure   error         // since the last confirmation
 	unrenewed error         // why the last snapshot failed
 	unkempt   error         // why the last upkeep failed
+	surveying int           // the tick at which the survey that is under way began, or zero
+	founding  bool          // no segment can be stored until the snapshot is
 	forged    int
 	lostAt    time.Time
 }
@@ -151,6 +153,7 @@ func (l *lane) beginSnapshot(b beat, atLeisure bool) {
 		return
 	}
 	l.snapshot = b.History.Last
+	l.founding = !atLeisure
 	gap := time.Duration(0)
 	if atLeisure {
 		gap = partGap
@@ -184,6 +187,7 @@ func (l *lane) confirmSnapshot(ctx context.Context, s stored) error {
 	err := l.confirm(ctx, s)
 	l.with(func(beat) error {
 		l.snapshot = 0
+		l.founding = false
 		l.unrenewed = err
 		return nil
 	})
@@ -242,11 +246,16 @@ func (l *lane) survey(ctx context.Context) error {
 }
 
 func (l *lane) surveyOnce(ctx context.Context) (claim string, _ error) {
+	l.with(func(latest beat) error {
+		l.surveying = latest.Ticks
+		return nil
+	})
 	listing, err := l.in.list(ctx, "")
-	if err != nil {
-		return "", err
-	}
 	err = l.with(func(latest beat) error {
+		l.surveying = 0
+		if err != nil {
+			return err
+		}
 		claim = latest.Claim
 		l.forged = len(listing.Forged)
 		defer l.noteLoss()
@@ -282,6 +291,13 @@ func (l *lane) lag() time.Duration {
 }
 
 func (l *lane) trails() bool { return l.lag() >= mostLag }
+
+// isDown reports whether an archive that trails is worse than slow: its last try failed, or it has no log to add to.
+// A survey is given longer than other requests, but counts as failed when they would. The caller has the lock.
+func (l *lane) isDown() bool {
+	silent := l.surveying != 0 && time.Duration(l.run.latest.Ticks-l.surveying)*archivelog.BeatEvery >= requestPatience
+	return l.trails() && (l.failure != nil || silent || l.founding)
+}
 
 // trouble is in words for an operator. The caller has the lock.
 func (l *lane) trouble() string {

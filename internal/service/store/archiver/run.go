@@ -57,6 +57,7 @@ func (a *Archiver) lead(deposed <-chan struct{}) error {
 		r.lanes = append(r.lanes, newLane(r, in))
 	}
 	r.tasks.Go(func() { r.end(r.keepBeating()) })
+	r.tasks.Go(r.keepInReach)
 	a.run.Store(r)
 	defer a.run.Store(nil)
 	select {
