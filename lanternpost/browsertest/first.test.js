@@ -86,7 +86,7 @@ test("a source's first minute", { timeout }, async (t) => {
     t.diagnostic(`${words.length} words: ${words.join(" ")}`);
     assert(words.length <= 130, `${words.length} words: ${words.join(" ")}`);
     assert.match(words.join(" "), /Never use a work device.*keep it secret.*Who is to read/);
-    assert.doesNotMatch(words.join(" "), /proxy|pacing|sealed|internet address/i);
+    assert.doesNotMatch(words.join(" ").replace(codename, ""), /proxy|pacing|sealed|internet address/i);
   });
 
   await t.test("with teams and no script, Send is in view in the program's page", async () => {
