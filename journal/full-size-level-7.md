@@ -62,3 +62,23 @@ These ran as written, at ccd84ccb, once each and in this order on one machine of
 It met that limit at 0da22744 and 163ed53c, but we did not note by how much, so this does not show that the log is the cause. It was not run again. To look for it:
 
     make build && bin/wick-lab run scenarios/site-lost.toml --out out/site-lost --profile intake
+
+## Beside 5bf3af76, with the disk counted
+
+We asked whether the new code writes more than the old. These ran as written, once each and in this order on one machine. Nothing was undelivered.
+
+| | `newsday`, 5bf3af76 | `newsday`, 0ee982d9 | `site-lost`, 5bf3af76 | `site-lost`, 0ee982d9 |
+| --- | --- | --- | --- | --- |
+| exit | 3 | 3 | 1, promise 6 | 0 |
+| reply, p99 | **2.71** | **2.59** | 4.49 | 4.60 |
+| desk, p99 | 1.51 | 1.36 | 1.34 | 0.90 |
+| starved | 0.1% | 0.0% | 9.9% | 2.2% |
+| cores: the network's, and the desks' among them | 6.30, 2.27 | 6.38, 2.51 | 6.98, 2.64 | 7.82, 3.18 |
+| an intake node's most memory, MiB | 1,128 | 1,242 | 1,438 | 1,489 |
+| a gateway's | 223 | 270 | 225 | 300 |
+| the disk's writes, millions | 2.33 | 2.35 | 2.66 | 2.72 |
+| MiB that the archives wrote | 156 | 2,265 | 159 | 2,391 |
+| host, s | 263 | 79 | 62 | 50 |
+
+The writes are within 2% of the old, and the old code misses `newsday` too on a slow host. That fits [the disk's queue](where-the-time-goes.md), but the hosts differed, so the first pair does not show which commit is quicker.
+The desks took 11% and 20% more cores, and desks and gateways more memory. One run a side cannot tell that from noise.

@@ -94,6 +94,7 @@ Each wait in a browser test keeps its limit. A whole test's limit is now ten of 
 | 163ed53c, a quick machine, beside other work | 15 min | `flood` shared its four cores with four cold builds: even the control's sources waited 31 s, for 0.7. It is unchanged, and alone holds 0.04 to 0.10 of the seats, for a limit of 0.5. And the test below |
 | the new lanes, on 27 cores beside eight other jobs | 22 min | Only three planted bugs that no longer fitted. The lanes in real time had ended after 13 minutes |
 | df03aa3c, beside three light jobs | 13 min 50 s | Nothing. The cores were full for 11 minutes, and one test of `cmd/wick` ran on alone, so that package now starts first |
+| 316039e5 | | A search of the first screens for jargon found "proxy", which had been drawn as a word of the codename. It now leaves the codename out |
 
 **`TestNoClockIsBlamedForAViewThatHasLapsed` failed one time in ten,** in virtual time. It slept until the gateway's first view lapsed, but the relay sometimes gave the gateway a view of the next epoch, which the source rightly took. It now sleeps until the latest has lapsed.
 
