@@ -13,7 +13,7 @@ import (
 	"example.org/wick/internal/service/store"
 )
 
-// compareEvery bounds how long a node goes on serving once a relay that was silent at its start has spoken.
+// compareEvery bounds how long a node goes on serving once another has found that the spool has gone back.
 const compareEvery = 2 * time.Second
 
 // ErrWentBack means that a node will not serve, since its cell has lost writes that it had confirmed.
@@ -48,14 +48,22 @@ func (n *Node) askRelays() (doubt, err error) {
 
 // heedLateRelays stops the node on the word of a relay that it could not hear at its start, or that only another node has heard.
 func (n *Node) heedLateRelays() {
-	if _, err := n.compareWatermarks(); errors.Is(err, ErrWentBack) {
-		n.stop(err)
+	for {
+		select {
+		case <-n.port.MoreWatermarks: // the relay is sent nothing meanwhile
+		case <-time.After(compareEvery):
+		case <-n.ctx.Done():
+			return
+		}
+		if _, err := n.compareWatermarks(); errors.Is(err, ErrWentBack) {
+			n.stop(err)
+		}
 	}
 }
 
 // compareWatermarks is askRelays, by those that have answered so far.
 func (n *Node) compareWatermarks() (doubt, err error) {
-	marks := n.port.Watermarks() // before the spool is read, since other nodes may be serving
+	marks, cleared := n.port.Watermarks() // before the spool is read, since other nodes may be serving
 	// No block would be spent twice. But the sources would not knock, and so not learn of sessions that old disks lack.
 	if len(marks) == 0 {
 		doubt = errNoWatermark
@@ -69,6 +77,9 @@ func (n *Node) compareWatermarks() (doubt, err error) {
 		}
 	}
 	hasAll, err := n.store.Compare(n.ctx, saved)
+	if err == nil {
+		cleared()
+	}
 	if errors.Is(err, ErrWentBack) {
 		err = fmt.Errorf("%w (%s): %s", err, n.cfg.Dir, wentBackAdvice)
 	}

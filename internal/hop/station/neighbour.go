@@ -135,6 +135,13 @@ func (o *outlink) Opened(c *link.Conn) {
 	o.conn = c
 	o.station.linked.Add(1)
 	o.awaitRecord()
+	o.sendWaiting()
+}
+
+func (o *outlink) sendWaiting() {
+	if len(o.waiting) == 0 || !o.ready() {
+		return
+	}
 	o.dropStale()
 	current := slices.DeleteFunc(o.waiting, func(p *node.Packet) bool { return !o.station.view.Forwards(p.To) })
 	o.station.node.Counters.Dropped[node.DropRoute].Add(int64(len(o.waiting) - len(current)))
@@ -155,9 +162,10 @@ func (s *Station) Carry(to sphinx.NodeID, packets []*node.Packet) {
 	switch {
 	case o == nil:
 		s.node.Counters.Dropped[node.DropRoute].Add(int64(len(packets)))
-	case o.conn == nil:
+	case !o.ready():
 		o.wait(packets)
 	default:
+		o.sendWaiting()
 		o.send(packets)
 	}
 }

@@ -17,6 +17,8 @@ type Watermarks interface {
 	Mark() (mark watermark.Mark, ok bool)
 	// Recorded takes what a relay remembers, each time that a link to it opens.
 	Recorded(relay sphinx.NodeID, r watermark.Record)
+	// Withheld reports whether a relay must be sent nothing yet. A mark of a spool that has gone back would refuse the later one.
+	Withheld(relay sphinx.NodeID) bool
 }
 
 type cellName struct {
@@ -76,7 +78,13 @@ func (o *outlink) Receive(kind link.Kind, body []byte) error {
 		return errUnexpected
 	}
 	o.station.role.Watermarks.Recorded(o.peer.ID, record)
+	o.sendWaiting()
 	return nil
+}
+
+// ready reports whether the link may carry packets.
+func (o *outlink) ready() bool {
+	return o.conn != nil && !(o.marked && o.station.role.Watermarks.Withheld(o.peer.ID))
 }
 
 // queueMark goes before packets are queued. If it fails, they must not be.

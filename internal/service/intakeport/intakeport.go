@@ -53,7 +53,9 @@ type Server struct {
 
 	// Watermark, which is to be set likewise, returns what [station.Watermarks.Mark] does. It may not block.
 	Watermark func() (watermark.Mark, bool)
-	records   records
+	// MoreWatermarks has a value once a relay has handed back its record.
+	MoreWatermarks chan struct{}
+	records  records
 
 	// NextRead, which may be set likewise, returns when a busy node is next to read its links.
 	NextRead func(now time.Time) time.Time
@@ -75,6 +77,7 @@ func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Serve
 	s = &Server{identity: n.Endpoint.Identity.Key(), counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
 	s.posted = make(chan struct{}, 1)
 	s.Watermark = func() (none watermark.Mark, ok bool) { return none, false }
+	s.MoreWatermarks = make(chan struct{}, 1)
 	s.records.byRelay = map[sphinx.NodeID]watermark.Record{}
 	rand.Read(s.loop[:])
 	rand.Read(s.probe[:])

@@ -3,6 +3,7 @@ package intakeport
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ const (
 type records struct {
 	mu      sync.Mutex
 	byRelay map[sphinx.NodeID]watermark.Record
+	cleared sync.Map // has as keys the relays that have shown nothing against the spool
 }
 
 // Mark is for the Station.
@@ -33,16 +35,37 @@ func (s *Server) Recorded(relay sphinx.NodeID, r watermark.Record) {
 	s.records.mu.Lock()
 	defer s.records.mu.Unlock()
 	s.records.byRelay[relay] = r
+	if len(r.Marks) == 0 {
+		s.records.cleared.Store(relay, nil)
+	}
+	select {
+	case s.MoreWatermarks <- struct{}{}:
+	default:
+	}
 }
 
-// Watermarks returns all that any relay has handed back so far. It never waits.
-func (s *Server) Watermarks() (marks []watermark.Mark) {
+// Withheld is for the Station. Until the node has committed anything, it leaves no mark.
+func (s *Server) Withheld(relay sphinx.NodeID) bool {
+	if _, cleared := s.records.cleared.Load(relay); cleared {
+		return false
+	}
+	_, marks := s.Watermark()
+	return marks
+}
+
+// Watermarks returns all that any relay has handed back so far. It never waits. Call cleared if none of that refuses the spool.
+func (s *Server) Watermarks() (marks []watermark.Mark, cleared func()) {
 	s.records.mu.Lock()
 	defer s.records.mu.Unlock()
 	for _, r := range s.records.byRelay {
 		marks = append(marks, r.Marks...)
 	}
-	return marks
+	relays := slices.Collect(maps.Keys(s.records.byRelay))
+	return marks, func() {
+		for _, relay := range relays {
+			s.records.cleared.Store(relay, nil)
+		}
+	}
 }
 
 // AwaitWatermarks waits until [Server.Watermarks] has all that the first layer remembers of this node's cell, as of some time since the Server began to run.

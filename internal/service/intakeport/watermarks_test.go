@@ -40,8 +40,8 @@ func TestAnIncompleteRecordHidesNoOtherRelaysMarks(t *testing.T) {
 		s := &Server{records: records{byRelay: map[sphinx.NodeID]watermark.Record{0: {}}}}
 		time.AfterFunc(time.Second, func() { s.Recorded(1, watermark.Record{Complete: true, Marks: make([]watermark.Mark, 1)}) })
 		err := s.records.await(t.Context(), func() []sphinx.Ref { return []sphinx.Ref{{Node: 0}, {Node: 1}} })
-		if err != errIncomplete || len(s.Watermarks()) != 1 {
-			t.Errorf("the wait gives %v, and %d marks", err, len(s.Watermarks()))
+		if marks, _ := s.Watermarks(); err != errIncomplete || len(marks) != 1 {
+			t.Errorf("the wait gives %v, and %d marks", err, len(marks))
 		}
 	})
 }

@@ -220,7 +220,7 @@ func (s *Replica) pin() (p pinned, err error) {
 	if err != nil {
 		p.release()
 	}
-	if p.isLone() {
+	if p.isLone() || past.covers(p.database) {
 		p.past = past
 	}
 	return p, s.damaged(err)

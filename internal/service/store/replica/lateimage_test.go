@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +58,13 @@ func returnLeadersDiskLate(t *testing.T, level int, whileServing bool) {
 	must.Succeed(t, os.Rename(dir+".unmounted", dir))
 	copy(stopped, start(t, configs...))
 	expectTip(t, nodes...)
+	for i, n := range nodes {
+		if alarm := n.Trouble(); (alarm != nil) != (i == at && level < SpoolFormat.Newest) {
+			t.Errorf("node %d, where %d has given up writes, says %v", i, at, alarm)
+		}
+	}
+	os.Remove(filepath.Join(dir, passedOverFile))
+	must.Succeed(t, nodes[at].Trouble())
 }
 
 func TestALeadersDiskThatMissedAStartCatchesUp(t *testing.T) {

@@ -1,16 +1,18 @@
 package replica
 
 // Some damage leaves a database that agrees with itself: a pointer that turns to an earlier copy of its page, or
-// a deletion whose name turns into another key's. Other nodes see that. A lone node has none, so its witness is
-// its own past: it keeps the sum of its records in a file, and each examination must arrive at that sum again.
+// a deletion whose name turns into another key's. Other nodes see that, if they are up. So each node also keeps the sum
+// of its records in a file, and a copy that does not arrive at that sum again is damaged.
 //
-// Any other node keeps such a sum too, for when it must send its copy and the others are down: see send.go. It goes by
-// their word first. So a sum that does not add up is only dropped, and the next is one that they have agreed with.
+// A record enters the sum as etcd applied it, and not as the disk gives it back. A node with peers that has lost
+// its sum takes the next from a proof that they have agreed with. A lone node has no other witness, and is refused.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
@@ -25,7 +27,7 @@ import (
 	"example.org/wick/internal/service/peer"
 )
 
-// sumFile holds an ownSum and its checksum. A node can do without it.
+// sumFile holds an ownSum and its checksum.
 const sumFile = "sum"
 
 // summedWithin is how long a compaction waits for the other nodes' sums. One that has begun its pass finishes it anyway.
@@ -64,7 +66,28 @@ func (o *ownSum) compare(db database, revision int64, again digest) error {
 	return nil
 }
 
-var errLacksLatest = errors.New("its database lacks its latest records")
+var (
+	errLacksLatest = errors.New("its database lacks its latest records")
+	errNoSum       = errors.New("its file member/sum is missing, spoilt or old, and there is no other node to compare its records with")
+)
+
+// checkSum fails if a disk that has served alone has no sum to be held against.
+func (f *files) checkSum() error {
+	alone := f.db.isLone() && f.db.members[0].ID == f.log.metadata.GetNodeID() // one that is joining first learns of a founder
+	if alone && f.records.history.level == SpoolFormat.Newest && (f.db.past == nil || f.db.past.Compaction < f.db.compacting) {
+		return errNoSum
+	}
+	return nil
+}
+
+// saveFirstSum fails unless a lone node could start again.
+func (s *Replica) saveFirstSum() error {
+	s.sumUp(0)
+	if len(s.members()) == 1 && readOwnSum(s.cfg.Dir) == nil {
+		return fmt.Errorf("cannot save the sum of the spool in %s: check the disk", sumPath(s.cfg.Dir))
+	}
+	return nil
+}
 
 func sumPath(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), sumFile) }
 
@@ -96,6 +119,7 @@ func (o *ownSum) write(dir string) error {
 
 // keepSumming runs until the store stops.
 func (s *Replica) keepSumming() {
+	s.wg.Go(s.keepNotingApplied)
 	for s.sleep(s.ctx, stampEvery) == nil {
 		s.sumUp(0)
 		if s.ownSum.Load() == nil && s.etcd.Lead() != 0 && !s.disputed.Load() {
@@ -140,6 +164,10 @@ func (s *Replica) sumUp(compaction int64) {
 	}
 	defer own.release()
 	own.past = last
+	s.applied.forget(own.compacting)
+	if last != nil {
+		s.applied.forget(last.Revision)
+	}
 	s.damaged(s.saveSum(s.ctx, own.database, compaction))
 }
 
@@ -178,9 +206,11 @@ func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (d
 		return nil
 	}
 	var sum ownSum
-	if db.past != nil && db.past.Compaction >= max(compaction, db.compacting) {
-		sum, damage = db.addLatest(*db.past)
-	} else {
+	if db.past != nil && db.past.Compaction >= db.compacting {
+		sum, damage = db.addLatest(*db.past, &s.applied)
+		db.past = new(sum)
+	}
+	if damage == nil && (db.past == nil || db.past.Compaction < max(compaction, db.compacting)) {
 		x := examination{values: s.aead}
 		if x.run(ctx, db) != nil {
 			return nil
@@ -189,7 +219,6 @@ func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (d
 		damage = x.verdict()
 	}
 	if damage != nil {
-		s.dropSum(db)
 		return damage
 	}
 	s.ownSum.Store(&sum)
@@ -200,25 +229,26 @@ func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (d
 	return nil
 }
 
-// dropSum forgets the sum that a damaged database was held against, unless it can have no other witness.
-func (s *Replica) dropSum(db database) {
-	if !db.isLone() {
-		s.ownSum.CompareAndSwap(db.past, nil)
-	}
-}
-
 // addLatest reads only the records that follow a sum. Whether they are sound is for an examination to say.
-func (db database) addLatest(past ownSum) (ownSum, error) {
+func (db database) addLatest(past ownSum, applied *appliedDigests) (ownSum, error) {
 	sum := ownSum{Digest: past.Digest, Compaction: past.Compaction, Applied: db.applied}
+	onDisk := map[int64]digest{}
 	err := db.walk(db.records, func(e element) error {
 		revision, _ := revisionOf(e.key)
 		sum.Revision = max(sum.Revision, revision)
 		if revision <= past.Revision {
 			return io.EOF
 		}
-		sum.Digest.add(checksumOf(e), 1)
+		d := onDisk[revision]
+		d.add(checksumOf(e), 1)
+		onDisk[revision] = d
 		return nil
 	})
+	for revision, d := range onDisk {
+		d = cmp.Or(applied.at(revision), d) // it lacks those of a start, and of a database that was sent
+		sum.Digest.Records += d.Records
+		sum.Digest.Sum += d.Sum
+	}
 	switch {
 	case err != nil && err != io.EOF:
 		return sum, err

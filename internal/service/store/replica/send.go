@@ -89,15 +89,13 @@ func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 		for s.sleep(committing, time.Second) == nil && s.commits(committing, witnesses) {
 		}
 	}()
-	own, err := s.proveAt(ctx, hearing{witnesses: witnesses, open: committing, urgent: true, past: s.ownSum.Load()})
+	own, err := s.proveAt(ctx, hearing{witnesses: witnesses, open: committing, urgent: true})
 	switch {
 	case err == nil:
 		own.release()
 		s.disputed.Store(false)
 	case err == errDisputed:
 		s.disputed.Store(true)
-	case errors.Is(err, errDamaged):
-		s.dropSum(own.database)
 	case err == errNoWitness && !own.past.covers(own.database):
 		return errUnvouched
 	case err == errNoWitness && !s.disputed.Load():

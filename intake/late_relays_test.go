@@ -11,7 +11,6 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/netio"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -24,9 +23,6 @@ func TestTheLaterDiskServesAfterAnOldOneWasRefusedLate(t *testing.T) {
 }
 
 func testTheLaterDiskServesAfterAnOldOneWasRefusedLate(t *testing.T) {
-	if known.Bug(t, "2002", "the later disk is refused") {
-		return
-	}
 	c := newStockedCell(t, testnet.Options{Intakes: 1})
 	putBackLater := c.loseAnEcho()
 	var healed atomic.Bool
