@@ -55,7 +55,7 @@ type Server struct {
 	Watermark func() (watermark.Mark, bool)
 	// MoreWatermarks has a value once a relay has handed back its record.
 	MoreWatermarks chan struct{}
-	records  records
+	records        records
 
 	// NextRead, which may be set likewise, returns when a busy node is next to read its links.
 	NextRead func(now time.Time) time.Time
