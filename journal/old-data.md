@@ -30,3 +30,28 @@ Each was looked at again, with the question whether *anything* stored, with any 
 | K37 | The device kept no number for the reply, and its session is gone. So the two ends have no name for it in common, and the same text may be a second reply. Showing it twice loses nothing. | The converter names each. | The source is not told that it may be a repeat. |
 | K42 | A restriction has only a name, and no date or holder. | The converter names the account. | The audit log has dates, for a year. |
 | 1523 | Two random tags have no order, and the desk that shows one may be behind or restored. | The converter names the account, and *People* the key. | Removing both keys would be safe, at the cost of enrolling once more. |
+
+## Repairs after the second challenge
+
+The rule: turn the old state into one that this release makes too, on the narrow side, and say so in the conversation. Each test failed first, on a fixture that was given the old fault, or on entries that the sealing code signed as the old release did.
+
+| row | the repair | what it costs |
+| --- | --- | --- |
+| 1681 | The converter restricts the conversation again to the editors who had the notes. It is then as this release leaves such a history: stranded if none is in the team, and an administrator hands it over. The desks' hold on notes is deleted. | The team waits for that hand-over. |
+| 1335 | The converter takes "all editors" off a team's conversation. | A true heir has the same head, and must be chosen again. |
+| K42 | The name is taken off each restriction, assignment and mark as read that is not dated after its present holder joined. | The audit log is not rewritten: its bundles are in the archive, which the converter only reads. |
+| 1561 | A deletion of unknown extent sets the conversation aside, with its own readers. The name `salvaged` had given it to whomever an administrator invited. | |
+| K35 | The converter has the cells compare codenames, as after a restore. They now show every codename, and two that are not restored have an order too. | |
+| 1523 | Of two holders with no order, the listed key is removed. | That editor may have to enrol again. |
+| 1401 | A program signs its own missed audience again, unasked. For any other, the page names the editors whom the source believes, and the safe is the last resort. | |
+| 1642 | The program neither lifts the restriction nor writes to all editors, and `--hand-over` puts the team back. | |
+| K37, 1270, K36, 2031 | A caution on the reply, a note in the conversation, words in the 404, and `--only`. | |
+
+**What lost.**
+
+- *Any editor whom the source last heard of signs again* (1401). The wrap is not signed. So a desk could take it off a shut-out editor's audience, show that to a new laptop, and get a signature that the source believes.
+- *The source seals to the safe alone after an audience that it cannot open* (1401). A newcomer learns the source's key from its next message, so nobody but the safe could then mend it.
+- *The program restricts to the team's members, unasked* (1642). A desk that hides a narrower audience would have it widened.
+- *Fresh IDs* (K36). An unkeyed entry is signed for its conversation's ID, and a source's folder takes a new ID for another conversation. So from level 5 it would harm every old conversation, to spare the few that are voided.
+- *Set aside all of an old backup* (1270). The inbox would come back empty, for the sake of a few that the note marks anyway.
+- *Fold two replies with the same words* (K37). A second "yes" would be lost.

@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/base/settings"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/editor"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -55,11 +56,12 @@ type recoverCmd struct {
 	EnrolmentKey string   `required:"" placeholder:"KEY" help:"The enrolment key, as the masthead's file has it."`
 	Code         string   `required:"" help:"The code on the editor's own screen."`
 	// See editor.Safe.HandOver.
-	HandOver bool `help:"Also give them what was sealed to others. Where they are not among the readers, make them the only one."`
+	HandOver bool             `help:"Also give them what was sealed to others. Where they are not among the readers, make them the only one."`
+	Only     []lanternpost.ID `placeholder:"ID" help:"With --hand-over, hand over this conversation and no other. Repeat it for more."`
 }
 
 func (c recoverCmd) Run() error {
-	safe := editor.Safe{Code: c.Code, HandOver: c.HandOver, Now: time.Now()}
+	safe := editor.Safe{Code: c.Code, HandOver: c.HandOver, Only: c.Only, Now: time.Now()}
 	if err := (*sealing.PublicKey)(&safe.Enrolment).UnmarshalText([]byte(strings.TrimSpace(c.EnrolmentKey))); err != nil {
 		return fmt.Errorf("--enrolment-key: %w", err)
 	}
@@ -84,7 +86,7 @@ func (c recoverCmd) Run() error {
 	fmt.Printf("The answer gives %s their teams' keys (%d), and these conversations (%d):\n", report.Editor, report.TeamKeys, len(report.Given))
 	printLines(report.Given)
 	if len(report.Withheld) > 0 {
-		fmt.Printf("It leaves out what was sealed to others (%d). To give %s that too, add --hand-over:\n", len(report.Withheld), report.Editor)
+		fmt.Printf("It leaves out what was sealed to others (%d). To give %s that too, add --hand-over, and for some of these --only ID:\n", len(report.Withheld), report.Editor)
 		printLines(report.Withheld)
 	}
 	fmt.Printf("If that is right, take %s to their page of keys. If not, delete it.\n", c.Answer)

@@ -15,7 +15,6 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
-	stored "example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/sealing"
 )
 
@@ -188,7 +187,7 @@ func testTheSafeRevivesNoRestrictionThatLevel6Lifted(t *testing.T) {
 	w.chooses(s, 1)
 	must.Get(s.Upload(t.Context(), "", "ledger", strings.NewReader("the figures")))(t)
 	w.say(s)
-	w.liftAsLevel6(s, stored.Hold{})
+	w.liftAsLevel6(s)
 	mara.reads(s, "a note", "ledger")
 	mara.reply(s, "from mara")
 	must.Succeed(t, w.Rooms[0].DeleteDocument(t.Context(), s.ID, len(w.history(s))-2))

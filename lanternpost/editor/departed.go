@@ -58,11 +58,12 @@ func (p *Program) removeDeparted(ctx context.Context) error {
 	return err
 }
 
-// wasRemoved is false for an account that a desk merely lacks, as it may after a restore.
+// wasRemoved is false for an account that a desk merely lacks, as it may after a restore. Of two holders whose order
+// is unknown, the key goes: its editor can enrol again, but what is sealed to it cannot be taken back.
 func wasRemoved(roster screens.Roster, account string) bool {
 	holder, known := roster[screens.NameOf(account)]
 	if holder.ID == account {
 		return holder.Removed
 	}
-	return known && screens.HeldBefore(account, holder.ID)
+	return known && !screens.HeldBefore(holder.ID, account)
 }

@@ -8,8 +8,10 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -45,25 +47,39 @@ func testAnEarlierFolderSharesWhatComesLate(t *testing.T) {
 	}
 }
 
-// setsUnheard files an audience entry as earlier releases could, with no wrap for the source.
-func (l *laptop) setsUnheard(s *rig.Source, signer *sealing.Keys, role sealing.Role, team uint16) {
-	b := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, FromSafe: role == sealing.Recovery}}
-	k := l.program.keyring.Load()
-	b.Messages = []filing.Message{audienceMessage([]sealing.Person{k.people[l.program.me.Identity().Fingerprint()]})}
-	must.Succeed(l.t, l.program.with(s.ID, func(c *conversation) error {
-		thread := sealing.NewThread(signer, role, s.ID, nil).With(c.thread.State)
+// setsUnheard files an audience entry as earlier releases could, with no wrap for the source. It names some editors, or else this one.
+func (l *laptop) setsUnheard(s *rig.Source, signer *sealing.Keys, role sealing.Role, team uint16, named ...*laptop) {
+	if named == nil {
+		named = []*laptop{l}
+	}
+	l.files(s, signer, role, func(thread *sealing.Thread) {
 		thread.Source = sealing.Identity{}
 		thread.Team = team
+	}, named...)
+}
+
+// files signs an audience entry for a thread that has been spoilt.
+func (l *laptop) files(s *rig.Source, signer *sealing.Keys, role sealing.Role, spoil func(*sealing.Thread), named ...*laptop) {
+	b := batch{Submission: screens.Submission{Target: screens.Target{ID: s.ID}, FromSafe: true}}
+	var people []sealing.Person
+	for _, editor := range named {
+		people = append(people, editor.program.person())
+	}
+	b.Messages = []filing.Message{audienceMessage(people)}
+	must.Succeed(l.t, l.program.catchUp(l.context(), s.ID))
+	must.Succeed(l.t, l.program.with(s.ID, func(c *conversation) error {
+		thread := sealing.NewThread(signer, role, s.ID, nil).With(c.thread.State)
+		spoil(thread)
 		b.Messages[0].Known = new(len(c.items))
-		return b.seal(&k.Trust, signer, thread)
+		return b.seal(&l.program.keyring.Load().Trust, signer, thread)
 	}))
 	must.Succeed(l.t, l.program.submitAll(l.context(), b.Submission))
 }
 
 func TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen(t *testing.T) {
-	for name, spoil := range map[string]func(s *rig.Source, omar *laptop){
-		"an editor's": func(s *rig.Source, omar *laptop) { omar.setsUnheard(s, omar.program.me, sealing.Editor, 1) },
-		"the safe's": func(s *rig.Source, omar *laptop) {
+	for name, spoil := range map[string]func(s *rig.Source, lena, omar *laptop){
+		"an editor's": func(s *rig.Source, lena, omar *laptop) { omar.setsUnheard(s, lena.program.me, sealing.Editor, 1) },
+		"the safe's": func(s *rig.Source, _, omar *laptop) {
 			omar.setsUnheard(s, omar.safe(true).Keys[0].Keys(), sealing.Recovery, 0)
 		},
 	} {
@@ -78,7 +94,7 @@ func TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen(t *testing.T) {
 			lena.reply(s, "go on")
 			w.hears(s, "go on")
 			omar.reads(s, "tip", "go on")
-			spoil(s, omar)
+			spoil(s, lena, omar)
 			w.say(s, "unheard")
 			omar.reads(s, "tip", "go on", "unheard")
 			if !strings.Contains(omar.warnings(s), "--hand-over") {
@@ -118,6 +134,117 @@ func TestTheSafeTellsAnEntryWithNoDigestFromOneThatWasSealedToOthers(t *testing.
 		items[len(items)-1].Under = sealing.Name{}
 		if keys := r.sort(items, 0); len(keys.others) != 1 || keys.unnamed != 1 {
 			t.Errorf("it withholds %d, of which it calls %d unnamed", len(keys.others), keys.unnamed)
+		}
+	})
+}
+
+func TestAProgramSignsAgainItsOwnAudienceThatTheSourceCouldNotOpen(t *testing.T) {
+	for name, team := range map[string]uint16{"for the team": 1, "for all editors": 0} {
+		virtual.Run(t, name, func(t *testing.T) {
+			w, mara := sealed(t)
+			mara.staff("Courts", "mara")
+			s := w.tip(1, "tip")
+			nina := mara.hire("nina", false)
+			mara.staff("Courts", "mara", "nina")
+			nina.reads(s, "no_key")
+			time.Sleep(time.Minute) // until the source seals to the team's new key
+			nina.setsUnheard(s, nina.program.me, sealing.Editor, team)
+			w.say(s, "unheard")
+			w.awaits("the source has heard", func() bool { return s.Status(t.Context()).Readers.Restricted })
+			nina.reply(s, "go on")
+			w.hears(s, "go on")
+			w.say(s, "heard")
+			nina.reads(s, "no_key", "unheard", "go on", "heard")
+			length := len(w.history(s))
+			time.Sleep(10 * retryAfter)
+			must.Succeed(t, nina.program.with(s.ID, func(c *conversation) error {
+				if last := c.items[len(c.items)-1]; last.Wider || last.Team != 1 || len(c.items) != length || c.thread.Audience.Serial != 2 {
+					t.Errorf("the last entry is %+v, under %+v", last, c.thread.Audience)
+				}
+				return nil
+			}))
+			if warnings := nina.warnings(s); strings.Contains(warnings, "could not see") {
+				t.Errorf("the page still says: %s", warnings)
+			}
+		})
+	}
+}
+
+func TestAnAudienceThatTheSourceMissedIsMendedOnlyByAnEditorWhomItHeardOf(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w, mara := sealed(t)
+		lena := mara.hire("lena", true)
+		omar := mara.hire("omar", true)
+		s := w.tip(0, "tip")
+		lena.reads(s, "tip")
+		lena.restrict(s, "lena", "mara")
+		mara.setsUnheard(s, lena.program.me, sealing.Editor, 0, mara, omar)
+		omar.sees(s)
+		time.Sleep(10 * retryAfter) // a desk can take off any wrap, so no program signs for another
+		for _, l := range []*laptop{omar, mara} {
+			if warnings := l.warnings(s); !strings.Contains(warnings, "have mara set") {
+				t.Fatalf("before %s has set the readers, the page says: %s", l.editor, warnings)
+			}
+			l.restrict(s, "mara", "omar")
+		}
+		omar.reply(s, "go on")
+		w.hears(s, "go on")
+		if warnings := omar.warnings(s); strings.Contains(warnings, "could not see") {
+			t.Errorf("the page still says: %s", warnings)
+		}
+	})
+}
+
+func TestATeamThatAnEarlierSafeDroppedIsNotWidenedAndComesBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w, mara := sealed(t)
+		omar := mara.hire("omar", true)
+		mara.staff("Courts", "omar")
+		s := w.tip(1)
+		must.Get(s.Upload(t.Context(), "", "ledger", strings.NewReader("the figures")))(t)
+		omar.reads(s, "ledger")
+		omar.reply(s, "thanks")
+		omar.files(s, omar.safe(true).Keys[0].Keys(), sealing.Recovery, func(thread *sealing.Thread) { thread.Team = 0 }, omar)
+		w.awaits("the source has heard", func() bool { return s.Status(t.Context()).Readers.Restricted })
+		must.Succeed(t, w.Rooms[0].DeleteDocument(t.Context(), s.ID, 0))
+		if warnings := omar.warnings(s); !strings.Contains(warnings, "--hand-over") {
+			t.Errorf("the page says: %s", warnings)
+		}
+		if status, _, _ := omar.try("PATCH", path(s)+"?version="+omar.version(s), object{"editors": []string{}}); status != 409 {
+			t.Fatalf("lifting the restriction gives %d", status)
+		}
+		omar.recover(true)
+		omar.restrict(s)
+		w.awaits("the source has heard again", func() bool { return !s.Status(t.Context()).Readers.Restricted })
+		w.say(s, "tip")
+		if history := w.history(s); format.Team(history[len(history)-1].Text) != 1 {
+			t.Error("the source seals to all editors")
+		}
+	})
+}
+
+func TestTheSafeHandsOverOnlyTheConversationsThatItIsToldTo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w, mara := sealed(t)
+		omar := mara.hire("omar", true)
+		tips := []*rig.Source{w.tip(0, "one"), w.tip(0, "two")}
+		for _, s := range tips {
+			omar.restrict(s, "omar")
+		}
+		heir := mara.heirOf("omar", "lena")
+		for _, s := range tips {
+			heir.sees(s)
+		}
+		safe := heir.safe(true)
+		request := heir.call(200, "GET", "/api/keys/request", nil)
+		safe.Only = []lanternpost.ID{tips[1].ID}
+		_, report, err := safe.Answer(request)
+		if err != nil || len(report.Given) != 1 || !strings.Contains(report.Given[0], tips[1].ID.String()) || len(report.Withheld) != 1 {
+			t.Errorf("the safe reports %+v, %v", report, err)
+		}
+		safe.Only = []lanternpost.ID{{1}}
+		if _, _, err := safe.Answer(request); err == nil {
+			t.Error("it takes a conversation that the request does not have")
 		}
 	})
 }

@@ -4,13 +4,10 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick"
-	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
-	stored "example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/rig"
 )
 
@@ -70,48 +67,34 @@ func testAChoiceOfTeamLiftsNoRestriction(t *testing.T) {
 	w.hears(s, "go on")
 }
 
-func TestNotesThatWereHeldOpenOnceTheirEditorAllowsOrHasLeft(t *testing.T) {
-	for name, release := range map[string]func(mara, lena, omar *laptop, s *rig.Source){
-		"allows": func(_, lena, _ *laptop, s *rig.Source) { lena.restrict(s) },
-		"has left": func(mara, _, omar *laptop, s *rig.Source) {
-			must.Succeed(mara.t, mara.program.ChangeAccount(mara.context(), screens.AccountChange{Do: "remove", Of: "lena"}))
-			omar.awaits("omar has the list", func() bool { return omar.keys().Serial == mara.keys().Serial })
-			omar.awaitReady().restrict(s)
-		},
+// wick-convert restricts again what level 6 had lifted. The team's programs have had the conversation meanwhile.
+func TestNotesFromBeforeAChoiceOpenOnceTheirEditorAllowsOrAfterAHandOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		team    []string
+		note    string
+		release func(mara, lena *laptop, s *rig.Source)
+	}{
+		"allows":    {[]string{"lena", "omar"}, "not for omar", func(_, lena *laptop, s *rig.Source) { lena.restrict(s) }},
+		"hand-over": {[]string{"omar"}, "former not for omar", func(mara, _ *laptop, _ *rig.Source) { must.Succeed(mara.t, mara.handOver("lena/1", "omar")) }},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			w, mara := sealed(t)
 			lena := mara.hire("lena", true)
 			omar := mara.hire("omar", true)
-			mara.staff("Courts", "lena", "omar")
-			omar.stop()
+			mara.staff("Courts", c.team...)
 			s := lena.notedTooSoon("not for omar")
 			w.chooses(s, 1)
 			w.say(s, "tip")
-			w.liftAsLevel6(s, stored.Hold{End: 1, Editors: []string{"lena"}})
-			omar.start()
-			omar.awaitReady().restrict(s)
-			omar.reads(s, "no_key", "tip")
-			if !strings.Contains(omar.warnings(s), "holds some notes") {
-				t.Error("the page does not say why the note is closed")
-			}
-			lena.reads(s, "not for omar", "tip")
-			release(mara, lena, omar, s)
-			w.awaits("omar has the note", func() bool {
-				_, answer, _ := omar.try("GET", path(s), nil)
-				return strings.Contains(string(answer), "not for omar")
-			})
+			w.liftAsLevel6(s)
+			omar.sees(s)
+			must.Succeed(t, w.Rooms[0].Change(t.Context(), s.ID, filing.Change{Editors: &[]string{"lena"}}))
+			omar.reads(s, "404")
+			c.release(mara, lena, s)
+			omar.reads(s, c.note, "tip")
 		})
 	}
 }
 
-func (w *world) liftAsLevel6(s *rig.Source, hold stored.Hold) {
-	const put intake.SessionMethod[[]byte, bool] = "test.hold"
-	node := w.Rooms[0].Node()
-	put.Serve(node, func(tx *wick.Tx, record []byte) (bool, error) {
-		tx.Put(stored.HoldKey, record)
-		return true, nil
-	})
-	must.Get(put.Ask(w.t.Context(), node, s.Box(), encoded(hold)))(w.t)
+func (w *world) liftAsLevel6(s *rig.Source) {
 	must.Succeed(w.t, w.Rooms[0].Change(w.t.Context(), s.ID, filing.Change{Editors: &[]string{}}))
 }

@@ -106,10 +106,16 @@ func reworded(e lanternpost.Entry) []byte {
 		text = "The desk says that it was restored, and has not sent the replies that were waiting at its backup. Unless the source has answered them, write them again."
 	case says("An editor deleted"):
 		text = "The desk says that this conversation, or a document in it, was deleted before a restore, and is kept because it may hold what no editor had seen."
+	case says("restricted it again"):
+		text = "The desk says that its upgrade has restricted this conversation again, since the notes from before its source chose a team were not meant for that team. Whoever you add to its readers will see them."
+	case says("kept it to that team"):
+		text = "The desk says that its upgrade has kept this conversation to the team that its source chose."
+	case says("two holders"):
+		text = "The desk says that its upgrade has taken a name off this conversation, since an earlier holder of that name may have been meant."
 	case says("voided"):
 		text = "The desk says that the source has voided their codename."
 	case says("answer there"):
-		text = "The desk says that this source has another conversation under the same codename: answer there."
+		text = "The desk says that this source has another conversation under the same codename: answer there. This one may have been deleted, and have come back from a backup."
 	case says("disk"):
 		text = "The desk says that the newsroom's disk was damaged. Entries, changes or whole conversations may be lost."
 	}

@@ -279,19 +279,17 @@ func (p *Program) warnings(k *keyring, c *conversation) (warnings []string) {
 		warnings = append(warnings, "The recovery key that handed this conversation over has been replaced, and the source may go back to its earlier readers. "+
 			"Before you write, ask the safe again, with --hand-over.")
 	}
-	if c.sourceMissedAudience(k) {
-		warnings = append(warnings, "An earlier release changed this conversation's readers in a way that its source could not see. "+
-			"Before you write, ask the safe, with --hand-over, and then set the readers again.")
+	if advice := c.adviceOnMiss(k); advice != "" {
+		warnings = append(warnings, advice)
+	}
+	if c.teamDropped() && c.thread.Restricted() { // otherwise nobody can write
+		warnings = append(warnings, errTeamDropped.Error())
 	}
 	if c.thread.Audience.HandedOver {
 		warnings = append(warnings, "Who may read this conversation was set by a key that has since been removed. Check that it is right.")
 	}
 	if c.thread.Restricted() && slices.ContainsFunc(c.items, func(it item) bool { return it.Verdict == sealing.NoKey && !unshown(it.Kind) }) {
 		warnings = append(warnings, "Some entries here are closed to you. Have a colleague share them before you take anyone off this conversation, or only the safe may open them.")
-	}
-	if slices.ContainsFunc(c.items, func(it item) bool { return slices.Equal(it.Recipients, []sealing.KeyID{{}}) }) {
-		warnings = append(warnings, "The desk holds some notes for the editors who had this conversation before its source chose a team. "+
-			"They open once one of those sets who may read it, or once you do after they have all left.")
 	}
 	if c.closedTo(k, c.colleagues(k)...) {
 		warnings = append(warnings, "Some entries here are closed to a colleague who has this conversation. If that colleague has a new key, share the past with them. "+

@@ -47,7 +47,7 @@ type requested struct {
 	Keyed     bool     `json:",omitempty"`
 	Teams     []uint16 `json:",omitempty"`
 	NoHistory bool     `json:",omitempty"`
-	// Missed is the program's word that the source could not open an audience. It counts only for a hand-over.
+	// Missed is the program's word that the source could not open an audience, or that one has dropped its team. It counts only for a hand-over.
 	Missed bool `json:",omitempty"`
 }
 
@@ -99,7 +99,7 @@ func (p *Program) Request(ctx context.Context) ([]byte, error) {
 		asked := requested{ID: row.ID}
 		if (row.Doubtful || mayOwe(row.Summary)) && !row.Spam && size < requestBytes {
 			err = p.with(row.ID, func(c *conversation) error {
-				asked.Missed = c.sourceMissedAudience(k)
+				asked.Missed = c.sourceMissedAudience(k) || c.teamDropped()
 				needed = asked.Missed || (row.Doubtful || row.Restricted()) && c.needsSafe(k, p.me.Identity())
 				return nil
 			})

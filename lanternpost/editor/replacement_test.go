@@ -47,3 +47,9 @@ func TestAnEarlierHolderOfANameIsRemovedAndALaterIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyGoesIfNothingSaysWhetherItsHolderCameFirst(t *testing.T) {
+	if !wasRemoved(screens.Roster{"lena": {ID: "lena~A7BCDEFGH2JK"}}, "lena~B7BCDEFGH2JK") {
+		t.Error("sources go on sealing to a key that may be an earlier holder's")
+	}
+}

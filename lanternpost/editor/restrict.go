@@ -73,6 +73,8 @@ func (p *Program) checkWriter(k *keyring, c *conversation) error {
 	switch err := p.checkReaders(k, c); {
 	case err != nil:
 		return err
+	case c.teamDropped() && !c.thread.Restricted():
+		return errTeamDropped
 	case c.deskShowsFewer(k):
 		return errUnsigned
 	case c.sourceUntold():
@@ -133,6 +135,9 @@ func (p *Program) draftAudience(k *keyring, c *conversation, change screens.Chan
 	accounts := accountsOf(named)
 	if unknown != nil && !c.admitsTeam(k, accounts) {
 		return b, unknown
+	}
+	if len(named) == 0 && c.teamDropped() {
+		return b, errTeamDropped
 	}
 	if !change.Seen.IsZero() && change.Seen.Version != c.row.Version() {
 		if slices.Equal(accounts, c.row.Editors) && slices.Equal(accounts, c.audience(k)) && p.checkWriter(k, c) == nil {

@@ -30,7 +30,9 @@ type Safe struct {
 	// It recovers a conversation whose audience has all gone; there is no gain to measure. It is off because it overrides a
 	// source's choice, or a restriction. Set it once a run without has shown what it would give. See journal/editors-program.md.
 	HandOver bool
-	Now      time.Time
+	// Only, if it has any, are the conversations for which HandOver counts.
+	Only []lanternpost.ID
+	Now  time.Time
 }
 
 // A Report says what an answer gives.
@@ -44,7 +46,7 @@ type Report struct {
 // A recovery is the work on one request.
 type recovery struct {
 	sealing.Trust
-	handOver bool
+	handOver bool // for the conversation in hand
 	me       *sealing.Keys
 	keys     map[sealing.KeyID]*sealing.Keys // the teams', and earlier recovery keys
 	editor   sealing.Person
@@ -67,7 +69,13 @@ func (s Safe) Answer(file []byte) ([]byte, Report, error) {
 	if err != nil {
 		return nil, Report{}, err
 	}
+	for _, id := range s.Only {
+		if !slices.ContainsFunc(asked.Conversations, func(c requested) bool { return c.ID == id }) {
+			return nil, Report{}, fmt.Errorf("the request has no conversation %s: take the ID from what a run without --hand-over prints", id)
+		}
+	}
 	for _, c := range asked.Conversations {
+		r.handOver = s.HandOver && (len(s.Only) == 0 || slices.Contains(s.Only, c.ID))
 		r.recover(c)
 	}
 	return encoded(r.answer), r.report, nil
@@ -78,7 +86,7 @@ func (s Safe) check(asked request) (r *recovery, err error) {
 	if err != nil || signed.Address != s.Enrolment {
 		return nil, errors.New("the request's key list is not signed by that enrolment key: check the key against the masthead's file")
 	}
-	r = &recovery{handOver: s.HandOver, keys: map[sealing.KeyID]*sealing.Keys{}, answer: answer{Format: answerFormat, Editor: asked.Editor}}
+	r = &recovery{keys: map[sealing.KeyID]*sealing.Keys{}, answer: answer{Format: answerFormat, Editor: asked.Editor}}
 	r.List, err = sealing.ParseList(signed.Card)
 	if err == nil {
 		r.Personnel, err = sealing.ParsePersonnel(asked.Personnel, r.List)
@@ -163,7 +171,7 @@ func (r *recovery) recover(c requested) {
 	theirs := thread.Admits(&r.Trust, r.editor.Identity) && !thread.AudienceMissing()
 	if r.handOver && c.Missed {
 		theirs = false
-		thread.Team = sourcesTeam(items, thread.Team)
+		thread.Team = sourcesTeam(items, thread.Team, c.Teams)
 	}
 	unnamed := ""
 	if keys.unnamed > 0 {

@@ -164,7 +164,7 @@ func (p *Program) keepSharing(ctx context.Context) error {
 
 // payDebts files the shares that this program owes in a conversation, for one reader at a time.
 func (p *Program) payDebts(ctx context.Context, id lanternpost.ID) (err error) {
-	unrecovered := p.recoverSerials(ctx, id) // the rest is owed all the same
+	unrecovered := cmp.Or(p.recoverSerials(ctx, id), p.repeatMissedAudience(ctx, id)) // the rest is owed all the same
 	for range 1 + sealing.MaxNamed {
 		var owed batch
 		draft := func(k *keyring, c *conversation) (batch, error) {
@@ -238,8 +238,12 @@ func (c *conversation) ledger(k *keyring) *ledger {
 // colleagues returns the other editors whom both the audience and the desk admit.
 func (c *conversation) colleagues(k *keyring) []sealing.Person {
 	return slices.DeleteFunc(present(k.List, k.Personnel), func(e sealing.Person) bool {
-		return e.Account == c.account || !c.row.Admits(e.Account) || !c.thread.Admits(&k.Trust, e.Identity)
+		return e.Account == c.account || !c.hasReader(k, e)
 	})
+}
+
+func (c *conversation) hasReader(k *keyring, e sealing.Person) bool {
+	return c.row.Admits(e.Account) && c.thread.Admits(&k.Trust, e.Identity)
 }
 
 // keysOf returns the keys of some of the signed entries, but for audiences, which the whole team has. A desk can move an entry that it has sealed itself

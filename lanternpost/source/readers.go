@@ -3,6 +3,7 @@ package source
 // What a source is told of sealing: who will read, and what is wrong with an entry.
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/entry"
 	"example.org/wick/lanternpost/sealing"
 	"example.org/wick/lanternpost/words"
 )
@@ -185,6 +187,9 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 		if unsealed(e) {
 			item.Caution = l.Say("Not sealed: the newsroom's servers could have read or written this")
 		}
+		if (status.Withheld || status.Withholding) && mayRepeat(history[:i], e) {
+			item.Caution = strings.TrimPrefix(item.Caution+". "+l.Say("This may be an earlier reply, shown twice after an upgrade"), ". ")
+		}
 		if !e.Seal.Good() {
 			item = verdictItem(l, e, status.Readers)
 		}
@@ -200,6 +205,15 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 }
 
 // verdictItem stands in for an entry that is not to be trusted.
+// mayRepeat reports that a reply has the words of an earlier one, and that both are from before replies had IDs.
+// Where the history is withheld, the two ends may have no name for such a reply in common.
+func mayRepeat(earlier []lanternpost.Entry, e lanternpost.Entry) bool {
+	old := func(e lanternpost.Entry) bool {
+		return e.Kind == lanternpost.FromEditor && entry.ID(e.EntryID).Legacy()
+	}
+	return old(e) && slices.ContainsFunc(earlier, func(other lanternpost.Entry) bool { return old(other) && bytes.Equal(other.Text, e.Text) })
+}
+
 func verdictItem(l *words.Language, e lanternpost.Entry, r *lanternpost.Readers) (item Item) {
 	switch e.Seal {
 	case sealing.Former:

@@ -61,3 +61,18 @@ func TestAnExpiredListMakesNoStrangerOfAnEditor(t *testing.T) {
 		t.Errorf("it shows %+v", item)
 	}
 }
+
+func TestAReplyThatAnUpgradeMayHaveRepeatedSaysSo(t *testing.T) {
+	reply := func(id lanternpost.EntryID, text string) lanternpost.Entry {
+		return lanternpost.Entry{Kind: lanternpost.FromEditor, EntryID: id, Text: []byte(text)}
+	}
+	const old = 1 << 63
+	history := []lanternpost.Entry{reply(old+1, "yes"), reply(old+2, "no"), reply(old+3, "yes"), reply(4, "yes")}
+	for _, withheld := range []bool{true, false} {
+		for i, item := range new(Client).items(history, make([]Item, len(history)), lanternpost.Masthead{}, lanternpost.Status{Withheld: withheld}) {
+			if strings.Contains(item.Caution, "shown twice") != (withheld && i == 2) {
+				t.Errorf("if the history is withheld: %t, reply %d has the caution %q", withheld, i, item.Caution)
+			}
+		}
+	}
+}

@@ -36,7 +36,7 @@ func Untold(err error) bool {
 
 // The problems that both the screens and a [Store] know.
 var (
-	ErrNoPage       = Problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, have expired, or be restricted to other editors."}
+	ErrNoPage       = Problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, have expired, or be restricted to other editors. An old conversation also gets a new ID when its source voids the codename."}
 	ErrNotAdmin     = Problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
 	ErrChanged      = Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or it is gone and its source has begun another. Look at it again."}
 	ErrIDTaken      = Problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}

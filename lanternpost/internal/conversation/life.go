@@ -16,7 +16,7 @@ import (
 
 const (
 	noteVoid      = "The source has voided their codename. Nothing written here can reach them any more."
-	noteDisplaced = "This conversation has come back from a backup or a damaged disk, and its source has since begun another under the same codename. Nothing written here can reach them: answer there."
+	noteDisplaced = "This conversation's source has since begun another under the same codename. This one may have been deleted, and have come back from a backup, perhaps under a new ID. Nothing written here can reach them: answer there."
 )
 
 // Begin opens a conversation in an empty box, to which the visit's session is being attached.

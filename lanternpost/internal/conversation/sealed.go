@@ -140,7 +140,6 @@ func (s *Step) noteAudience(position int, editors *[]string) {
 	run := s.open.Runs[len(s.open.Runs)-1]
 	if editors != nil {
 		s.narrowTo(format.Team(run.Texts[0]))
-		s.releaseNotes()
 		s.restrict(*editors)
 		s.outdate()
 	}

@@ -11,7 +11,7 @@ func (oneRecord) Get(string) []byte {
 
 func TestSealingWhatIsStoredRewritesOnlyTheMarksAmongTheIDs(t *testing.T) {
 	s := &Step{tx: oneRecord{}}
-	for key, want := range map[string]bool{marksKey(0): true, marksKey(171): true, sentKey: false, withheldKey: false, HoldKey: false} {
+	for key, want := range map[string]bool{marksKey(0): true, marksKey(171): true, sentKey: false, withheldKey: false} {
 		if stored, _, err := s.sealRecord(key, nil); (stored != nil) != want || err != nil {
 			t.Errorf("%s becomes %q, %v", key, stored, err)
 		}

@@ -19,16 +19,6 @@ func Team(body []byte) uint16 {
 	return team
 }
 
-// Recipients counts the keys that a body claims to be sealed to, or gives 0 if it is malformed.
-func Recipients(body []byte) int {
-	wrap, _, salt := cutSealed(body)
-	count := 1 + len(wrap) + 2 + SaltSize
-	if salt == nil || count >= len(body) {
-		return 0
-	}
-	return int(body[count])
-}
-
 func cutSealed(body []byte) (wrap []byte, team uint16, salt []byte) {
 	r := reader{rest: body}
 	wrap = r.take(int(r.byte()))

@@ -107,18 +107,18 @@ func TestADeletionIsMadeAgainOnlyOverWhatItTook(t *testing.T) {
 	for name, c := range map[string]struct {
 		part           func(*thread) any
 		deleted, noted bool
-		editors        []string
+		aside          bool
 	}{
 		"all":             {part: func(b *thread) any { return extent{Count: all.Count, Sent: b.Sent} }, deleted: true},
 		"less":            {part: func(*thread) any { return all }, noted: true},
-		"what is unknown": {part: func(*thread) any { return nil }, noted: true, editors: []string{conversation.Salvaged}},
+		"what is unknown": {part: func(*thread) any { return nil }, noted: true, aside: true},
 	} {
 		var notes int
 		b, _ := e.convert("withheld", func(b *thread) {
 			notes = b.Count[lanternpost.Note]
 			e.leave(b, actDelete, c.part(b))
 		})
-		if c.deleted != (b.Stage == conversation.Deleting) || c.noted != (b.Count[lanternpost.Note] > notes) || !slices.Equal(b.Editors, c.editors) {
+		if c.deleted != (b.Stage == conversation.Deleting) || c.noted != (b.Count[lanternpost.Note] > notes) || b.Aside != c.aside || b.Restricted() {
 			t.Errorf("if it took %s, the head is %+v", name, b.Summary)
 		}
 	}

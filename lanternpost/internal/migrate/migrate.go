@@ -17,6 +17,7 @@
 //	archive.go  the parts of level 1
 //	mend.go     what a salvage has left out or put back
 //	memos.go    what was taken away since a backup: redo.go, redostaff.go and decision.go, on the records of step.go
+//	narrow.go   conversations whose readers are in doubt
 package migrate
 
 import (
@@ -47,6 +48,8 @@ func Steps(ctx context.Context, archive *Archive, memos *Memos) []rewrite.Step {
 		{Level: 7, Name: "mend a salvage", Do: mendSalvage},
 	}, stepsTo7, []rewrite.Step{
 		{Level: 7, Name: "heed memos", Do: func(w *rewrite.Rewrite) error { return memos.heed(ctx, w) }},
+		{Level: 7, Name: "compare old IDs", Do: compareLegacyIDs},
+		{Level: 7, Name: "narrow readers", Do: narrowReaders},
 		{Level: 7, Name: "drop memos' records", Do: dropMemoRecords},
 	})
 }

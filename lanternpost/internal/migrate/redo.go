@@ -181,7 +181,7 @@ func (e extent) within(taken extent) bool {
 	return !slices.ContainsFunc(e.Whole, func(id format.EntryID) bool { return !slices.Contains(taken.Whole, id) })
 }
 
-// taken reports that a deletion took all that is held. If one took less, or nobody knows what, it tells editors.
+// taken reports that a deletion took all that is held. If one took less, or nobody knows what, it tells editors, and the readers stay as they are.
 // It passes over a deletion that only the backup's copy has: a restore to an empty archive undoes a mistake.
 func (r *redoing) taken(ctx context.Context, act string, held extent) (bool, error) {
 	if !slices.ContainsFunc(r.keys, func(k conversation.Key) bool { return r.live[memoName(memoKey(k, act))] != nil }) {
@@ -202,8 +202,9 @@ func (r *redoing) taken(ctx context.Context, act string, held extent) (bool, err
 			found = true
 		}
 	}
-	if unread {
-		r.hide()
+	if unread && act == actDelete { // it may well have taken all
+		r.Aside = true
+		r.changed = true
 	}
 	if (found || unread) && !r.spared {
 		r.Note(NoteSpared)

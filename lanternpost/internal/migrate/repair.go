@@ -4,7 +4,7 @@ package migrate
 // Otherwise their conversations are named, with what the operator can do.
 
 import (
-	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -30,14 +30,10 @@ var repairs = []func(*thread) bool{(*thread).recountDocuments, (*thread).narrowU
 var flaws = map[string]func(*thread) bool{
 	"These conversations had their readers set in a way that their sources could not see. If its page says so too, have one of each " +
 		"conversation's editors ask the safe, with --hand-over, and then set the readers again:": (*thread).sourceMissedReaders,
-	"These conversations were a team's, and are also held as all editors'. That is right after a hand-over. " +
-		"Have their editors check that the readers are as they were meant to be:": (*thread).leftItsTeam,
-	"These conversations have notes that are held for the editors who had them before the source chose a team. They open to that team " +
-		"once one of those editors, as a member, sets the readers, or once a member does after they have all left:": (*thread).holdsNotes,
+	"These conversations are a team's, but their readers were last set for all editors. If its page says so too, have one of each " +
+		"conversation's editors ask the safe, with --hand-over, which puts the team back:": (*thread).leftItsTeam,
 	"These conversations withhold their history, and have a reply waiting from before level 5. " +
-		"Whoever has the codename can count the earlier replies by it, and its source may be shown it twice:": (*thread).withholdsLegacyReply,
-	"These conversations are from before level 5. Each changes its ID if its codename is voided. " +
-		"If two cells name one ID, export one of the two, and delete it through a desk of its own cell:": (*thread).hasLegacyID,
+		"Whoever has the codename can count the earlier replies by it, and its source may be shown it twice, with a caution:": (*thread).withholdsLegacyReply,
 }
 
 func repairConversations(w *rewrite.Rewrite) error {
@@ -67,6 +63,28 @@ func repairConversations(w *rewrite.Rewrite) error {
 		report(w, what, named[what])
 	}
 	return err
+}
+
+// compareLegacyIDs has the cells compare their codenames once they run, as after a restore. Before level 5 an ID followed
+// from the codename, so two cells could have one. The earlier conversation is then set apart, and takes its box's ID.
+func compareLegacyIDs(w *rewrite.Rewrite) error {
+	var ids []string
+	for r, err := range w.Table("head") {
+		if err != nil {
+			return err
+		}
+		if h, _ := conversation.DecodeHead(r.Value); h.Stage == conversation.Live && h.ID == h.Lookup { // one that cannot be read is named
+			ids = append(ids, fmt.Sprint(h.ID, " ", lanternpost.ID(r.Session)))
+		}
+	}
+	if len(ids) > 0 {
+		restores := entryOf[conversation.Restores](w, conversation.RestoresKey)
+		restores.Uncompared = true
+		putJSON(w, conversation.RestoresKey, restores)
+	}
+	report(w, "These conversations have an ID that follows from their codename. Each changes its ID to the second here, "+
+		"once that codename is voided or leads to a later conversation:", ids)
+	return nil
 }
 
 func report(w *rewrite.Rewrite, what string, names []string) {
@@ -144,12 +162,6 @@ func (b *thread) withholdsLegacyReply() bool {
 	return b.NoHistory && !b.Void && waits && b.hasLegacyReply(b.Out.Saved)
 }
 
-func (b *thread) holdsNotes() bool {
-	return conversation.DecodeHold(b.Get(conversation.HoldKey)).End > 0
-}
-
-func (b *thread) hasLegacyID() bool { return b.Head.ID != lanternpost.ID(b.Stored.ID) }
-
 // audiences returns the bodies of the latest audience entries, in order.
 func (b *thread) audiences() (bodies [][]byte) {
 	if b.AudienceEnd == 0 {
@@ -175,29 +187,15 @@ func (b *thread) sourceMissedReaders() bool {
 }
 
 func (b *thread) leftItsTeam() bool {
-	teams := slices.Clone(b.Teams)
-	if audiences := b.audiences(); len(audiences) > 0 {
-		teams = append(teams, format.Team(audiences[len(audiences)-1]))
-	}
-	return slices.Contains(teams, readers.AllEditors) && slices.Max(teams) != readers.AllEditors
+	audiences := b.audiences()
+	chosen := len(b.Teams) > 0 && !slices.Contains(b.Teams, readers.AllEditors)
+	return chosen && len(audiences) > 0 && format.Team(audiences[len(audiences)-1]) == readers.AllEditors
 }
 
 // nameSharedAccounts names those that an earlier release did not tell from an earlier holder of the name.
 func nameSharedAccounts(w *rewrite.Rewrite) error {
-	var names []string
-	for _, value := range w.Entries("account/") {
-		var a struct {
-			Name, Tag string
-			Removed   bool
-			Removals  int
-		}
-		json.Unmarshal(value, &a) // the desk knows no account that it cannot read
-		if !a.Removed && (a.Removals > 0 && a.Tag == "" || a.Removals > 1) {
-			names = append(names, a.Name)
-		}
-	}
-	report(w, "These editors' names had earlier holders. See that the present one is meant to have the conversations that are restricted "+
-		"to the name, and that People shows no earlier holder's key:", names)
+	report(w, "These editors' names had earlier holders, whose lines in the audit log look like the present holder's. "+
+		"To part the two, remove the account, and invite its holder again:", slices.Collect(maps.Keys(untaggedSuccessors(w))))
 	return nil
 }
 

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,7 +15,7 @@ import (
 )
 
 // convertSpoilt converts a fixture's cells, after a change to one source's conversation. It returns that, and all the findings.
-func convertSpoilt(t *testing.T, w *fixture.World, level int, source string, spoil func(*thread)) (h conversation.Head, findings string) {
+func convertSpoilt(t *testing.T, w *fixture.World, level int, source string, spoil func(*thread), first ...rewrite.Step) (h conversation.Head, findings string) {
 	for cell := range fixture.Cells {
 		m := cellOf(level, backedUp(t, w, cell))
 		m.Era, _ = strconv.ParseUint(string(m.Entry(checkedKey)), 16, 64) // as for a spool
@@ -30,7 +31,7 @@ func convertSpoilt(t *testing.T, w *fixture.World, level int, source string, spo
 				})
 			}}
 		}
-		steps := append([]rewrite.Step{visit(spoil)}, Steps(t.Context(), new(Archive), new(Memos))...)
+		steps := slices.Concat(first, []rewrite.Step{visit(spoil)}, Steps(t.Context(), new(Archive), new(Memos)))
 		must.Succeed(t, m.Convert(append(steps, visit(func(b *thread) { h = b.Head }))...))
 		findings += strings.Join(m.Findings, "\n")
 	}
@@ -93,9 +94,7 @@ func TestWhatCannotBePutRightIsNamed(t *testing.T) {
 		spoil                func(*thread)
 	}{
 		{fixture.Level5Sealed, "restricted", "set the readers again", 5, dropWrap},
-		{fixture.Level5Sealed, "restricted", "were a team's", 5, func(b *thread) { b.Teams = []uint16{1} }},
-		{fixture.Level5Sealed, "to-courts", "were a team's", 5, func(b *thread) { b.Teams = []uint16{0, 1} }},
-		{fixture.Level6Sealed, "to-courts", "notes that are held", 6, func(b *thread) { b.Put(conversation.HoldKey, []byte(`{"End":1}`)) }},
+		{fixture.Level5Sealed, "restricted", "puts the team back", 5, func(b *thread) { b.Teams = []uint16{1} }},
 		{fixture.Level4, "withheld", "count the earlier replies", 4, func(*thread) {}},
 		{fixture.Level4, "long", "changes its ID", 4, func(*thread) {}},
 	} {
@@ -113,11 +112,23 @@ func TestWhatCannotBePutRightIsNamed(t *testing.T) {
 
 func TestANameWithAnEarlierHolderAndAnOldBackupAreReported(t *testing.T) {
 	m := cellOf(5, nil)
-	for name, account := range map[string]string{"first": ``, "untagged": `,"Removals":1`, "second": `,"Removals":1,"Tag":"a"`, "third": `,"Removals":2,"Tag":"b"`} {
+	for name, account := range map[string]string{"first": ``, "untagged": `,"Removals":1,"Changed":"2027-01-01T00:00:00Z"`, "second": `,"Removals":1,"Tag":"a"`, "third": `,"Removals":2,"Tag":"b"`} {
 		m.PutEntry("account/"+name, fmt.Appendf(nil, `{"Name":%q%s}`, name, account))
 	}
 	must.Succeed(t, convert(m))
-	if len(m.Findings) != 4 || !strings.HasSuffix(m.Findings[0], ":\n    third\n    untagged") || !strings.Contains(m.Findings[1], "seal-stored") {
+	if len(m.Findings) != 4 || !strings.HasSuffix(m.Findings[0], ":\n    untagged") || !strings.Contains(m.Findings[1], "seal-stored") {
 		t.Errorf("the findings are %q", m.Findings)
+	}
+}
+
+func TestCellsWithIDsFromBeforeLevelFiveAreToCompareThem(t *testing.T) {
+	t.Parallel()
+	for level, want := range map[int]bool{4: true, 6: false} {
+		m := cellOf(level, backedUp(t, fixture.Open(t, commits[level]), 0))
+		m.Era, _ = strconv.ParseUint(string(m.Entry(checkedKey)), 16, 64) // as for a spool
+		must.Succeed(t, convert(m))
+		if r := entryOf[conversation.Restores](m, conversation.RestoresKey); r.Uncompared != want || r.Era != m.Era || !r.Time.IsZero() {
+			t.Errorf("from level %d the cell has %+v", level, r)
+		}
 	}
 }
