@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/certfile"
-	"example.org/wick/internal/hop/authority"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/netfile"
@@ -82,7 +81,7 @@ func (c *checkCmd) load() (cfg node.Config, err error) {
 		err = node.Load(c.Config, &cfg)
 		return cfg, err
 	}
-	whole, err := authority.LoadConfig(c.Config)
+	whole, err := node.LoadAuthority(c.Config)
 	if err == nil {
 		_, err = netfile.LoadRoster(whole.Roster)
 	}

@@ -90,7 +90,7 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 		return gateway.Run(ctx, cfg, p.hooks(ctx))
 	case scenario.Authority:
 		go garbage.Quiet(ctx)
-		return authority.Run(ctx, authority.Config{Config: l.nodeConfig(p.self), Roster: l.path(rosterFile)}, p.hooks(ctx))
+		return authority.Run(ctx, node.AuthorityConfig{Config: l.nodeConfig(p.self), Roster: l.path(rosterFile)}, p.hooks(ctx))
 	case scenario.Intake:
 		return p.runIntake(ctx)
 	case scenario.Archive:

@@ -10,9 +10,9 @@ import (
 	"example.org/wick/lanternpost/words"
 )
 
-// Files holds look.css and lantern.svg.
+// Files holds look.css and lantern.svg, and page.css, which the source's page shares with the landing page.
 //
-//go:embed look.css lantern.svg
+//go:embed look.css lantern.svg page.css
 var Files embed.FS
 
 // Size puts a number of bytes into English: "640 bytes", "1.2 MB".

@@ -20,7 +20,6 @@ import (
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/forward"
 	"example.org/wick/internal/command/netplan"
-	"example.org/wick/internal/hop/authority"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 )
@@ -205,7 +204,7 @@ func (m *machine) checkSettings(etc string) (err error) {
 	file := filepath.Join(etc, m.kind()+".toml")
 	switch m.tier() {
 	case authorityTier:
-		_, err = authority.LoadConfig(file)
+		_, err = node.LoadAuthority(file)
 	case directory.IntakeTier:
 		_, err = intake.LoadConfig(filepath.Join(etc, "intake.toml"))
 		if m.service {

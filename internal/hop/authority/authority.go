@@ -58,25 +58,6 @@ const (
 // The backlog fits a day's keys of the largest roster.
 var linkLimits = link.Limits{Frame: limits.Update, Backlog: 32 << 20}
 
-// Config is an authority's file.
-type Config struct {
-	node.Config
-	Roster string `toml:"roster"` // the file of the nodes that may join
-}
-
-// LoadConfig reads an authority's file.
-func LoadConfig(path string) (Config, error) {
-	var cfg Config
-	if err := node.Load(path, &cfg); err != nil {
-		return cfg, err
-	}
-	if cfg.Roster == "" {
-		return cfg, fmt.Errorf("%s: set roster to the path of the roster file", path)
-	}
-	cfg.Roster = node.Beside(path, cfg.Roster)
-	return cfg, nil
-}
-
 type authority struct {
 	*node.Node
 	prober *prober
@@ -103,7 +84,7 @@ type subscriber struct {
 }
 
 // Run runs an authority until ctx ends.
-func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
+func Run(ctx context.Context, cfg node.AuthorityConfig, hooks node.Hooks) error {
 	network, err := directory.LoadNetwork(cfg.Network)
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ type watchedFile struct {
 }
 
 // watchFiles takes changes to the roster, and replacements in the network file, until ctx ends.
-func (a *authority) watchFiles(ctx context.Context, cfg Config) {
+func (a *authority) watchFiles(ctx context.Context, cfg node.AuthorityConfig) {
 	roster := &watchedFile{path: cfg.Roster, take: a.takeRoster}
 	network := &watchedFile{path: cfg.Network, take: a.takeNetwork}
 	a.Metrics.ShowEach("wick_authority_file_refused", "1 while this authority goes by an earlier version of a file. Its log says why.",

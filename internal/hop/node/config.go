@@ -55,6 +55,25 @@ func Load(path string, cfg interface{ common() *Config }) error {
 	return nil
 }
 
+// AuthorityConfig is an authority's file.
+type AuthorityConfig struct {
+	Config
+	Roster string `toml:"roster"` // the file of the nodes that may join
+}
+
+// LoadAuthority reads an authority's file.
+func LoadAuthority(path string) (AuthorityConfig, error) {
+	var cfg AuthorityConfig
+	if err := Load(path, &cfg); err != nil {
+		return cfg, err
+	}
+	if cfg.Roster == "" {
+		return cfg, fmt.Errorf("%s: set roster to the path of the roster file", path)
+	}
+	cfg.Roster = Beside(path, cfg.Roster)
+	return cfg, nil
+}
+
 // Check returns an error that says which setting is missing or malformed, if any.
 func (c Config) Check() error {
 	switch {

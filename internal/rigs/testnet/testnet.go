@@ -235,7 +235,7 @@ func (n *Net) newAuthority() (*Node, error) {
 		return nil, err
 	}
 	nd.run = func(ctx context.Context) error {
-		return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: n.RosterFile()}, node.Hooks{Dial: n.options.AuthorityDial})
+		return authority.Run(ctx, node.AuthorityConfig{Config: nd.Config, Roster: n.RosterFile()}, node.Hooks{Dial: n.options.AuthorityDial})
 	}
 	return nd, nil
 }
