@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/slowdisk"
 )
 
 // BenchmarkCommits offers three nodes, in one process, a busy newsroom's load:
@@ -153,3 +154,32 @@ func BenchmarkCommitAmongReaders(b *testing.B) {
 		must.Succeed(b, save(sh, changes...))
 	}
 }
+
+// BenchmarkSlowDisks times commits from all of three nodes, fifty a second, in syncs of their slow disks. Run it by itself, with -benchtime 500x.
+func BenchmarkSlowDisks(b *testing.B) {
+	const delay = 300 * time.Millisecond
+	nodes := start(b, create(b, 3)...)
+	eventually(b, "an even spread", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *testNode) bool { return len(n.shards()) != Shards/3 })
+	})
+	must.Succeed(b, slowed.Set(delay))
+	defer slowed.Set(0)
+	syncs := make([]float64, b.N)
+	var wg sync.WaitGroup
+	for i := range b.N {
+		time.Sleep(time.Second / 50)
+		wg.Go(func() {
+			began := time.Now()
+			if err := save(nodes[i%3].anyShard(b), Change{Key: fmt.Sprint(i), Value: make([]byte, 500)}); err != nil {
+				b.Error(err)
+			}
+			syncs[i] = float64(time.Since(began)) / float64(delay)
+		})
+	}
+	wg.Wait()
+	slices.Sort(syncs)
+	b.ReportMetric(syncs[b.N/2], "p50-syncs")
+	b.ReportMetric(syncs[b.N*99/100], "p99-syncs")
+}
+
+var slowed slowdisk.Disk

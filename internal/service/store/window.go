@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -104,7 +105,11 @@ func (w *window) nextSend() (at time.Time, ok bool) {
 	case n == 0 && w.backlog:
 		return w.latest, true
 	case w.tenure.hasCommits():
-		return w.tenure.store.replica.NextBeat(w.latest), true
+		beat := w.tenure.store.replica.NextBeat(w.latest)
+		if n > maxInFlight/2 { // commits are slow, and a full window would miss a whole sync
+			beat = when.Latest(beat, w.latest.Add(w.took/(maxInFlight/2)))
+		}
+		return beat, true
 	}
 	return w.latest.Add(beatEvery), n == 0
 }

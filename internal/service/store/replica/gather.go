@@ -18,6 +18,9 @@ const gatherFor = 4 * time.Millisecond
 // A gatherer is etcd's raft node, but as the leader it takes the writes of one beat together. Raft would send and sync the
 // first before the next had come, and each round costs eight messages and three syncs.
 //
+// It also holds writes back until the round before them is over. etcd sends and applies nothing while it syncs its log. So
+// if rounds overlapped, each of a commit's five messages would wait for a later round's sync, at one end or both.
+//
 // To raft, a write that is gathered is one that was slow on its way, and may likewise be lost.
 type gatherer struct {
 	raft.Node
@@ -51,10 +54,11 @@ func (g *gatherer) gather(entries ...*raftpb.Entry) (taken bool) {
 	if g.entries == nil {
 		now := time.Now()
 		left := when.OnBeat(now.Add(-gatherFor), groupEvery).Add(gatherFor).Sub(now)
-		if left > gatherFor || g.s.distant.Load() || !g.s.leading() {
+		onBeat := left <= gatherFor && !g.s.distant.Load()
+		if !g.s.leading() || !onBeat && !g.s.timed.inRound(now) {
 			return false
 		}
-		g.timer = time.AfterFunc(left, func() {
+		g.timer = time.AfterFunc(min(left, gatherFor), func() {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.release()
@@ -70,6 +74,10 @@ func (g *gatherer) gather(entries ...*raftpb.Entry) (taken bool) {
 func (g *gatherer) release() {
 	g.timer.Stop()
 	if g.entries == nil {
+		return
+	}
+	if g.s.ctx.Err() == nil && g.s.leading() && g.s.timed.inRound(time.Now()) {
+		g.timer.Reset(gatherFor)
 		return
 	}
 	ctx, cancel := context.WithTimeout(g.s.ctx, tryFor) // with no leader, raft takes nothing

@@ -67,6 +67,8 @@ func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
 	writer.LockOutsideApply()
 	defer writer.Unlock()
 	freeListOf(openTx(writer)).eachPending(func(uint64) bool { return false })
+	pageWriter(openTx(writer).DB())
+	headOf(openTx(writer).DB(), 1)
 	return in, nil
 }
 
@@ -95,6 +97,26 @@ func indexSize(etcd *etcdserver.EtcdServer) int64 {
 
 // openTx returns the transaction of a writer that is locked.
 func openTx(writer backend.BatchTx) *bbolt.Tx { return *reach[*bbolt.Tx](writer, "tx") }
+
+// pageWriter returns what a commit writes its pages with. bbolt can only sync in every commit, or never: see checkpointer.
+func pageWriter(db *bbolt.DB) *func([]byte, int64) (int, error) {
+	return reach[func([]byte, int64) (int, error)](db, "ops", "writeAt")
+}
+
+// headOf returns where the database looks for one of its two heads, past the page's header. That is in its map of
+// the file, until this is changed, and again once that map has grown.
+func headOf(db *bbolt.DB, page int64) *unsafe.Pointer {
+	head := field(db, fmt.Sprint("meta", page))
+	if head.Type().String() != "*common.Meta" {
+		panic("its heads are not pointers")
+	}
+	return (*unsafe.Pointer)(head.Addr().UnsafePointer())
+}
+
+// setHead has the database take a head from memory. Only its writer may call it, as it writes that head.
+func setHead(db *bbolt.DB, page int64, head []byte) {
+	*headOf(db, page) = unsafe.Pointer(&head[headerSize])
+}
 
 // A freeList is bbolt's account of its pages. The public one calls a page free while a reader still needs it.
 type freeList struct {

@@ -15,13 +15,20 @@ import (
 // syncWindow holds a few syncs even of an idle cluster, whose fences are written five times a second.
 const syncWindow = 600 * time.Millisecond
 
+// hearingShare is the part of a sync's time that is left between two rounds, for the messages that have waited for the first.
+const hearingShare = 32
+
 // A timedLog is etcd's log on the disk, and times each write that is synced.
 type timedLog struct {
 	storage.Storage
+	awaitCheckpoint func()
 
 	mu     when.Mutex
 	began  time.Time // of the write that is under way, or zero
 	recent []synced  // those that ended within syncWindow of the last
+
+	last      uint64    // the index of the last entry
+	committed time.Time // when that was known to be committed, or zero
 }
 
 type synced struct {
@@ -30,11 +37,45 @@ type synced struct {
 }
 
 func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	l.noteProgress(state, entries)
 	if len(entries) > 0 {
 		l.begin(time.Now())
 		defer func() { l.end(time.Now()) }()
 	}
 	return l.Storage.Save(state, entries)
+}
+
+// SaveSnap lets etcd drop the log up to a point, so the database's file must have come that far.
+func (l *timedLog) SaveSnap(snapshot *raftpb.Snapshot) error {
+	l.awaitCheckpoint()
+	return l.Storage.SaveSnap(snapshot)
+}
+
+func (l *timedLog) noteProgress(state *raftpb.HardState, entries []*raftpb.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(entries) > 0 {
+		l.last = entries[len(entries)-1].GetIndex()
+		l.committed = time.Time{}
+	}
+	if l.committed.IsZero() && state.GetCommit() >= l.last {
+		l.committed = time.Now()
+	}
+}
+
+// inRound reports, at a leader, that the nodes are probably still syncing its last entries, or hearing that they are committed.
+// No other node is given more than twice this one's time, so with quick disks the rounds between distant nodes overlap.
+func (l *timedLog) inRound(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.began.IsZero() || len(l.recent) == 0 {
+		return !l.began.IsZero()
+	}
+	last := l.recent[len(l.recent)-1]
+	if l.committed.IsZero() {
+		return now.Sub(last.ended) < last.took
+	}
+	return now.Sub(l.committed) < last.took/hearingShare
 }
 
 func (l *timedLog) begin(now time.Time) {
