@@ -88,7 +88,8 @@ func (c *checkpointer) writePage(page []byte, offset int64) (n int, err error) {
 		return len(page), c.writeHead(bytes.Clone(page), offset)
 	}
 	if c.before == nil {
-		if c.before, err = c.db.Begin(false); err != nil {
+		c.before, err = c.db.Begin(false)
+		if err != nil {
 			return 0, err
 		}
 	}
