@@ -19,8 +19,8 @@ const (
 	// stillAfter is how long uploads may stand still before that is trouble. It is longer than a
 	// failover, and than the spool's history takes to clear.
 	stillAfter = time.Minute
-	// unreachedAfter is how long the relays may take to dial a node: several tries, on a busy machine.
-	unreachedAfter = 20 * time.Second
+	// unreachedAfter is how long the relays may take to dial a node. They try five times a second.
+	unreachedAfter = 3 * time.Second
 	// From probeAfter the return of one probe, another is sent at each survey. By unloopedAfter over twenty
 	// in a row are lost, which loss alone all but never does.
 	probeAfter    = 5 * time.Second

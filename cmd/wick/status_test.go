@@ -92,7 +92,10 @@ func testStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
 	file := intakeFile{filepath.Join(t.TempDir(), "intake.toml")}
 	must.Succeed(t, os.WriteFile(file.Config, must.Get(toml.Marshal(s.Configs[0]))(t), 0o600))
 	troubles := func() string { return strings.Join(s.Nodes[0].Troubles(), "\n") }
-	testnet.Eventually(t, "the trouble to show", func() bool { return strings.Contains(troubles(), "last layer") })
+	time.Sleep(5 * time.Second)
+	if !strings.Contains(troubles(), "last layer") {
+		t.Errorf("no relay has a link to it, and its troubles are %q", troubles())
+	}
 	testnet.Eventually(t, "the status to fail for that", func() bool {
 		var table strings.Builder
 		return (&clusterStatus{file}).print(t.Context(), &table) != nil && strings.Contains(table.String(), "last layer")

@@ -29,3 +29,9 @@
 **Cost.** 100 ms at the interrupt. A client that comes just then is refused a second later. Other systems still have the gap.
 
 **Not taken.** Keeping the listener open and counting each late connection as cut. The gap would only move to its closing.
+
+## Other systems say that they cannot know
+
+Where handshakes cannot be stopped, the end now fails, and says that all before the interrupt arrived. A SOCKS client sends nothing until it is answered, so the proxy has no such gap. Test: `TestAnInterruptIsNoSuccessWhereHandshakesCannotBeStopped`, on Linux with the filter refused.
+
+**Not built.** To fill the listener's queue with its own connections. Each system sizes that queue differently, and none of them could be tried.

@@ -23,3 +23,11 @@ So the return had nothing left to end, and the device had not been told. That th
 Knocking more often would shorten the wait, at a key exchange for each knock.
 
 **Test.** None.
+
+## The mend
+
+A source can miss a farewell in three ways: it lost all its gateways, its cell restarted without its blocks, as at an upgrade, or its cell was away for over a minute. After each, what it heard before no longer counts.
+`Status.Heard` is zero until the next reply, so the page says "Reaching the newsroom". The first two already send supplies at once. In the third the next probe brings a knock, so knocks are spread over 30 s.
+Test: `TestASourceThatMayHaveMissedItsEndDoesNotGoByWhatItHeardBefore`. It replaces "None" above.
+
+**Not built.** To knock at once after every restart, which would put 40,000 key exchanges in the way of the first replies. A program of an earlier release keeps its own ways until it knocks.

@@ -38,7 +38,7 @@ The conversation is not there, and `incomplete` is false. It was so after 75 s, 
 
 **The mend.** The inbox, searches, the audit log and the People page count it as silent too, until it is off the roster. Test: TestListsNameAWronglyRetiredCellThatIsDown, for the inbox and the audit log.
 
-**Left,** by reading. A request for one conversation, a purge and the feed of changes still pass over that cell. `Cells.Listed` would serve for the last two.
+So do a request for one conversation, a survey, a purge and the feed of changes. Test: TestNothingPassesOverAWronglyRetiredCellThatIsDown. The cost is that of any cell that is down: nothing is called deleted, and so audit lines wait to be redacted.
 
 ## 2207: a late converted disk's last confirmed write is set aside with no alarm
 

@@ -31,3 +31,8 @@ in `/healthz`, its log and `wick cluster status`. It keeps its shards, since the
 
 No wait is short enough, since silence cannot be told from delay. So `/healthz` and `wick cluster status` now say how long ago a node's own probe last came back through the layers. The probes were there already, so this sends nothing more.
 `TestStatusSaysHowLongACutHasLastedBeforeItFails` reads that 15 s into a cut, while the status still succeeds. `wick network status` goes by the authorities' view, and does not have the figure.
+
+## Ending the grace
+
+Relays dial five times a second, so 20 s excused nothing but a real cut. It is now 3 s. `TestStatusFailsWhileTheLastLayerCannotReachANode` demands the trouble within 5 s, and failed before.
+The 10 s in which a silent cut is not yet known remain. `wick network status` has no desk's own figure, since a report that carried one would be news to every source each time. It says how recent a cut it cannot see.

@@ -20,3 +20,12 @@ The write that saves a line deletes its place. A late copy then has no place, or
 
 **Attacked** again, on the real programs, with an heir of three desks, one paused at a time under a closed cell's lines, and once during its retiring. All 698 changes had one line each.
 One pause lasted past a deletion and the sweep that redacted 132 lines, and none came back. But none did in the build before the fix either, so the late copy has still been seen only in the test.
+
+## What was left
+
+By reading, Lanternpost's other methods only read, merge, or have a condition, but for two. A late settling can only have a change to an account refused as out of date. A purge's window may reach into the future, so a late copy evicted sessions and deleted empty conversations that opened after it had returned.
+An order now has the time at which it was given, and takes nothing that opened since. Test: `TestALateCopyOfAPurgeTakesNothingThatOpenedSince`.
+
+A late audit line is no case of its own. Every line is redacted by the next sweep, and until then the page withholds a conversation that no cell admits to.
+
+So no answer is wrong, and the row is now about the library's promise alone: `Method.Ask` is at least once, as its comment says. To save each request's ID would not stop a service's handler from acting before it writes.

@@ -13,3 +13,11 @@
 **The test.** `TestASearchFindsGroupsOfFourAndWordsWithFootnotes`.
 
 **The cost.** After the upgrade an unsealed desk searches slowly until it has its sketches.
+
+## A final e
+
+`plan` found "plane", since both were cut to one root. The root now only chooses what to read. A word then matches if it is the one typed, or if one of the two is the other with s or es, or with ies for y.
+So sketches stay as they are, and an editor's index is flattened again from its own phrases. Test: `TestAWordFindsItsPluralAndNoOtherEnding`.
+
+`facture` no longer finds "facturées", which is a participle, so that pair in `TestSearchIgnoresAccentsAndPlurals` became `facturee`. `plan` still finds "planes", its plural in Spanish.
+To match exactly and offer the rest by a link was not built: the manual promises plurals, and a missed tip costs more than a second row.

@@ -46,6 +46,8 @@ type event struct {
 	// Deleted counts the conversations that it no longer names, and DayOnly says that Time has lost its time of day.
 	Deleted int  `json:"deleted,omitempty"`
 	DayOnly bool `json:"day_only,omitempty"`
+	// Guessed says that no majority of the authorities bore Time out.
+	Guessed bool `json:"date_guessed,omitempty"`
 	// Withheld counts those that this reader is not shown. It is never stored.
 	Withheld int `json:"withheld,omitempty"`
 
@@ -97,7 +99,9 @@ func timeOfKey(key string) time.Time {
 
 // auditLine stamps an event, and returns the entry that is to hold it.
 func (d *Desk) auditLine(e event) intake.Entry {
-	e.Time = d.stamp().UTC()
+	date, counted := d.date()
+	e.Time = date.UTC()
+	e.Guessed = !counted
 	return intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8], Value: encoded(e)}
 }
 

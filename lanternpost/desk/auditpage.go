@@ -19,7 +19,7 @@ func (e event) matches(f screens.AuditQuery) bool {
 
 func (e event) shown() screens.Event {
 	return screens.Event{
-		Time: e.Time, From: e.From, Action: e.Action, Detail: e.Detail, Conversations: e.Conversations,
+		Time: e.Time, Guessed: e.Guessed, From: e.From, Action: e.Action, Detail: e.Detail, Conversations: e.Conversations,
 		Outcome: e.Outcome, Reason: e.Reason, Missed: e.Missed, NotDone: e.NotDone,
 		Paged: e.Paged, Deleted: e.Deleted, DayOnly: e.DayOnly, Withheld: e.Withheld, Editor: screens.NameOf(e.Editor), EditorID: e.Editor,
 	}

@@ -278,10 +278,13 @@ func TestOnlyADateThatWasGuessedIsCalledSo(t *testing.T) {
 			c.restart(0)
 			c.at(0)
 			must.Get(c.Rooms[0].Send(t.Context(), s.ID, newsroom.Message{Text: []byte("Go on")}))(t)
+			must.Succeed(t, New(c.Rooms[0], c.all[0].cfg).audit(t.Context(), event{Action: "looked"})) // by the node's own clock
 			setAuthorityBack(t, c.Rig, 0)
 			ada.await(page, "Go on", true)
 			ada.await(page, "Dates may be wrong", behind > 0)
 			ada.await(api, `"dates_guessed":true`, behind > 0)
+			ada.await("/audit", "Date may be wrong", behind > 0)
+			ada.await("/api/audit", `"date_guessed":true`, behind > 0)
 		}
 	})
 }

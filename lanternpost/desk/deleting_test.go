@@ -65,7 +65,7 @@ func testALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
 	c.want(400, "POST", "/api/purge", Purge{Window: night, Unread: true}, "only the day")
 	c.want(400, "POST", "/api/purge", Purge{Window: noon, Unread: true}, day.Until.Format(time.RFC3339))
 	// As when its time is blurred while a purge runs.
-	if purged := must.Get(o.desks[0].purgeHere(ctx, purgeOrder{Purge: Purge{Window: night, Unread: true}}))(t); purged.Conversations > 0 {
+	if purged := must.Get(o.desks[0].purgeHere(ctx, o.desks[0].orderPurge(Purge{Window: night, Unread: true}, event{})))(t); purged.Conversations > 0 {
 		t.Error("a window that has only the day's midnight takes it")
 	}
 	c.want(200, "POST", "/api/survey", noon, `"until":"`+day.Until.Format(time.RFC3339)+`","idle":0,"empty":0,"spam":0,"unread":1`)

@@ -206,7 +206,7 @@ func testAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
 	c.Stop(2)
 	ctx, cancel := context.WithTimeout(t.Context(), 6*screens.Patience)
 	defer cancel()
-	order := purgeOrder{Purge: Purge{Window: Window{Until: time.Now().Add(time.Hour)}}}
+	order := c.all[0].orderPurge(Purge{Window: Window{Until: time.Now().Add(time.Hour)}}, event{})
 	if _, err := c.all[0].purgeHere(ctx, order); err == nil || ctx.Err() != nil {
 		t.Errorf("the purge gives %v, and its caller's wait %v", err, ctx.Err())
 	}
@@ -268,4 +268,24 @@ func testAnOperatorAsksNoEarlierDeskToPurge(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(err), "upgrade it first") {
 		t.Errorf("the purge gives %v", err)
 	}
+}
+
+// A node that was paused may serve its copy of the order long after the purge has returned.
+func TestALateCopyOfAPurgeTakesNothingThatOpenedSince(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		o := open(t)
+		ctx := t.Context()
+		d := o.desks[0]
+		before := o.Begin()
+		order := d.orderPurge(Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}}, event{})
+		time.Sleep(time.Second)
+		since := o.Begin()
+		idle := must.Get(wick.Dial(ctx, o.Address, wick.Config{Network: o.Network, Dir: t.TempDir(), Key: [32]byte{1}}))(t)
+		defer idle.Close()
+		time.Sleep(10 * time.Second)
+		purged := must.Get(d.purgeHere(ctx, order))(t)
+		if purged != (Purged{Conversations: 1}) || d.catalogue.Card(since.ID) == nil {
+			t.Errorf("it purged %+v, where only %v had opened", purged, before.ID)
+		}
+	})
 }

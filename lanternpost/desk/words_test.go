@@ -21,7 +21,7 @@ func TestSearchIgnoresAccentsAndPlurals(t *testing.T) {
 	for _, same := range [][2]string{
 		{"invoice", "invoices"}, {"tax", "taxes"}, {"boss", "BOSSES"},
 		{"Pena", "Peña"}, {"Peña", "Pen\u0303a"}, {"factura", "facturas"}, {"información", "informaciones"}, {"ley", "leyes"},
-		{"societe", "sociétés"}, {"facture", "facturées"}, {"oeuvre", "œuvres"},
+		{"societe", "sociétés"}, {"facturee", "facturées"}, {"oeuvre", "œuvres"},
 		{"فاتورة", "الفاتورة"}, {"احمد", "أَحْمَد"}, {"وزير", "والوزير"}, {"عقد", "عقـــد"},
 		{"Strasse", "Straße"}, {"Lodz", "Łódź"}, {"file", "ﬁles"}, {"Istanbul", "İstanbul"},
 	} {

@@ -155,7 +155,7 @@ func (n *Newsroom) gatherChanges(ctx context.Context, c *cursor, now bool) (all 
 	if !slices.Equal(closed, c.Closed) {
 		*c = cursor{Closed: closed}
 	}
-	cells := n.cells.All()
+	cells := n.cells.Listed()
 	answers := make(chan fanout.Answer[changesPage], len(cells))
 	next := map[wick.Cell]cellCursor{}
 	for _, cell := range cells {

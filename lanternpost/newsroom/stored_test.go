@@ -58,7 +58,7 @@ func convertedDay(t testing.TB, count int) (*rig.Rig, *rig.Office, *dayFolder) {
 	folder := &dayFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
 	office := r.SealMessages(true)
-	r.Rewrite(0, func(spool *replica.Replica) {
+	r.Rewrite(func(spool *replica.Replica) {
 		for name, c := range newsroom.LoadDay(t, spool, count) {
 			folder.day.Store(name, c)
 		}

@@ -34,20 +34,27 @@ type Term struct {
 
 // A Wording is one way to write a term.
 type Wording struct {
-	text  string
+	text  string   // with which it begins
+	word  string   // if it is one word, whose plural or singular will do as well
 	Roots []string // that [EachRoot] gives of any text that has it
 }
 
-func wordingOf(exact bool, words ...string) (r Wording) {
+func exactWording(words ...string) (r Wording) {
 	r.text = " "
 	for _, word := range words {
-		r.Roots = append(r.Roots, root(word))
-		if !exact {
-			word = root(word)
-		}
+		r.Roots = append(r.Roots, root(withoutArticle(word)))
 		r.text += word + " "
 	}
 	return r
+}
+
+func looseWording(word string) Wording {
+	word = withoutArticle(word)
+	shared := root(word)
+	if len(shared) > 1 {
+		shared = strings.TrimSuffix(shared, "i") // which may stand for a y
+	}
+	return Wording{text: " " + shared, word: word, Roots: []string{root(word)}}
 }
 
 // exactly returns the term for a text's words, in their order and with their endings.
@@ -57,12 +64,12 @@ func exactly(text string) (t Term, some bool) {
 		whole = append(whole, joined(compound))
 		t.jointed += strings.Join(partsOf(compound), joint) + " "
 	}
-	t.Wordings = [2]Wording{wordingOf(true, slices.Collect(Words(text))...), wordingOf(true, whole...)}
+	t.Wordings = [2]Wording{exactWording(slices.Collect(Words(text))...), exactWording(whole...)}
 	t.Exact = true
 	return t, len(whole) > 0
 }
 
-// Flatten returns a text's roots, or else its words in both wordings and with their joints, with a space on either side of each.
+// Flatten returns all that a text can be found by, or else its words in both wordings and with their joints, with a space on either side of each.
 func Flatten(text string, exact bool) string {
 	var flat strings.Builder
 	flat.Grow(len(text) + 2)
@@ -72,7 +79,7 @@ func Flatten(text string, exact bool) string {
 	}
 	add("")
 	if !exact {
-		EachRoot(text, add)
+		eachWord(text, add)
 		return flat.String()
 	}
 	all := slices.Collect(compounds(text))
@@ -169,20 +176,22 @@ var inThousands = regexp.MustCompile(`^\d{1,3}([,.]\d{2,3})*[,.]\d{3}$`)
 func (s *Search) addCompound(compound string) {
 	if groups := inFours(compound); groups != nil && !isLongNumber(compound) {
 		t, _ := exactly(compound)
-		t.Wordings[1] = wordingOf(true, groups...)
+		t.Wordings[1] = exactWording(groups...)
 		s.Terms = append(s.Terms, t)
 		return
 	}
-	whole := wordingOf(false, joined(compound))
+	whole := looseWording(joined(compound))
 	for _, word := range partsOf(compound) {
-		s.Terms = append(s.Terms, Term{Wordings: [2]Wording{wordingOf(false, word), whole}})
+		s.Terms = append(s.Terms, Term{Wordings: [2]Wording{looseWording(word), whole}})
 	}
 }
 
 // In reports whether the term is in a text, as [Flatten] gives that for the term's Exact.
 func (t Term) In(flat string) bool {
-	return t.Wordings[0].in(flat) || t.Wordings[1].text != t.Wordings[0].text && t.Wordings[1].in(flat) || t.Exact && t.inCompounds(flat)
+	return t.Wordings[0].in(flat) || !t.Wordings[1].is(t.Wordings[0]) && t.Wordings[1].in(flat) || t.Exact && t.inCompounds(flat)
 }
+
+func (w Wording) is(other Wording) bool { return w.text == other.text && w.word == other.word }
 
 // inCompounds finds the term where only some parts of a compound are written as one word.
 func (t Term) inCompounds(flat string) bool {
@@ -223,7 +232,7 @@ func beginsAs(text, prefix string) bool {
 func (w Wording) in(flat string) bool {
 	for flat != "" {
 		at := strings.Index(flat[1:], w.text[1:])
-		if at < 0 || flat[at] == ' ' {
+		if at < 0 || flat[at] == ' ' && w.endsRightly(flat[at+1:]) {
 			return at >= 0
 		}
 		flat = flat[at+1:]
@@ -231,11 +240,17 @@ func (w Wording) in(flat string) bool {
 	return false
 }
 
+// endsRightly takes a text that begins as the wording does.
+func (w Wording) endsRightly(text string) bool {
+	found, _, _ := strings.Cut(text, " ")
+	return w.word == "" || found == w.word || isPlural(found, w.word) || isPlural(w.word, found)
+}
+
 // Strike returns the terms that a text does not have, in their own memory.
 func Strike(terms []Term, text string) []Term {
-	var exact, roots string
+	var exact, loose string
 	return slices.DeleteFunc(terms, func(t Term) bool {
-		flat := &roots
+		flat := &loose
 		if t.Exact {
 			flat = &exact
 		}

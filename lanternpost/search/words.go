@@ -117,25 +117,30 @@ func Words(text string) iter.Seq[string] {
 	}
 }
 
-// EachRoot calls fn with all that a text can be found by: the roots of its words, alone and joined to their neighbours in a compound,
-// and its long numbers.
+// EachRoot calls fn with the root of all that a text can be found by. Words that find each other have one root, but so do some others.
 func EachRoot(text string, fn func(string)) {
+	eachWord(text, func(word string) { fn(root(word)) })
+}
+
+// eachWord calls fn with all that a text can be found by: its words, alone and joined to their neighbours in a compound,
+// and its long numbers.
+func eachWord(text string, fn func(string)) {
 	var groups []string // the latest digits that stand side by side
 	for compound := range compounds(text) {
 		groups = eachNumber(groups, compound, fn)
 		if strings.IndexByte(compound, joint[0]) < 0 {
-			fn(root(compound))
+			fn(withoutArticle(compound))
 			continue
 		}
 		whole := joined(compound)
-		fn(root(whole))
+		fn(withoutArticle(whole))
 		var starts [mostJoined]int // of the latest parts
 		end := 0
 		for i, part := range partsOf(compound) {
 			starts[i%mostJoined] = end
 			end += len(part)
 			for _, start := range starts[:min(i+1, mostJoined)] {
-				fn(root(whole[start:end]))
+				fn(withoutArticle(whole[start:end]))
 			}
 		}
 	}
@@ -281,13 +286,32 @@ func foldOne(character rune) string {
 	return folded
 }
 
-// root takes off a word the plural of English, Spanish and French, and the article of Arabic.
-func root(word string) string {
+// withoutArticle takes off a word the article of Arabic.
+func withoutArticle(word string) string {
 	for _, article := range []string{"ال", "وال"} {
 		if rest, found := strings.CutPrefix(word, article); found && len(rest) > shortestRoot {
 			return rest
 		}
 	}
+	return word
+}
+
+// isPlural reports whether one word could be the plain plural of another, in English, Spanish or French.
+func isPlural(plural, singular string) bool {
+	if stem, found := strings.CutSuffix(plural, "ies"); found && len(singular) >= shortestRoot && singular == stem+"y" {
+		return true
+	}
+	switch ending, found := strings.CutPrefix(plural, singular); {
+	case found && ending == "s":
+		return len(plural) >= shortestRoot && !strings.HasSuffix(singular, "s")
+	case found && ending == "es":
+		return len(singular) >= shortestRoot && !strings.HasSuffix(singular, "e")
+	}
+	return false
+}
+
+// root is the same for a word and its plural.
+func root(word string) string {
 	for len(word) > shortestRoot && (word[len(word)-1] == 's' || word[len(word)-1] == 'e') {
 		word = word[:len(word)-1]
 	}

@@ -404,6 +404,18 @@ func TestConnectionsThatWereMadeBeforeAnInterruptAreCarried(t *testing.T) {
 	}
 }
 
+func TestAnInterruptIsNoSuccessWhereHandshakesCannotBeStopped(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
+	defer ln.Close()
+	must.Succeed(t, f.drain(ln, func(*net.TCPListener) bool { return false }))
+	if err := f.end(testservice.Patience); err == nil || !strings.Contains(err.Error(), "unknown") {
+		t.Errorf("the end gave %v", err)
+	}
+}
+
 func TestAResetIsNoticedWhileBothWaysWaitForTheServer(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})

@@ -22,6 +22,7 @@ type forwarder struct {
 	port     uint16        // for the connections that name none
 	overtime time.Duration // for an end that lacks only the service's word
 	warned   bool          // see warnOfLoss
+	doorOpen bool          // connections could still be made after the last was taken
 	queued   atomic.Int64  // connections that wait for a stream
 	carried  atomic.Int64  // and those that have had their turn, until they are over both ways
 	cut      atomic.Int64  // by either side, or for want of a stream. Their programs may have left, and never have known.
@@ -37,7 +38,7 @@ func (f *forwarder) listen(ln *net.TCPListener) (stop func()) {
 		defer ln.Close()
 		ln.SetDeadline(time.Unix(1, 0))
 		accepting.Wait()
-		err := f.drain(ln)
+		err := f.drain(ln, shutDoor)
 		if err != nil {
 			f.noteCut(fmt.Sprint("it could not be taken, if any was waiting: ", err))
 		}
@@ -46,7 +47,7 @@ func (f *forwarder) listen(ln *net.TCPListener) (stop func()) {
 
 // drain takes the connections that wait in the kernel, whose clients may have said all and left. They come
 // in order, so one of its own marks the last from before the interrupt. Others may follow that until the door is shut.
-func (f *forwarder) drain(ln *net.TCPListener) error {
+func (f *forwarder) drain(ln *net.TCPListener, shutDoor func(*net.TCPListener) bool) error {
 	mark, err := net.DialTimeout("tcp", ln.Addr().String(), limits.Goodbye)
 	if err != nil {
 		return err
@@ -54,6 +55,7 @@ func (f *forwarder) drain(ln *net.TCPListener) error {
 	defer mark.Close()
 	ln.SetDeadline(time.Now().Add(limits.Goodbye))
 	shut := shutDoor(ln)
+	f.doorOpen = !shut
 	for marked := false; !marked || shut && mayHaveMore(ln); {
 		conn, err := ln.Accept()
 		if err != nil {
@@ -174,6 +176,9 @@ func (f *forwarder) end(patience time.Duration) error {
 	}
 	if cut := f.cut.Load(); cut > 0 {
 		return fmt.Errorf("%d connections were cut, and what they sent may not all have arrived", cut)
+	}
+	if err == nil && f.doorOpen {
+		return errors.New("all that was sent before the interrupt has arrived, but on this system it is unknown whether a program connected just after it, and was reset")
 	}
 	return err
 }

@@ -31,9 +31,9 @@ func (s *Source) CaughtUp(now time.Time) bool {
 	return now.Sub(s.fedAt) > caughtUpAfter*(s.expected(s.net)+slack)
 }
 
-// Heard is zero too while a restore may have lost the session, since what was heard before then proves nothing.
+// Heard is zero too while a restore may have lost the session, or the source may have missed its end. What was heard before then proves nothing.
 func (s *Source) Heard() time.Time {
-	if s.keepalive.unsure {
+	if s.keepalive.unsure || s.keepalive.missed {
 		return time.Time{}
 	}
 	return s.heard

@@ -489,3 +489,31 @@ func TestAReplyFollowsFirstAidThatWasLostWhole(t *testing.T) {
 		w.require(w.within(toldAfterMore, w.say(stream.Intake, id, 200)), "the reply did not arrive within the bound")
 	}
 }
+
+// A session's farewell lasts two minutes, and an upgrade says none.
+func TestASourceThatMayHaveMissedItsEndDoesNotGoByWhatItHeardBefore(t *testing.T) {
+	const long = 5 * time.Minute
+	for name, away := range map[string]func(*world){
+		"it was cut off":            func(w *world) { w.source.Reconnected(w.Now) },
+		"the cell lost its blocks":  func(w *world) { w.restartIntake(time.Second); w.run(time.Second + time.Millisecond) },
+		"the cell was long stopped": func(w *world) { w.leaveView(long) },
+	} {
+		for seed := range uint64(5) {
+			w := newWorld(t, seed, gentle().losing(0)).open()
+			w.run(w.Uniform(time.Minute, long))
+			away(w)
+			w.require(w.source.Heard().IsZero(), "%s, and it takes the session for open", name)
+			w.require(w.until(limits.ProbeEvery+30*time.Second, func() bool { return !w.source.Heard().IsZero() }), "%s, and it does not ask", name)
+		}
+	}
+}
+
+// leaveView has the service's nodes stop, leave the view, and come back with their shelves.
+func (w *world) leaveView(outage time.Duration) {
+	w.restartWitnessed(outage)
+	view := *w.View
+	view.Service = nil
+	w.View = &view
+	w.TellSource()
+	w.run(outage + time.Millisecond)
+}

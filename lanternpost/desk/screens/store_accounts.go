@@ -114,6 +114,7 @@ type AuditPage struct {
 // An Event is one line of the audit log, as a reader may see it.
 type Event struct {
 	Time          time.Time        `json:"time"`
+	Guessed       bool             `json:"date_guessed,omitempty"`
 	From          string           `json:"from,omitempty"`
 	Action        string           `json:"action"`
 	Detail        string           `json:"detail,omitempty"`
