@@ -91,7 +91,8 @@ func multiply(t *testing.T, spool *replica.Replica, times int) {
 		if !isBox {
 			continue
 		}
-		box, session := must.Get(hex.DecodeString(name))(t), holder.Value
+		box := must.Get(hex.DecodeString(name))(t)
+		session := holder.Value
 		own := slices.DeleteFunc(slices.Clone(entries), func(e replica.Entry) bool {
 			return !strings.Contains(e.Key, name) && !strings.Contains(e.Key, hex.EncodeToString(session))
 		})
