@@ -55,7 +55,7 @@ func WatchCard(ctx context.Context, address Address, cfg Config) (iter.Seq[Card]
 			seen = view
 			was := known
 			known = known.with(view)
-			if known != was && !yield(known.card().clone()) {
+			if known != was && !yield(known.Card().Clone()) {
 				return
 			}
 		}
@@ -69,21 +69,7 @@ func watchersTrouble(client *port.Client) error {
 	return diagnoseLink(client.Trouble())
 }
 
-// Latest returns the later of two cards of one service, with the later of what its delegate has signed in either. It has c's Began.
-func (c Card) Latest(other Card) Card {
-	began := c.Began
-	if other.Serial > c.Serial {
-		c, other = other, c
-	}
-	if other.Delegate == c.Delegate && other.DelegatedSerial > c.DelegatedSerial {
-		c.Delegated = other.Delegated
-		c.DelegatedSerial = other.DelegatedSerial
-	}
-	c.Began = began
-	return c
-}
-
-// SignDelegated has a service's delegate sign up to [MaxCard] bytes, for an intake node to publish as [Card.Delegated].
+// SignDelegated has a service's delegate sign up to [MaxCard] bytes, for an intake node to publish as [api.Card.Delegated].
 // The serial must be greater than any that the key has signed before, and than zero.
 func SignDelegated(key ed25519.PrivateKey, serial uint64, text []byte) []byte {
 	c := charter.Charter{Serial: serial, CardSerial: serial, Card: text}

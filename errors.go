@@ -36,7 +36,7 @@ var (
 	// dials again; the intake loads it again by itself.
 	ErrNotSaved = driver.ErrNotSaved
 	// ErrNoRoom means that a [Tx] asked for more than there is room for now: see
-	// [StreamStatus.Room]. A session that is [Opening] has none. Try again after [Session.Changed].
+	// [api.StreamStatus.Room]. A session that is [Opening] has none. Try again after [api.Session.Changed].
 	ErrNoRoom = driver.ErrNoRoom
 	// ErrNoStream means that the stream is finished and forgotten, or never was.
 	ErrNoStream = driver.ErrNoStream
@@ -51,7 +51,7 @@ var (
 	ErrNewer = version.ErrNewer
 )
 
-// These are the values of [Status.Trouble]. Each says what to do next. The source
+// These are the values of [api.Status.Trouble]. Each says what to do next. The source
 // keeps trying whichever it is, and a [Dial] that runs out of time wraps the last.
 var (
 	// ErrProxy means that the proxy is not there, or is of another kind.

@@ -77,3 +77,30 @@ func (s *source) nextDiagnosis(now time.Time) time.Time {
 	}
 	return now.Add(time.Second)
 }
+
+// troubleAfter is how long trouble must last to be reported. One gateway
+// that is down is no trouble, if the next one tried answers.
+const troubleAfter = 3 * time.Second
+
+// A troubleWatch reports trouble only once it has lasted, since most passes by itself.
+type troubleWatch struct {
+	tell    func(error) // Config.OnTrouble
+	since   time.Time   // when the trouble began, or zero if there is none
+	lasting error       // what is reported
+}
+
+func (w *troubleWatch) note(now time.Time, trouble error) {
+	switch {
+	case trouble == nil:
+		w.since = time.Time{}
+	case w.since.IsZero():
+		w.since = now
+		return
+	case now.Sub(w.since) < troubleAfter:
+		return
+	}
+	if trouble != w.lasting && w.tell != nil {
+		w.tell(trouble)
+	}
+	w.lasting = trouble
+}

@@ -127,7 +127,7 @@ var (
 	// blindImports only compute.
 	blindImports = regexp.MustCompile(`^(bytes|cmp|context|errors|fmt|io|iter|maps|regexp|slices|sort|strings|time|(crypto|encoding|hash|math|sync)(/.*)?` +
 		`|golang.org/x/crypto/chacha20poly1305|github.com/klauspost/reedsolomon` +
-		`|example.org/wick/(sphinx|internal/(base/(version|when|wire)|network/pace|protocol/(driver|limits|session|stream|supply))))$`)
+		`|example.org/wick/(api|sphinx|internal/(base/(version|when|wire)|network/pace|protocol/(driver|limits|session|stream|supply))))$`)
 	// Of any other package, blind code may name only errors, and the interfaces that a stream has.
 	harmless = regexp.MustCompile(`^(\w+\.Err[A-Z]\w*|net\.(Conn|Addr))$`)
 )
@@ -137,7 +137,7 @@ func TestWhatIsLeftOutIsBlind(t *testing.T) {
 	item, _, _ = strings.Cut("`internal/protocol/"+item, "\n")
 	blind := sources(t, named(item))
 	core := trustedCore(t)
-	for _, name := range sources(t, []string{"*.go", "internal/protocol/*"}) {
+	for _, name := range sources(t, []string{"*.go", "api", "internal/protocol/*"}) {
 		if slices.Contains(blind, name) == slices.Contains(core, name) {
 			t.Errorf("audit.md must either list %s or leave it out", name)
 		}

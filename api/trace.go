@@ -1,4 +1,4 @@
-package wick
+package api
 
 import (
 	"time"

@@ -1,4 +1,4 @@
-package wick
+package api
 
 import (
 	"encoding/hex"
@@ -26,6 +26,13 @@ func ParseSessionID(s string) (SessionID, error) {
 }
 
 func (id SessionID) String() string { return hex.EncodeToString(id[:]) }
+
+// A Cell is the number of one of the independent clusters that serve an address. Most services
+// have only cell 0. A session opens in one cell, and stays there.
+type Cell uint8
+
+// Cell returns the cell that holds the session.
+func (id SessionID) Cell() Cell { return Cell(session.ID(id).Cell()) }
 
 // A Shard is one of the parts of a cell. All the sessions of a shard are served by one node at a time.
 type Shard uint8
@@ -108,7 +115,7 @@ type Status struct {
 	// Era is, at a source, a number that changes when the session's cell is restored from a backup. It is zero while unknown.
 	Era uint32
 	// Trouble says why a source has been unable to reach the service for some seconds, and what to
-	// do about it: [ErrProxy] or one of the errors beside it. It is nil if no cause is known.
+	// do about it: wick.ErrProxy or one of the errors beside it. It is nil if no cause is known.
 	Trouble error
 	// Stock is the number of reply blocks that the intake holds, as far as this end knows.
 	Stock int
@@ -209,31 +216,4 @@ func (s Status) Delivery(id StreamID, end int64) Delivery {
 		return DeliveryStarved
 	}
 	return DeliveryQueued
-}
-
-// troubleAfter is how long trouble must last to be reported. One gateway
-// that is down is no trouble, if the next one tried answers.
-const troubleAfter = 3 * time.Second
-
-// A troubleWatch reports trouble only once it has lasted, since most passes by itself.
-type troubleWatch struct {
-	tell    func(error) // Config.OnTrouble
-	since   time.Time   // when the trouble began, or zero if there is none
-	lasting error       // what is reported
-}
-
-func (w *troubleWatch) note(now time.Time, trouble error) {
-	switch {
-	case trouble == nil:
-		w.since = time.Time{}
-	case w.since.IsZero():
-		w.since = now
-		return
-	case now.Sub(w.since) < troubleAfter:
-		return
-	}
-	if trouble != w.lasting && w.tell != nil {
-		w.tell(trouble)
-	}
-	w.lasting = trouble
 }

@@ -1,4 +1,6 @@
-package wick
+// Package api has the types that both ends of a session share, so that a service need not link a source's program.
+// Package [example.org/wick] has each under the same name, and says how to use them.
+package api
 
 import (
 	"cmp"
@@ -133,4 +135,35 @@ func (s *Session) End(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// A sourceEnd is what a source's end of a session can do, and the intake's cannot.
+type sourceEnd interface {
+	Card() Card
+	Charter() Charter
+	Retired(Cell) bool
+	HangUp()
+	Redial()
+}
+
+// Close lets go of a source's session: its memory, its connections and its folder. It sends
+// nothing and saves nothing, exactly as a crash would, and wick.Dial resumes the session. At the
+// intake the node holds the sessions, and Close does nothing.
+func (s *Session) Close() error {
+	end, ok := s.driver().End().(sourceEnd)
+	if !ok {
+		return nil
+	}
+	<-s.driver().Stop(ErrClosed)
+	end.HangUp()
+	return nil
+}
+
+// NetworkChanged tells a source that its device has gone to another network, or has woken. It dials its gateways again at once, and sends
+// again what may have been lost. Otherwise it takes up to 35 s to notice that its connections are dead. At the intake it does nothing.
+func (s *Session) NetworkChanged() {
+	if end, ok := s.driver().End().(sourceEnd); ok {
+		end.Redial()
+		s.driver().Kick()
+	}
 }
