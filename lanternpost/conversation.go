@@ -48,6 +48,8 @@ type Events struct {
 	Saved func(seq int)
 	// Receipt: the newsroom has given its verdict on a document.
 	Receipt func(Entry)
+	// Fetched: all of an editor's file is on this disk, and has the hash that was offered.
+	Fetched func(Entry)
 }
 
 // A Conversation is a source's side of the tip line. It is safe for concurrent use.

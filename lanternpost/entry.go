@@ -16,6 +16,8 @@ const (
 	MaxText     = format.MaxText
 	MaxName     = format.MaxName
 	MaxDocument = format.MaxDocument
+	// MaxAttachment is the largest file that an editor sends.
+	MaxAttachment = format.MaxAttachment
 )
 
 // Test for these with [errors.Is].
@@ -24,6 +26,10 @@ var (
 	ErrTooLong  = fmt.Errorf("a message holds up to %d bytes: send this one in parts", MaxText)
 	ErrTooLarge = errors.New("a document may be up to 16 GiB, which is all that one conversation takes")
 	ErrBadName  = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
+	// ErrAttachmentSize refuses an editor's file.
+	ErrAttachmentSize = errors.New("a file for a source holds 1 byte to 100 MB, since all of it must cross the mix network on the source's own connection: send another")
+	// ErrNoFile means that an entry offers no file that can be fetched, or that this device does not have all of it.
+	ErrNoFile = device.ErrNoFile
 	// ErrFull means that the source has written all that one conversation takes.
 	ErrFull = device.ErrFull
 	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is never one
@@ -118,7 +124,8 @@ type Entry struct {
 	// document, whose Name is then empty.
 	Format Format `json:"-"`
 	// Text is a message's bytes, which need not be valid UTF-8.
-	Text     []byte    `json:",omitempty"`
+	Text []byte `json:",omitempty"`
+	// Document is set for an Upload, and for an entry FromEditor that offers a file: an attachment.
 	Document *Document `json:",omitempty"`
 	// Delivery says how far something sent from this end has got.
 	Delivery wick.Delivery `json:"-"`
@@ -167,7 +174,7 @@ const (
 // Missing reports whether the person has reason to send such an entry again.
 func (s Standing) Missing() bool { return device.Standing(s).Missing() }
 
-// A Document describes an upload.
+// A Document describes an upload, or an attachment. Whoever has opened an attachment has the Size and Hash of the editor's own file.
 type Document struct {
 	Name string
 	// Size and Hash are those of the bytes that are sent, and that an editor downloads.
@@ -177,7 +184,8 @@ type Document struct {
 	Sealed bool `json:",omitempty"`
 	// Original is the hash of a sealed document before it was sealed. The newsroom cannot read it.
 	Original Hash `json:",omitzero"`
-	// Saved is how many of its bytes the newsroom has.
+	// Saved is how many of its bytes the newsroom has. For an attachment at the source, it is how many this device has, and
+	// Verdict is Damaged if the last download failed.
 	Saved   int64
 	Verdict Verdict
 	// Paused says, at the newsroom, that it is Unfinished and that its session has ended. It goes on when that device comes back.
@@ -188,6 +196,9 @@ type Document struct {
 	MayHaveArrived bool `json:",omitempty"`
 	// Deleted says that the newsroom no longer has its bytes, name, size or hash. A source that had those keeps them.
 	Deleted bool `json:",omitempty"`
+	// Accepted says, at the source, that the person has said yes to an attachment. Fetched says that a device has had all of it.
+	Accepted bool `json:"-"`
+	Fetched  bool `json:",omitempty"`
 }
 
 // A Verdict is the newsroom's receipt for a document.
@@ -204,6 +215,14 @@ const (
 	Damaged    = Verdict(format.Damaged)    // it has another hash, or was cut short for good
 	Declined   = Verdict(format.Declined)   // the conversation takes no more documents, or an editor deleted this one as it came
 )
+
+// CheckAttachment returns an error unless an editor can send a file of that size.
+func CheckAttachment(size int64) error {
+	if size < 1 || size > MaxAttachment {
+		return ErrAttachmentSize
+	}
+	return nil
+}
 
 // CheckText returns an error unless text can be sent as one message.
 func CheckText(text []byte) error {

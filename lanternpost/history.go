@@ -95,6 +95,9 @@ func describe(d *device.Device, e device.Entry, status wick.Status) Entry {
 		described.Kind = FromSource
 		described.Text = bytes.Clone(d.Text(e))
 		described.Kept = described.Text != nil
+	case e.File != nil:
+		described.Kind = FromEditor
+		described.Document = describeAttachment(d, e)
 	case e.Kind == format.Reply:
 		described.Kind = FromEditor
 		described.Text = bytes.Clone(d.Text(e))

@@ -13,7 +13,7 @@ func (k Kind) Sealed() sealing.Kind { return sealedKinds[k] }
 // Travelled returns an entry of the newsroom's as its writer sent it, if the desk is honest.
 func (e Entry) Travelled() sealing.Entry {
 	sent := sealing.Entry{ID: sealing.EntryID(e.EntryID), Kind: e.Kind.Sealed(), Format: sealing.BodyFormat(e.Format), Refers: sealing.EntryID(e.Refers), Body: e.Text}
-	if d := e.Document; d != nil && e.Kind == Upload {
+	if d := e.Document; d != nil && (e.Kind == Upload || e.Kind == FromEditor) {
 		sent.File = &sealing.File{Size: d.Size, Hash: d.Hash, Sealed: d.Sealed}
 		if e.Format == Plain {
 			sent.Body = []byte(d.Name)

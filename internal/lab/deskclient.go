@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,8 +85,8 @@ func newDeskClient(l *Layout, nodes *pool, accounts *[staff]account) (*deskClien
 	return &deskClient{layout: l, pool: nodes, accounts: accounts, http: &http.Client{Transport: transport, CheckRedirect: stay}}, nil
 }
 
-// call makes one request of one node: a GET if there is no body, and otherwise a POST of a form or
-// of JSON. It fails only where another node might do better.
+// call makes one request of one node: a GET if there is no body, and otherwise a POST of a form, of a file
+// or of JSON. It fails only where another node might do better.
 func (c *deskClient) call(ctx context.Context, node Process, path, token string, body any) (reply, error) {
 	method := http.MethodPost
 	kind := "application/json"
@@ -93,6 +94,9 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 	switch body := body.(type) {
 	case nil:
 		method = http.MethodGet
+	case []byte:
+		kind = "application/octet-stream"
+		content = body
 	case url.Values:
 		kind = "application/x-www-form-urlencoded"
 		content = []byte(body.Encode())
@@ -203,7 +207,15 @@ func (c *deskClient) write(ctx context.Context, id lanternpost.ID, letters []let
 		}
 		messages = append(messages, message)
 	}
-	body := map[string]any{"messages": messages}
+	var body any = map[string]any{"messages": messages}
+	if l := letters[0]; l.File != nil {
+		query := url.Values{"id": {strconv.Itoa(l.Number)}, "name": {string(l.Content)}, "as_is": {"true"}}
+		if l.Entry != 0 {
+			query = url.Values{"id": query["id"], "entry": {fmt.Sprintf("%016x", uint64(l.Entry))}, "sealed": {base64.URLEncoding.EncodeToString(l.Content)}}
+		}
+		path = "/api/conversations/" + id.String() + "/files?" + query.Encode()
+		body = l.File
+	}
 	account := &c.accounts[c.layout.editorOf(session)]
 	for refused := ""; ; {
 		token := c.token(ctx, account, refused)

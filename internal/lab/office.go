@@ -93,6 +93,10 @@ func (o *office) open(sealed []byte) (text []byte, ok bool) {
 func (o *office) seal(editor int, c correspondence, letters []letter) error {
 	var plain []sealing.Entry
 	for _, l := range letters {
+		if l.File != nil {
+			plain = append(plain, o.editors[editor].Attach(c.id, strconv.Itoa(l.Number), string(l.Content), l.File))
+			continue
+		}
 		id := o.editors[editor].EntryID(c.id, sealing.KindReply, strconv.Itoa(l.Number), l.Content)
 		plain = append(plain, sealing.Entry{ID: id, Kind: sealing.KindReply, Body: l.Content})
 	}

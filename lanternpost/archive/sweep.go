@@ -31,6 +31,9 @@ func Unnamed(listed map[string]bool, cfg intake.Config, backup string, kept func
 			named[h.Key.StoredKey().Name()] = true
 			unread = errors.Join(unread, err)
 		}
+		if name, isChore := strings.CutPrefix(r.Key, conversation.ChoreTable); isChore && conversation.Chore(r.Value) == conversation.ChoreReserve {
+			named[name] = true
+		}
 		if strings.HasPrefix(r.Key, conversation.DocumentTable) {
 			d, err := conversation.DecodeDocument(r.Value)
 			if d.Parts != nil {

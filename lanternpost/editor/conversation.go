@@ -157,7 +157,7 @@ func (c *conversation) mergeDocuments(documents []lanternpost.Entry) (fits bool)
 
 func (c *conversation) deleteDocument(position int) {
 	if it := &c.items[position]; !it.deleted() {
-		*it = item{Kind: it.Kind, ID: it.ID}
+		it.erase()
 		c.erased = true
 		c.touch(position)
 	}
@@ -187,7 +187,10 @@ func (c *conversation) startAgain() {
 func (c *conversation) open(k *keyring, e lanternpost.Entry) item {
 	it := item{Kind: e.Kind, ID: e.EntryID, Format: e.Format}
 	switch {
-	case standsIn(e.Kind) || deleted(e) || deskNote(e):
+	case deleted(e):
+		it.erase()
+		return it
+	case standsIn(e.Kind) || deskNote(e):
 		return it
 	case e.Kind.Sealed() == 0:
 		it.Verdict = sealing.Forged
@@ -197,7 +200,7 @@ func (c *conversation) open(k *keyring, e lanternpost.Entry) item {
 	it.File = sealed.File
 	own, mine := c.sent[e.Position]
 	delete(c.sent, e.Position)
-	if !mine || own.Entry.ID != sealed.ID || own.Entry.Kind != sealed.Kind || !bytes.Equal(own.Entry.Body, sealed.Body) {
+	if !mine || own.Entry.ID != sealed.ID || own.Entry.Kind != sealed.Kind || sealed.File != nil || !bytes.Equal(own.Entry.Body, sealed.Body) {
 		own.Letter = c.unseal(k, sealed)
 	}
 	c.settle(&it, sealed, c.take(k, own.Letter))
@@ -321,7 +324,7 @@ func (c *conversation) text(it *item) []byte {
 	if c.thread.Revise(it.Verdict) == sealing.Forged || unshown(it.Kind) {
 		return nil
 	}
-	return it.Text
+	return it.words()
 }
 
 // listing returns the row, with all that the program itself says in it.

@@ -1,6 +1,7 @@
 package editor
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/sealing"
 )
 
 var (
@@ -16,7 +18,7 @@ var (
 	errOtherBytes = errors.New("the desk gave other bytes than the source sent")
 )
 
-// Document returns the bytes that the source signed for, or stops short of their end.
+// Document returns the bytes that their sender signed for, or stops short of their end.
 func (p *Program) Document(ctx context.Context, part screens.Part) (lanternpost.Document, io.ReadCloser, error) {
 	var it item
 	_, err := p.reader(ctx)
@@ -34,7 +36,7 @@ func (p *Program) Document(ctx context.Context, part screens.Part) (lanternpost.
 				return unavailable("The place where documents are kept is down. Try again; if this goes on, tell your operator.")
 			case it.File == nil:
 				return screens.ErrNoPage
-			case !c.thread.Revise(it.Verdict).Good():
+			case !c.thread.Revise(it.Verdict).Good() && !(it.attached() && it.signed()):
 				return errUnverified
 			}
 			return c.check(part.Target)
@@ -48,7 +50,24 @@ func (p *Program) Document(ctx context.Context, part screens.Part) (lanternpost.
 		return lanternpost.Document{}, nil, err
 	}
 	it.describe(&doc, it.Text)
+	if it.attached() {
+		opened, err := openAttachment(sealing.ParseAttachment(*it.File, it.Text), content)
+		return doc, opened, err
+	}
 	return doc, &checked{content, doc.Size, sha256.New(), doc.Hash}, nil
+}
+
+// openAttachment gives no byte until all have the right hash, since nothing else shows that a desk has changed one.
+func openAttachment(a sealing.Attachment, travelled io.ReadCloser) (io.ReadCloser, error) {
+	defer travelled.Close()
+	content, err := io.ReadAll(io.LimitReader(a.Open(travelled), min(a.Size, lanternpost.MaxAttachment)))
+	switch {
+	case err != nil || int64(len(content)) < a.Size:
+		return nil, screens.ErrStoppedShort
+	case sha256.Sum256(content) != a.Hash:
+		return nil, conflict("The desk gave other bytes than the editor sent, so this file is not offered. Tell your operator.")
+	}
+	return io.NopCloser(bytes.NewReader(content)), nil
 }
 
 // A checked reader gives its last bytes only if all of them have the right hash.

@@ -5,6 +5,7 @@ package editor
 // and a request that fails changes nothing. The rules are those of model_test.go.
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -191,6 +193,35 @@ func (s *saga) writes(l *laptop, text string, note bool) {
 	})
 }
 
+// sends is writes for a file, whose bytes follow from its name.
+func (s *saga) sends(l *laptop, name string) {
+	s.until("200", func() string {
+		status, answer := l.attach(s.source, "id="+url.QueryEscape(name), name, bytesOf(name))
+		if status == 200 {
+			return "200"
+		}
+		return l.editor + " cannot send a file: " + string(answer)
+	})
+}
+
+func bytesOf(name string) []byte { return []byte("the bytes of " + name) }
+
+// checkFiles holds that each reader can have every file's very bytes, and that no other editor can.
+func (s *saga) checkFiles() {
+	for _, e := range s.history(s.source) {
+		if e.Kind != lanternpost.FromEditor || e.Document == nil {
+			continue
+		}
+		for _, account := range modelStaff {
+			l := s.laptops[account]
+			status, got, _ := l.try("GET", fmt.Sprint(path(s.source), "/documents/", e.Position), nil)
+			if reads := slices.Contains(s.readers(), account); reads != (status == 200) || reads && !bytes.Equal(got, bytesOf(e.ID)) {
+				s.t.Fatalf("%s is given %d %q for %q, whose readers are %v", account, status, got, e.ID, s.readers())
+			}
+		}
+	}
+}
+
 func (s *saga) setReaders(l *laptop, accounts []string) {
 	s.until("204", func() string {
 		status, answer, _ := l.try("PATCH", path(s.source)+"?version="+l.version(s.source), object{"editors": append([]string{}, accounts...)})
@@ -352,6 +383,8 @@ func (s *saga) act(do string) {
 		s.refuses(reader, "PATCH", "", object{"editors": []string{}, "assignee": "nobody"})
 	case "note", "reply":
 		s.writes(reader, s.text(do), do == "note")
+	case "file":
+		s.sends(reader, s.text(do))
 	case "message":
 		s.sourceWrites()
 	case "away":
@@ -391,7 +424,7 @@ func (s *saga) act(do string) {
 	case "back up":
 		s.restore = s.EndLog(0)
 	}
-	if !slices.Contains([]string{"note", "reply", "message", "away", "second device", "back up", "restore"}, do) { // the rest wait for the log
+	if !slices.Contains([]string{"note", "reply", "file", "message", "away", "second device", "back up", "restore"}, do) { // the rest wait for the log
 		s.restore = s.EndLog(0)
 	}
 	s.noteMeant()
@@ -412,6 +445,8 @@ func (s *saga) opened(me *sealing.Keys, teams map[sealing.KeyID]*sealing.Keys) (
 		case unshown(e.Kind):
 		case text == nil:
 			closed++
+		case e.Kind == lanternpost.FromEditor && e.Document != nil:
+			texts = append(texts, sealing.ParseAttachment(*e.Travelled().File, text).Name)
 		default:
 			texts = append(texts, string(text))
 		}
@@ -460,6 +495,8 @@ func (s *saga) shown(l *laptop) (texts []string) {
 			texts = append(texts, e.Seal)
 		case e.Kind != "audience" && e.Kind != "share" && e.Seal != "plain" && e.Text+e.Doubted != "":
 			texts = append(texts, e.Text+e.Doubted)
+		case e.Kind == "editor":
+			texts = append(texts, e.Document.Name)
 		}
 	}
 	return texts
@@ -505,6 +542,7 @@ func (s *saga) rest() {
 	if !slices.Equal(atDesk, s.readers()) {
 		s.t.Fatalf("the desk gives it to %v, but its readers are %v", atDesk, s.readers())
 	}
+	s.checkFiles()
 }
 
 // describeFailure logs what each reader's program has made of the history.
@@ -587,6 +625,7 @@ func TestWhoMayReadAtADesk(t *testing.T) {
 			acts := []string{"restrict", "restrict", "restrict", "lift", "staff", "staff", "second device", "second device", "back up", "restore",
 				"faulty change", "note", "reply", "message", "crossing", "away", "away", "lost laptop", "lost laptops", "hand over", "new safe"}
 			s.random.Shuffle(len(acts), func(i, j int) { acts[i], acts[j] = acts[j], acts[i] })
+			acts = slices.Insert(slices.Insert(acts, 3+seed%5, "file"), 12+seed%7, "file")
 			talkative := seed%4 == 3
 			for _, do := range acts {
 				s.act(do)

@@ -15,7 +15,7 @@ type item struct {
 	Kind   lanternpost.Kind    `json:",omitempty"`
 	ID     lanternpost.EntryID `json:",omitempty"`
 	Format lanternpost.Format  `json:",omitempty"`
-	// File is a document's size and hash. It is nil once that is deleted.
+	// File is a document's size and hash, or an attachment's. Once that is deleted it is nil, or for an attachment empty.
 	File *sealing.File `json:",omitempty"`
 
 	Verdict    sealing.Verdict     `json:",omitempty"`
@@ -57,10 +57,38 @@ func unshown(kind lanternpost.Kind) bool {
 }
 
 func deleted(e lanternpost.Entry) bool {
-	return e.Kind == lanternpost.Upload && (e.Document == nil || e.Document.Deleted)
+	if e.Document == nil {
+		return e.Kind == lanternpost.Upload
+	}
+	return e.Document.Deleted && (e.Kind == lanternpost.Upload || e.Kind == lanternpost.FromEditor)
 }
 
-func (it *item) deleted() bool { return it.Kind == lanternpost.Upload && it.File == nil }
+func (it *item) deleted() bool { return it.Kind == lanternpost.Upload && it.File == nil || it.erased() }
+
+// attached reports that the item is an editor's file, which has not been deleted.
+func (it *item) attached() bool {
+	return it.Kind == lanternpost.FromEditor && it.File != nil && !it.erased()
+}
+
+func (it *item) erased() bool {
+	return it.Kind == lanternpost.FromEditor && it.File != nil && *it.File == sealing.File{}
+}
+
+// erase leaves of a document or an attachment only what says that it is deleted.
+func (it *item) erase() {
+	*it = item{Kind: it.Kind, ID: it.ID}
+	if it.Kind == lanternpost.FromEditor {
+		it.File = new(sealing.File)
+	}
+}
+
+// words returns the item's text, or an attachment's name.
+func (it *item) words() []byte {
+	if it.attached() {
+		return []byte(sealing.ParseAttachment(*it.File, it.Text).Name)
+	}
+	return it.Text
+}
 
 // is reports whether the item can stand for an entry that a desk gives at its position.
 func (it *item) is(e lanternpost.Entry) bool {
@@ -72,7 +100,8 @@ func (it *item) is(e lanternpost.Entry) bool {
 
 // resembles compares all but the text. A document may have been deleted since, but only a restore brings one back.
 func (it *item) resembles(e lanternpost.Entry) bool {
-	return it.Kind == e.Kind && (deleted(e) || !it.deleted() && it.ID == e.EntryID && it.Format == e.Format)
+	sameSort := it.Kind != lanternpost.FromEditor || (it.File != nil) == (e.Document != nil)
+	return it.Kind == e.Kind && sameSort && (deleted(e) || !it.deleted() && it.ID == e.EntryID && it.Format == e.Format)
 }
 
 // signedPart leaves out the source's wrap, which a desk erases at the source's wish.

@@ -87,7 +87,7 @@ func (c *conversation) takeLook(k *keyring, shown *screens.Conversation) bool {
 		return false
 	}
 	for _, e := range shown.Items {
-		if e.Position < len(c.items) && c.items[e.Position].deleted() && e.Kind == lanternpost.Upload && !deleted(e) {
+		if e.Position < len(c.items) && c.items[e.Position].deleted() && e.Document != nil && !deleted(e) {
 			return false // it is from just before the deletion, or from after a restore, and a fetch tells which
 		}
 	}
@@ -151,7 +151,7 @@ func (c *conversation) entry(k *keyring, e lanternpost.Entry, it *item) lanternp
 	case deleted(said) || it.deleted():
 		e.Seal = sealing.Verified // nothing is left to doubt
 		d := cmp.Or(said.Document, new(lanternpost.Document))
-		e.Document = &lanternpost.Document{Verdict: d.Verdict, Cancelled: d.Cancelled, Deleted: true}
+		e.Document = &lanternpost.Document{Verdict: d.Verdict, Cancelled: d.Cancelled, Fetched: d.Fetched, Deleted: true}
 		return e
 	case e.Seal.Good():
 		e.Text = it.Text
@@ -164,8 +164,12 @@ func (c *conversation) entry(k *keyring, e lanternpost.Entry, it *item) lanternp
 	if e.Seal != sealing.Plain && e.Seal != sealing.Stored {
 		e.Author = k.people[it.Signer].Account
 	}
-	if e.Kind == lanternpost.Upload {
+	if e.Kind == lanternpost.Upload || it.attached() {
 		e.Document = new(*said.Document)
+		if it.attached() && e.Seal == sealing.Former { // a colleague's key may have gone since
+			e.Text = e.Doubted
+			e.Doubted = nil
+		}
 		it.describe(e.Document, e.Text)
 		e.Text = nil
 	}
@@ -196,10 +200,13 @@ func (c *conversation) hiddenReplies(k *keyring) map[int]bool {
 	return hidden
 }
 
-// describe gives a document its name, and the size and hash that came with that.
-func (it *item) describe(d *lanternpost.Document, name []byte) {
-	d.Name = string(name)
-	if it.File != nil {
+// describe gives a document its name, and the size and hash that came with that. An attachment's are those of its editor's own file.
+func (it *item) describe(d *lanternpost.Document, text []byte) {
+	d.Name = string(text)
+	if it.attached() {
+		a := sealing.ParseAttachment(*it.File, text)
+		*d = lanternpost.Document{Name: a.Name, Size: a.Size, Hash: a.Hash, Saved: a.Size, Verdict: d.Verdict, Fetched: d.Fetched}
+	} else if it.File != nil {
 		d.Size = it.File.Size
 		d.Hash = it.File.Hash
 		d.Sealed = it.File.Sealed
@@ -222,6 +229,9 @@ func (c *conversation) arrange(k *keyring) *arrangement {
 		placed[i] = sealing.Placed{Name: it.Name, Parents: it.Parents, Document: it.Kind == lanternpost.Upload}
 		if it.deleted() {
 			placed[i].Name = sealing.NameOf(c.thread.Anchor, sealing.KindDocument, sealing.EntryID(it.ID))
+		}
+		if it.erased() || it.attached() && it.Verdict == sealing.NoKey {
+			placed[i].Name = sealing.NameOf(c.thread.Anchor, sealing.KindAttachment, sealing.EntryID(it.ID))
 		}
 	}
 	c.nameClosed(k, placed)

@@ -53,7 +53,7 @@ func (p *Program) findRepeat(ctx context.Context, id lanternpost.ID, m filing.Me
 			return errDisagrees
 		}
 		it := &c.items[first.Position]
-		if !it.is(first) || it.Kind != kindOf(m) || !bytes.Equal(c.text(it), m.Text) {
+		if !it.is(first) || it.File != nil || it.Kind != kindOf(m) || !bytes.Equal(c.text(it), m.Text) {
 			return screens.ErrIDTaken
 		}
 		return nil

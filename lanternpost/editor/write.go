@@ -1,8 +1,10 @@
 package editor
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 
@@ -21,6 +23,9 @@ var errCannotTell = conflict("You cannot open anything of this source's, so it c
 func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, error) {
 	if len(s.Messages) > filing.MaxBatch {
 		return nil, worded(http.StatusBadRequest, filing.ErrLargeBatch)
+	}
+	if s.Content != nil { // only a desk can tell a repeat, since that goes by the bytes too
+		return p.submit(ctx, s, false)
 	}
 	var positions []int
 	for lookFirst := true; ; {
@@ -52,7 +57,7 @@ func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, erro
 // submit gives errMayRepeat, and sends nothing, if it is to look first and the first message may be a repeat that a desk would refuse.
 func (p *Program) submit(ctx context.Context, s screens.Submission, lookFirst bool) ([]int, error) {
 	return p.write(ctx, s.Target, p.backlog.vouchesFor(s.ID), func(k *keyring, c *conversation) (batch, error) {
-		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages)}}
+		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages), Content: s.Content}}
 		if !c.plain(k) || slices.ContainsFunc(s.Messages, func(m filing.Message) bool { return m.Note }) {
 			err := p.checkWriter(k, c)
 			if err == nil && lookFirst && len(s.Messages) > 0 && p.mayRepeat(k, c, s.Messages[0]) {
@@ -171,6 +176,14 @@ func (b *batch) seal(t *sealing.Trust, me *sealing.Keys, thread *sealing.Thread)
 		kind := kindOf(m).Sealed()
 		plain[i] = sealing.Entry{ID: me.EntryID(b.ID, kind, m.ID, m.Text), Kind: kind, Body: m.Text}
 	}
+	if b.Content != nil {
+		var content bytes.Buffer
+		if _, err := io.Copy(&content, b.Content()); err != nil {
+			return err
+		}
+		plain[0] = me.Attach(b.ID, b.Messages[0].ID, string(b.Messages[0].Text), content.Bytes())
+		b.Content = func() io.Reader { return bytes.NewReader(content.Bytes()) }
+	}
 	b.sealed, err = thread.Only(b.only...).Seal(t, plain...)
 	for i, s := range b.sealed {
 		m := &b.Messages[i]
@@ -238,7 +251,7 @@ func (c *conversation) filed(k *keyring, b batch, positions []int) {
 			c.keepCopy(copied{kind, b.Messages[i].Entry, s.Letter.Serial, s.Entry.Body})
 			c.touch(len(c.items))
 		default:
-			c.thread.Follow(s.Entry.Kind, s.Letter.Name, s.Letter.Parents)
+			c.thread.Follow(s.Entry.TravelsAs(), s.Letter.Name, s.Letter.Parents)
 		}
 		if c.sent == nil {
 			c.sent = map[int]sealing.Sealed{}

@@ -27,6 +27,8 @@ const (
 	Introduction // from the source, so that editors can write first
 	Audience     // from an editor or the safe: who may read from now on
 	Share        // from an editor or the safe, for editors: the keys of earlier entries
+	// Attachment is how a Reply that has a File travels and is signed. No [Entry] has it as its Kind.
+	Attachment
 )
 
 // FromSource reports whether the source writes entries of this kind.
@@ -55,9 +57,17 @@ type Entry struct {
 	Number uint32
 	// Time is the newsroom's, in seconds. A source leaves it zero, since its clock would tell on its owner.
 	Time time.Time
-	// File is set if the kind is Document, and only then.
+	// File is set for a Document, and for a Reply that offers the source a file.
 	File *File
 	Body []byte
+}
+
+// TravelsAs returns the kind that is in the entry's frame, and that its writer signs.
+func (e Entry) TravelsAs() Kind {
+	if e.Kind == Reply && e.File != nil {
+		return Attachment
+	}
+	return e.Kind
 }
 
 // FrameKind returns the first byte of an entry's frame.
@@ -70,7 +80,8 @@ const FrameKind = 12
 type File struct {
 	Size int64
 	Hash [32]byte // SHA-256
-	// Sealed says that the bytes are in the age format. Size and Hash are then those of the sealed bytes.
+	// Sealed says that the bytes are in the age format, or for a reply under a key that is in its text. Size and Hash are then
+	// those of the sealed bytes.
 	Sealed bool
 	// Original is opaque to the newsroom, which gives it back in a history. It lets any of the source's devices
 	// recognise a file that was sealed before.

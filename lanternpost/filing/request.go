@@ -12,6 +12,9 @@ type Message struct {
 	// Note keeps it in the newsroom.
 	Note bool
 
+	// Attachment is the record of a file that the message offers. Only the newsroom sets it.
+	Attachment []byte `json:"-"`
+
 	// Entry, unless it is zero, says that Text is a sealed body, and is the ID that its writer has signed.
 	Entry lanternpost.EntryID `json:",omitempty"`
 	// Kind may make a sealed message an Audience or a Share. If it is zero, Note decides.

@@ -79,6 +79,11 @@ func (n *Newsroom) doChore(ctx context.Context, box wick.SessionID, name string,
 	switch c {
 	case conversation.ChoreMove:
 		return n.moveSpooled(ctx, box, name)
+	case conversation.ChoreReserve:
+		if time.Since(seen.at) < reservedFor {
+			return errReserved
+		}
+		return callAbandon.tell(ctx, n, box, name)
 	case conversation.ChoreConfirm:
 		return n.archive.Archived(ctx, time.Now()) // the same chore may have been noted again
 	}
@@ -104,7 +109,7 @@ func (n *Newsroom) awaitChores(ctx context.Context, patience time.Duration, boxe
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for _, box := range boxes {
-		n.outwait(ctx, box, func(conversation.Chore) bool { return true })
+		n.outwait(ctx, box, func(c conversation.Chore) bool { return c != conversation.ChoreReserve })
 	}
 }
 

@@ -42,6 +42,7 @@ const (
 	returningJob
 	movingJob
 	fetchingJob
+	feedingJob
 )
 
 // start has fn run until it succeeds, holding one of the permits while it does. A

@@ -161,7 +161,7 @@ func (n *Newsroom) keepDoingChores() {
 			n.working.Go(func() {
 				err := n.doChores(n.ctx, d.choreID, n.rota.sighting(d))
 				<-permits
-				if stuck := n.rota.finish(d, err == nil); stuck && err != errNotOurs && n.ctx.Err() == nil {
+				if stuck := n.rota.finish(d, err == nil); stuck && err != errNotOurs && err != errReserved && n.ctx.Err() == nil {
 					n.complain(err)
 				}
 			})

@@ -119,9 +119,9 @@ func (v envelope) encode() []byte {
 
 // outer encodes what a body binds of the frame around it.
 func outer(e Entry) []byte {
-	b := order.AppendUint64([]byte{byte(e.Kind)}, uint64(e.ID))
+	b := order.AppendUint64([]byte{byte(e.TravelsAs())}, uint64(e.ID))
 	b = order.AppendUint64(b, uint64(e.Refers))
-	if e.Kind != KindDocument {
+	if e.Kind != KindDocument && e.TravelsAs() != KindAttachment {
 		return b
 	}
 	var file File

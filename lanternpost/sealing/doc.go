@@ -35,6 +35,7 @@ const (
 	KindIntroduction = entry.Introduction
 	KindAudience     = entry.Audience
 	KindShare        = entry.Share
+	KindAttachment   = entry.Attachment
 )
 
 // The formats of a body.

@@ -38,9 +38,17 @@ type Letter struct {
 	// AfterGap is set by a source whose newsroom may no longer have had the audience entries before this one.
 	AfterGap bool
 
-	kind   Kind
-	format BodyFormat
-	origin origin
+	kind, travelled Kind
+	format          BodyFormat
+	origin          origin
+}
+
+// nameFor names an attachment after the anchor, since a deleted one has no signer, and must still be found as a parent.
+func (l *Letter) nameFor(id EntryID) Name {
+	if l.travelled == KindAttachment {
+		return NameOf(l.Anchor, l.travelled, id)
+	}
+	return NameOf(l.Signer.Fingerprint(), l.kind, id)
 }
 
 // An origin is what a writer knows of how the conversation began.
@@ -90,7 +98,7 @@ func (th *Thread) Reopen(t *Trust, e Entry, was Verdict) Opened {
 
 // Unseal decrypts an entry of any format, and checks its signature. That is all the slow work of opening it.
 func (th *Thread) Unseal(t *Trust, e Entry) Letter {
-	l := Letter{kind: e.Kind, format: e.Format}
+	l := Letter{kind: e.Kind, travelled: e.TravelsAs(), format: e.Format}
 	if e.Format == FormatPlain {
 		l.Text = e.Body
 		return l
@@ -170,6 +178,6 @@ func (l Letter) read(id EntryID, signed, plaintext []byte) Letter {
 		return l.refuse(Forged)
 	}
 	l.Verdict = Verified
-	l.Name = NameOf(l.Signer.Fingerprint(), l.kind, id)
+	l.Name = l.nameFor(id)
 	return l
 }

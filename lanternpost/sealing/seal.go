@@ -63,7 +63,7 @@ func (th *Thread) draft(t *Trust, e Entry) (l Letter, err error) {
 	case th.AudienceMissing() && e.Kind != KindAudience:
 		return l, ErrAudienceMissing
 	}
-	l = Letter{kind: e.Kind, format: FormatSealed}
+	l = Letter{kind: e.Kind, travelled: e.TravelsAs(), format: FormatSealed}
 	l.Anchor = th.anchor()
 	switch {
 	case l.Anchor == Fingerprint{}:
@@ -75,7 +75,7 @@ func (th *Thread) draft(t *Trust, e Entry) (l Letter, err error) {
 	l.Verdict = Verified
 	l.Text = e.Body
 	l.Signer = th.me.identity
-	l.Name = NameOf(l.Signer.Fingerprint(), e.Kind, e.ID)
+	l.Name = l.nameFor(e.ID)
 	l.Parents = th.Parents(e.Kind)
 	l.Team = th.Team
 	l.Serial = th.Audience.Serial

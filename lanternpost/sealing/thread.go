@@ -180,7 +180,7 @@ func (s *State) Follow(kind Kind, name Name, parents []Name) {
 	if kind == KindNote {
 		heads = &s.Notes
 	}
-	if kind == KindDocument { // a deleted one names nothing, so the next entry must name its parents too
+	if kind == KindDocument || kind == KindAttachment { // a deleted one names nothing, so the next entry must name its parents too
 		parents = nil
 	}
 	kept := slices.DeleteFunc(slices.Clone(*heads), func(head Name) bool { return head == name || slices.Contains(parents, head) })

@@ -165,7 +165,7 @@ func (th *Thread) learn(t *Trust, l *Letter) {
 		l.Applied = th.setAudience(t, l)
 		return
 	case KindMessage, KindReply, KindNote:
-		th.Follow(l.kind, l.Name, l.Parents)
+		th.Follow(l.travelled, l.Name, l.Parents)
 	}
 	th.Seen = max(th.Seen, l.Serial)
 	standing := th.Audience.Digest()

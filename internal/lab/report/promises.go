@@ -268,7 +268,7 @@ func (l *ledger) checkResumption(cell int, standstills []span) {
 			m := stream[i]
 			s := l.session(stream[i].session)
 			away := slices.ContainsFunc(l.faults.byNode[m.session], func(s strike) bool { return s.overlaps(allowed) })
-			if m.from == scenario.Editor && m.since < stop.end && m.until > allowed.end && s.failed > allowed.end && !away && !s.turnedAway() {
+			if m.from == scenario.Editor && m.stream == "chat" && m.since < stop.end && m.until > allowed.end && s.failed > allowed.end && !away && !s.turnedAway() {
 				l.findings.add(stalled, "%v was waiting when the network came back at %v, and still at %v", m, stop.end, allowed.end)
 			}
 		}

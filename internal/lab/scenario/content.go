@@ -6,12 +6,16 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"strings"
 )
 
 // Content returns m's bytes: fresh for each message, and the same each time, so that a restarted
 // source can go on with a document. A document is pseudo-random, and a message is prose.
 func (s *Scenario) Content(m *Message) io.Reader {
 	random := s.generator(fmt.Sprint("content ", m.Session, m.From, m.Stream(), m.Seq()))
+	if m.Offers != nil {
+		return strings.NewReader(m.Offers.Stream())
+	}
 	if m.Upload {
 		return io.LimitReader(random, int64(m.Bytes))
 	}

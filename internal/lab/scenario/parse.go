@@ -70,7 +70,10 @@ func Parse(file string, text []byte, scale float64, sets []string) (*Scenario, e
 		s.Chats = append(s.Chats, s.readChat(t))
 	}
 	for _, t := range t.tables("upload") {
-		s.Uploads = append(s.Uploads, s.readUpload(t))
+		s.Uploads = append(s.Uploads, s.readUpload(t, lanternpost.MaxDocument))
+	}
+	for _, t := range t.tables("download") {
+		s.Downloads = append(s.Downloads, s.readUpload(t, lanternpost.MaxAttachment))
 	}
 	for _, t := range t.tables("surge") {
 		s.Surges = append(s.Surges, s.readSurge(t))
@@ -175,8 +178,8 @@ func (s *Scenario) readChat(t *table) Chat {
 	return c
 }
 
-func (s *Scenario) readUpload(t *table) Upload {
-	u := Upload{s.readArrivals(t), readLogNormal(t.table("bytes"), lanternpost.MaxDocument)}
+func (s *Scenario) readUpload(t *table, largest float64) Upload {
+	u := Upload{s.readArrivals(t), readLogNormal(t.table("bytes"), largest)}
 	s.limitDraw(t, "per_s", s.arrivals(u.Arrivals), maxDrawn, "documents")
 	return u
 }

@@ -51,15 +51,20 @@ type Message struct {
 	At      time.Duration
 	Session int
 	From    string // Editor or Source
-	Upload  bool
-	Number  int // counts from 0 among its session's chat from this side, or its documents
+	Upload  bool   // it is a document, or from an editor a file
+	Number  int    // counts from 0 among its session's chat from this side, or its documents
 	Bytes   int
+	// Offers is set if it is the reply that offers a file, whose Stream is its text.
+	Offers *Message
 }
 
 // Kind, Stream and Seq place m in the record. Each document is a stream of its
 // own, since documents may overtake each other.
 func (m *Message) Kind() string {
-	if m.Upload {
+	switch {
+	case m.Upload && m.From == Editor, m.Offers != nil:
+		return "download"
+	case m.Upload:
 		return "upload"
 	}
 	return "chat"
@@ -68,7 +73,7 @@ func (m *Message) Kind() string {
 // Stream is "chat", or like "upload-2".
 func (m *Message) Stream() string {
 	if m.Upload {
-		return "upload-" + strconv.Itoa(m.Number)
+		return m.Kind() + "-" + strconv.Itoa(m.Number)
 	}
 	return "chat"
 }
@@ -134,12 +139,8 @@ func (s *Scenario) DrawUntil(a *Attendance, until time.Duration) *Plan {
 			d.burst(rng, Message{At: at, Session: session, From: chat.From}, chat.Burst.draw(rng), chat.Gap, chat.Bytes)
 		})
 	}
-	for i, upload := range s.Uploads {
-		rng := s.rand("upload", i)
-		d.arrive(s.rand("upload arrivals", i), upload.Arrivals, func(at time.Duration, session int) {
-			d.add(Message{At: at, Session: session, From: Source, Upload: true, Bytes: upload.Bytes.draw(rng)})
-		})
-	}
+	d.documents(Message{From: Source, Upload: true}, s.Uploads)
+	d.documents(Message{From: Editor, Upload: true}, s.Downloads)
 	rng := s.rand("churn", 0)
 	for n := 0.5 + float64(s.District.Index); n < s.Sessions.ChurnPerS*s.Duration.Seconds(); n += float64(s.District.Stride()) {
 		at := seconds(n / s.Sessions.ChurnPerS)
@@ -260,6 +261,20 @@ func (d *drawer) arrive(rng *rand.Rand, a Arrivals, do func(at time.Duration, se
 	}
 }
 
+// documents adds the tables' messages, which are like one.
+func (d *drawer) documents(like Message, tables []Upload) {
+	for i, table := range tables {
+		rng := d.s.rand(like.Kind(), i)
+		d.arrive(d.s.rand(like.Kind()+" arrivals", i), table.Arrivals, func(at time.Duration, session int) {
+			m := Message{At: at, Session: session, From: like.From, Upload: true, Bytes: table.Bytes.draw(rng)}
+			if m.From == Editor {
+				d.add(Message{At: at, Session: session, From: Editor, Offers: &m})
+			}
+			d.add(m)
+		})
+	}
+}
+
 // burst adds count messages like m, the first at m.At.
 func (d *drawer) burst(rng *rand.Rand, m Message, count int, gap time.Duration, bytes LogNormal) {
 	for range count {
@@ -329,6 +344,10 @@ func (d *drawer) number() {
 		l := lane{m.Session, m.From, m.Upload}
 		m.Number = counts[l]
 		counts[l]++
+		if m.Offers != nil { // which comes next
+			m.Offers.Number = counts[lane{m.Session, m.From, true}]
+			m.Bytes = len(m.Offers.Stream())
+		}
 		session := d.plan.Session(m.Session)
 		session.Messages = append(session.Messages, *m)
 	}

@@ -36,7 +36,7 @@ func NewClient(transport http.RoundTripper, desks []string) *Client {
 	return &Client{http: client, downloads: client, desks: desks}
 }
 
-// WithDownloads gives documents a transport of their own, and returns c. It comes before any call.
+// WithDownloads gives documents and files a transport of their own, and returns c. It comes before any call.
 func (c *Client) WithDownloads(transport http.RoundTripper) *Client {
 	c.downloads = &http.Client{Transport: transport, CheckRedirect: c.http.CheckRedirect}
 	return c
@@ -67,13 +67,17 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 	count := int64(len(c.desks))
 	for i := range count {
 		desk := (first + i) % count
-		value, rest, err = m.ask(ctx, c, c.desks[desk], request)
+		var body io.Reader = bytes.NewReader(request)
+		if s, _ := any(q).(screens.Submission); s.Content != nil {
+			body = io.MultiReader(body, s.Content())
+		}
+		value, rest, err = m.ask(ctx, c, c.desks[desk], body)
 		problem, answered := errors.AsType[screens.Problem](err)
 		otherRelease := answered && problem.Status == http.StatusNotImplemented // it has done nothing, and the next may know the call
 		switch {
 		case err == nil:
 			return value, rest, nil
-		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && (m.name == submit.name || m.name == changeSigned.name):
+		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && (m.name == submit.name || m.name == attach.name || m.name == changeSigned.name):
 			return value, nil, unknown
 		case answered && problem.Status != http.StatusServiceUnavailable && !otherRelease:
 			return value, nil, problem
@@ -112,7 +116,7 @@ func (t tail) Close() error {
 }
 
 // ask makes one request of one desk.
-func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request []byte) (value A, _ io.ReadCloser, err error) {
+func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request io.Reader) (value A, _ io.ReadCloser, err error) {
 	ctx, watchdog, cancel := watched(ctx, m.limit)
 	response, err := c.post(ctx, strings.TrimSuffix(desk, "/")+Path+edition+m.name, request)
 	if err != nil {
@@ -138,8 +142,8 @@ func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request [
 	return value, rest, err
 }
 
-func (c *Client) post(ctx context.Context, url string, body []byte) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+func (c *Client) post(ctx context.Context, url string, body io.Reader) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +153,7 @@ func (c *Client) post(ctx context.Context, url string, body []byte) (*http.Respo
 	if ticket := screens.CallerOf(ctx).Ticket; ticket != "" {
 		r.Header.Set(ticketHeader, ticket)
 	}
-	if strings.HasSuffix(url, edition+document.name) {
+	if strings.HasSuffix(url, edition+document.name) || strings.HasSuffix(url, edition+attach.name) {
 		return c.downloads.Do(r)
 	}
 	return c.http.Do(r)

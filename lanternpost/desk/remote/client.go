@@ -79,6 +79,9 @@ func (c *Client) Answering(ctx context.Context, t screens.Target) error {
 }
 
 func (c *Client) Submit(ctx context.Context, s screens.Submission) ([]int, error) {
+	if s.Content != nil {
+		return attach.call(ctx, c, s)
+	}
 	return submit.call(ctx, c, s)
 }
 

@@ -45,6 +45,7 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	shown.serve(h, unanswered(store.Shown))
 	answering.serve(h, unanswered(store.Answering))
 	submit.serve(h, store.Submit)
+	h.HandleFunc(Path+edition+attach.name, h.attach)
 	change.serve(h, unanswered(store.Change))
 	changeSigned.serve(h, unanswered(store.Change))
 	remove.serve(h, unanswered(store.Delete))
@@ -106,13 +107,9 @@ func within(ctx context.Context, limit time.Duration) (context.Context, context.
 func (h handler) admit(w http.ResponseWriter, r *http.Request, open bool, argument any) error {
 	limit := int64(strangersRequest)
 	if !open {
-		ctx, cancel := context.WithTimeout(r.Context(), screens.Patience)
-		defer cancel()
-		if _, err := h.store.Who(ctx); err != nil {
+		if err := h.letIn(w, r); err != nil {
 			return err
 		}
-		porch.LetIn(r)
-		http.NewResponseController(w).SetWriteDeadline(time.Time{}) // a download takes as long as it takes
 		limit = largestRequest
 	}
 	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
@@ -120,6 +117,33 @@ func (h handler) admit(w http.ResponseWriter, r *http.Request, open bool, argume
 		return errRequest
 	}
 	return nil
+}
+
+func (h handler) letIn(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), screens.Patience)
+	defer cancel()
+	if _, err := h.store.Who(ctx); err != nil {
+		return err
+	}
+	porch.LetIn(r)
+	http.NewResponseController(w).SetWriteDeadline(time.Time{}) // a download takes as long as it takes
+	return nil
+}
+
+func (h handler) attach(w http.ResponseWriter, r *http.Request) {
+	var s screens.Submission
+	var positions []int
+	decoder := json.NewDecoder(io.LimitReader(r.Body, largestRequest))
+	err := h.letIn(w, r)
+	if err == nil && decoder.Decode(&s) != nil {
+		err = errRequest
+	}
+	if err == nil {
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(screens.FileTime))
+		s.Content = func() io.Reader { return io.MultiReader(decoder.Buffered(), r.Body) }
+		positions, err = h.store.Submit(r.Context(), s)
+	}
+	reply(w, positions, err)
 }
 
 func reply[A any](w http.ResponseWriter, value A, err error) {

@@ -75,6 +75,7 @@ var (
 	shown          = once[screens.Shown, none]("Shown")
 	answering      = repeatable[screens.Target, none]("Answering")
 	submit         = repeatable[screens.Submission, []int]("Submit")
+	attach         = method[screens.Submission, []int]{name: "Attach", repeatable: true} // the file's bytes follow its argument
 	change         = once[screens.Change, none]("ChangeSeen")
 	changeSigned   = repeatable[screens.Change, none]("ChangeSigned") // its audience entry is filed once
 	remove         = once[screens.Target, none]("DeleteSeen")

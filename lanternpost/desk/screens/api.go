@@ -88,6 +88,7 @@ type documentJSON struct {
 	Deleted   bool             `json:"deleted,omitempty"`
 	Cancelled bool             `json:"cancelled,omitempty"`
 	Paused    bool             `json:"paused,omitempty"`
+	Fetched   bool             `json:"fetched,omitempty"` // by the source, of an editor's
 }
 
 func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
@@ -111,7 +112,7 @@ func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
 		j.Hidden = e.Hidden
 	}
 	if doc := e.Document; doc != nil {
-		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled, doc.Paused}
+		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled, doc.Paused, doc.Fetched}
 	}
 	return j
 }

@@ -248,17 +248,19 @@ func (e entryJSON) transcribed() string {
 		who = "Note by " + e.Author + ", not sent"
 	case e.Kind == lanternpost.FromEditor.String():
 		who = e.Author
+	}
+	if e.Document != nil {
+		who += ", a document"
+	}
+	switch {
 	case e.downloadable():
-		who = "Source, a document"
 		text = e.path()
 		if opened := bundle.OpenedName(text); opened != text {
 			text = opened + ", or until this export is opened, " + text
 		}
 	case e.Document != nil && e.Document.Verdict == lanternpost.Verified.String() && !e.Document.Deleted:
-		who = "Source, a document"
 		text = "It is not here: it could not be verified."
 	case e.Document != nil:
-		who = "Source, a document"
 		text = "It is not here: it was deleted, or has not arrived whole."
 	}
 	return fmt.Sprintf("\n%s, %s\n    %s\n", e.when(), who+e.doubts(), indent.Replace(text))

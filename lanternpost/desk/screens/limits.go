@@ -27,6 +27,13 @@ const (
 	// much, and has strangersTime to take the answer.
 	StrangersBody = 8 << 10
 	strangersTime = 2 * Patience
+	// maxFileBody is the most that is read of a file, even to refuse it.
+	maxFileBody = 1 << 30
+	// FileTime is how long a file may take to reach a desk.
+	FileTime = 50 * time.Minute
+	// filesMemory bounds the files that are being searched or await a decision, and reviewTime is how long one waits for that.
+	filesMemory = 256 << 20
+	reviewTime  = 15 * time.Minute
 	// maxKeysBody fits an answer from the safe, in the editors' program.
 	maxKeysBody = 256 << 20
 	// trialTime is how long an export reads ahead, to fail before it has begun.

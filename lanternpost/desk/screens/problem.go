@@ -44,6 +44,7 @@ var (
 	ErrSignedOut    = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
 	ErrSealed       = Problem{http.StatusConflict, "This newsroom seals its messages, so its desk cannot write, search, restrict or export them. Do that through lanternpost-editor, on your own computer."}
 	ErrTooSoon      = Problem{http.StatusConflict, "This source has yet to write, and its first message says which team reads. Add notes and restrictions after that."}
+	ErrFileSize     = Problem{http.StatusRequestEntityTooLarge, "A file for a source holds up to 100 MB, since all of it must cross the mix network to the source's own device. Send a smaller one."}
 	ErrNoID         = BadInput("Give the message an id of your own, so that a retry is delivered once.")
 	ErrArchive      = Problem{http.StatusServiceUnavailable, "The place where documents are kept is down, or has lost this one. Try again; if this goes on, tell your operator."}
 	ErrStoppedShort = Problem{http.StatusServiceUnavailable, "It stopped short. Try again."}
@@ -73,10 +74,13 @@ func Explain(err error, log *slog.Logger) Problem {
 	if errors.Is(err, filing.ErrIDTaken) {
 		return ErrIDTaken
 	}
+	if errors.Is(err, lanternpost.ErrAttachmentSize) {
+		return ErrFileSize
+	}
 	if silent, ok := errors.AsType[Silence](err); ok {
 		return Problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
 	}
-	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, filing.ErrLongName, filing.ErrManyLabels, filing.ErrLargeBatch, filing.ErrDamaged,
+	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, lanternpost.ErrBadName, filing.ErrLongName, filing.ErrManyLabels, filing.ErrLargeBatch, filing.ErrDamaged,
 		filing.ErrManyEditors, filing.ErrShutOut, filing.ErrBadSeal} {
 		if errors.Is(err, known) {
 			return sentence(known)

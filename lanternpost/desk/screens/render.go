@@ -45,6 +45,7 @@ var templates = func() map[string]*template.Template {
 		"gist": func(b []byte) string { return invisible.Remove(preview(b)) }, "fileName": fileName, "ownName": ownName, "isBundle": isBundle, "exportName": exportName,
 		"pick": PickOf, "byReason": byReason, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
 		"verdict": verdict, "unshown": unshown, "unopened": unopened, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
+		"largestFile": func() int { return lanternpost.MaxAttachment }, "fileRefusal": ErrFileSize.Error,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },
 		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
 		"when":  func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04 UTC") },

@@ -11,6 +11,7 @@
 //	bulkreply.go, saved.go           one reply to many, and saved replies
 //	conversation.go, clash.go        reading, answering and filing one
 //	document.go, export.go           what leaves as a file
+//	attach.go                        a file for a source
 //	marks.go                         what a pasted text could give away
 //	api.go                           the same, as JSON
 package screens
@@ -24,6 +25,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"example.org/wick/lanternpost/theme"
 )
@@ -51,7 +54,9 @@ type Screens struct {
 	cfg     Options
 	mux     *http.ServeMux
 	handler http.Handler
-	turns   sync.Map // see inTurn
+	turns   sync.Map            // see inTurn
+	reviews sync.Map            // by editor's ID: the *review that waits for their decision
+	memory  *semaphore.Weighted // for the bytes of files
 }
 
 // New returns the screens of a store.
@@ -60,10 +65,10 @@ func New(store Store, cfg Options) *Screens {
 	cfg.Cookie = cmp.Or(cfg.Cookie, "lanternpost-desk")
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()
-	s := &Screens{store: store, cfg: cfg, mux: mux}
+	s := &Screens{store: store, cfg: cfg, mux: mux, memory: semaphore.NewWeighted(filesMemory)}
 	mux.Handle("GET /look.css", http.FileServerFS(theme.Files))
 	mux.Handle("GET /lantern.svg", http.FileServerFS(theme.Files))
-	for _, name := range []string{"desk.css", "desk.js", "keys.js", "outbox.js"} {
+	for _, name := range []string{"desk.css", "desk.js", "attach.js", "keys.js", "outbox.js"} {
 		mux.Handle("GET /"+name, http.FileServerFS(static))
 	}
 	route := func(who access, pattern string, fn func(*visit) error) { mux.Handle(pattern, s.serve(who, fn)) }
@@ -87,6 +92,9 @@ func New(store Store, cfg Options) *Screens {
 	route(editors, "GET /c/{id}", s.conversationPage)
 	route(editors, "POST /c/{id}/send", s.replyForm)
 	route(editors, "POST /c/{id}/note", s.noteForm)
+	route(editors, "POST /c/{id}/files", s.reviewForm)
+	route(editors, "GET /c/{id}/attach", s.reviewPage)
+	route(editors, "POST /c/{id}/attach", s.attachForm)
 	route(editors, "POST /c/{id}/file", s.fileForm)
 	route(editors, "POST /c/{id}/restrict", s.restrictForm)
 	route(editors, "POST /c/{id}/answering", s.answering)
@@ -106,6 +114,7 @@ func New(store Store, cfg Options) *Screens {
 	route(admins, "DELETE /api/conversations/{id}", s.inTurn(s.apiDelete))
 	route(editors, "POST /api/conversations/{id}/messages", withBody(s.apiSend))
 	route(editors, "POST /api/conversations/{id}/batch", withBody(s.apiSendBatch))
+	route(editors, "POST /api/conversations/{id}/files", s.apiAttach)
 	route(editors, "POST /api/conversations/{id}/answering", s.answering)
 	route(editors, "GET /api/conversations/{id}/documents/{position}", s.download)
 	route(admins, "DELETE /api/conversations/{id}/documents/{position}", s.inTurn(s.deleteDocument))

@@ -1,6 +1,7 @@
 package screens
 
 import (
+	"io"
 	"time"
 
 	"example.org/wick"
@@ -133,6 +134,9 @@ type Shown struct {
 type Submission struct {
 	Target
 	Messages []filing.Message
+	// Content, if set, makes the one message the offer of a file, and its text that file's name. It returns the bytes from their
+	// start. A desk calls it only once. The call then takes as long as its context allows.
+	Content func() io.Reader `json:"-"`
 	// Plain says that the editor knows that the source has no key, and that a reply goes unsealed.
 	Plain bool `json:",omitempty"`
 	// FromSafe tells the audit log that the messages are the safe's answer.

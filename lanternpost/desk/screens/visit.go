@@ -171,6 +171,9 @@ func (s *Screens) greet(v *visit, who access) (err error) {
 		limit = maxBatchBody
 	case strings.Contains(v.r.Pattern, "/keys"):
 		limit = maxKeysBody
+	case strings.HasSuffix(v.r.Pattern, "/files"):
+		limit = maxFileBody
+		http.NewResponseController(v.w).SetReadDeadline(time.Now().Add(FileTime))
 	}
 	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, limit)
 	http.NewResponseController(v.w).SetWriteDeadline(time.Time{}) // a download takes as long as it takes

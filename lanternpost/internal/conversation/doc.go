@@ -10,7 +10,7 @@
 //	visit.go    a session that has no conversation yet
 //	step.go     the frame of every change
 //	life.go     beginning, returning and choosing; delete.go, deleting and setting aside
-//	receive.go  filing a source's messages; upload.go and document.go, its documents; reply.go, the editors'
+//	receive.go  filing a source's messages; upload.go and document.go, its documents; reply.go and attachment.go, the editors'
 //	send.go     writing replies, and a returning source's history
 //	log.go      the entries, in pages; fold.go moves old ones out, and blur.go takes their time of day
 //	sealed.go   introductions, teams and audiences; wraps.go erases the source's way in, and stored.go encrypts what was plain

@@ -93,7 +93,7 @@ func (d *Document) Described() lanternpost.Entry {
 // frame returns the document as a history has it.
 func (d *Document) frame(at time.Time) format.Entry {
 	return format.Entry{
-		ID: d.id(), Kind: format.Document, Format: d.Header.Format, Refers: d.Header.Refers, Number: uint32(d.Seq), Time: at,
+		ID: d.id(), Kind: frameKinds[d.Kind], Format: d.Header.Format, Refers: d.Header.Refers, Number: uint32(d.Seq), Time: at,
 		File: &format.File{Size: d.Document.Size, Hash: d.Document.Hash, Sealed: d.Document.Sealed, Original: d.Original, Fate: d.fate()},
 		Body: append([]byte(d.Document.Name), d.Text...),
 	}
@@ -184,7 +184,7 @@ func (s *Step) shred(d *Document, counted int64) {
 	s.Stored = max(s.Stored-d.stored(), 0) // a head that was made again may not count it
 	s.Stored += (counted/minStored + 1) * minStored
 	s.Owe(Errand{d.Parts.Name, Sweep(d.Parts.Spool)})
-	if s.Last == lanternpost.Upload && strings.HasPrefix(d.Document.Name, string(s.Preview)) {
+	if s.Last == d.Kind && strings.HasPrefix(d.Document.Name, string(s.Preview)) {
 		s.Preview = nil
 	}
 	s.Shredded++
@@ -192,6 +192,6 @@ func (s *Step) shred(d *Document, counted int64) {
 	d.Original = lanternpost.Hash{}
 	d.Parts = nil
 	d.Text = nil
-	d.Document = &lanternpost.Document{Verdict: d.Document.Verdict, Cancelled: d.Document.Cancelled, Deleted: true}
+	d.Document = &lanternpost.Document{Verdict: d.Document.Verdict, Cancelled: d.Document.Cancelled, Fetched: d.Document.Fetched, Deleted: true}
 	s.dirty = true
 }

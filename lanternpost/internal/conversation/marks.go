@@ -51,6 +51,10 @@ func (h *Head) entryID(m Message) format.EntryID {
 		return format.EntryID(m.Entry)
 	}
 	mac := hmac.New(sha256.New, h.Key[:])
+	if m.Attachment != nil {
+		d, _ := DecodeDocument(m.Attachment) // the newsroom has just made it
+		fmt.Fprintf(mac, "lanternpost 5 attachment %s ", d.Document.Hash)
+	}
 	fmt.Fprintf(mac, "lanternpost 3 reply %t %q ", m.Note, m.ID)
 	mac.Write(m.Text)
 	return format.HashedID(mac.Sum(nil))

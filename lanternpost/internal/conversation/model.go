@@ -300,6 +300,8 @@ const (
 	ChoreMove Chore = "move"
 	// ChoreConfirm waits until the archives have the commit that noted it.
 	ChoreConfirm Chore = "confirm"
+	// ChoreReserve keeps the parts of an editor's file while they are put. It becomes a [Sweep] unless they are filed in time.
+	ChoreReserve Chore = "reserve"
 )
 
 // RestoresKey is the shared entry that has a cell's [Restores].

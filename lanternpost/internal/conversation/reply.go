@@ -33,12 +33,20 @@ func (s *Step) Accept(m Message) (position int, err error) {
 		return 0, filing.ErrTooSoon
 	case r.Kind == lanternpost.FromEditor && s.Weight[r.Kind]+format.Weight(m.Text) > format.MaxChat:
 		return 0, lanternpost.ErrFull
-	case r.Kind == lanternpost.FromEditor:
+	case m.Attachment != nil:
+		if err := s.attach(&r, m.Attachment); err != nil {
+			return 0, err
+		}
+	}
+	if r.Kind == lanternpost.FromEditor {
 		s.Weight[r.Kind] += format.Weight(m.Text)
 	}
 	s.keepMark(mark)
 	s.Aside = s.Aside && unshown(r.Kind)
 	position = s.file(r)[0].Position
+	if r.hasRecord() {
+		s.preview(r.Format, m.Text)
+	}
 	if r.Kind == lanternpost.Audience {
 		s.noteAudience(position, m.Editors)
 	}
@@ -102,7 +110,11 @@ func (sub *Submission) fields(c *codec) {
 	c.text(&sub.Key)
 	c.blob(&sub.Value)
 	list(c, &sub.Messages, func(m *Message) {
-		c.flags(&m.Note)
+		attached := m.Attachment != nil
+		c.flags(&m.Note, &attached)
+		if attached {
+			c.blob(&m.Attachment)
+		}
 		c.text(&m.ID)
 		c.text(&m.Author)
 		c.blob(&m.Text)

@@ -281,7 +281,7 @@ func (s *Step) writeRun(position int, r Run) bool {
 
 func (s *Step) framesOf(position int, r Run) (frames []byte) {
 	at, _ := s.timeOf(position, r)
-	if r.Kind == lanternpost.Upload {
+	if r.hasRecord() {
 		d, err := s.document(position)
 		if err != nil {
 			return format.Encode(format.Gap{})
@@ -289,7 +289,10 @@ func (s *Step) framesOf(position int, r Run) (frames []byte) {
 		if d.Header.Format == format.Stored {
 			return format.Encode(format.Gap{Stored: true})
 		}
-		d.Text = s.unmaskWrap(d.Header.Format, r.Kind, 0, d.Text)
+		d.Text = s.unmaskWrap(d.Header.Format, r.Kind, d.Seq, d.Text)
+		if s.NoHistory && d.Kind == lanternpost.FromEditor { // as for any reply
+			d.Seq = 0
+		}
 		return format.Encode(d.frame(at))
 	}
 	if r.Format == format.Stored {

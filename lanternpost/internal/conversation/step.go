@@ -85,6 +85,8 @@ type Effects struct {
 	Detach bool
 	// Fetch asks for the segment that a returning source is to have next, and Move for its documents to go to the archive.
 	Fetch, Move bool
+	// Download asks for a load of an editor's file, for [Step.Feed].
+	Download *Download
 }
 
 // Written says where on the chat a reply ends.
@@ -236,7 +238,7 @@ func (s *Step) Resumed() (history []lanternpost.Entry) {
 	for i := range history {
 		e := &history[i]
 		s.NoteDelivery(e, s.status)
-		if e.Kind == lanternpost.Upload {
+		if HasRecord(e.Kind, e.Text) {
 			Describe(e, s.tx.Get(DocumentKey(e.Position)))
 		}
 	}

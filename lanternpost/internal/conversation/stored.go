@@ -51,7 +51,7 @@ func (r *Run) plain() bool {
 func (p *Page) seal(sealer Sealer, unsaved int) (waiting bool, err error) {
 	for i := range p.Runs {
 		switch r := &p.Runs[i]; {
-		case !r.plain() || r.Kind == lanternpost.Upload:
+		case !r.plain() || r.hasRecord():
 		case r.Kind == lanternpost.FromEditor && r.Seq >= unsaved:
 			waiting = true
 		default:
@@ -131,7 +131,7 @@ func (s *Step) sealRecord(key string, sealer Sealer) (stored []byte, waiting boo
 	case strings.HasPrefix(key, IDTable):
 		return nil, false, nil
 	case strings.HasPrefix(key, DocumentTable):
-		return sealName(s.tx.Get(key), sealer)
+		return sealName(s.tx.Get(key), sealer, s.firstWaiting())
 	case key == OpenKey:
 		stored = s.openPage().Encode()
 	default:
@@ -158,12 +158,14 @@ func (h *Head) firstWaiting() int {
 	return h.Out.Saved
 }
 
-func sealName(record []byte, sealer Sealer) (stored []byte, waiting bool, err error) {
+func sealName(record []byte, sealer Sealer, unsaved int) (stored []byte, waiting bool, err error) {
 	d, err := DecodeDocument(record)
 	switch {
 	case err != nil || d.Header.Format != format.Plain || d.Document.Deleted:
 		return nil, false, err
 	case d.Document.Verdict == lanternpost.Unfinished && !d.Document.Paused: // whoever is moving its bytes has a copy of the record
+		return nil, true, nil
+	case d.Kind == lanternpost.FromEditor && d.Seq >= unsaved:
 		return nil, true, nil
 	}
 	d.Header.Entry = d.id()

@@ -26,6 +26,11 @@ const (
 	// maxDocuments is somewhat more than fit, so that those which are declined are filed too. Their index must fit a record.
 	maxDocuments = maxStored/minStored + 1024
 
+	// maxOthers allows for one download, for some whose resets are still on their way, and for every upload.
+	maxOthers = 2 * format.MaxUploads
+	// requestSize is that of a download's request at its longest. An offer is longer.
+	requestSize = 22
+
 	// minSpooled is the least that is worth a record, unless it ends the document. Wick
 	// delivers a busy upload in larger pieces than this.
 	minSpooled = 64 << 10
@@ -41,12 +46,19 @@ func (s *Step) takeUploads() error {
 		return nil // closeUploads takes it from here
 	}
 	open := 0
+	others := 0 // downloads, and streams that have yet to show which they are
 	for _, st := range s.status.Streams {
 		var err error
+		request, size, asked := s.request(st)
 		switch {
 		case st.ID == s.Chat:
 		case st.Reset:
 			err = s.abandon(st)
+		case asked && others < maxOthers:
+			others++
+			err = s.takeDownload(st, request, size)
+		case st.Class == wick.Bulk && st.Received < requestSize && !st.EOF && others < maxOthers:
+			others++
 		case st.WriteClosed: // it has its receipt
 			err = s.tx.Release(st.ID, int(held(s.tx, st.ID)))
 		case st.Class != wick.Bulk || open == format.MaxUploads:
@@ -154,18 +166,22 @@ func (s *Step) fileDocument(e format.Entry) Document {
 	}
 	s.Stored += d.stored()
 	s.noteSealed(e)
-	switch e.Format {
-	case format.Plain:
-		d.Document.Name = string(e.Body)
-	case format.Sealed:
-		d.Text = s.maskWrap(lanternpost.Upload, 0, e.Body)
-	default:
-		d.Text = bytes.Clone(e.Body)
-	}
+	s.keepBody(&d, e.Body)
 	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: e.Format}})[0].Position
 	s.preview(e.Format, []byte(d.Document.Name))
 	s.index(&d)
 	return d
+}
+
+func (s *Step) keepBody(d *Document, body []byte) {
+	switch d.Header.Format {
+	case format.Plain:
+		d.Document.Name = string(body)
+	case format.Sealed:
+		d.Text = s.maskWrap(d.Kind, d.Seq, body)
+	default:
+		d.Text = bytes.Clone(body)
+	}
 }
 
 // takeUp has a paused document go on from a stream, unless the conversation would then store more than a limit.

@@ -36,6 +36,8 @@ type Device struct {
 	// News has the entries that this step has brought or settled, and Freed the copies that it has no more use for.
 	News  []Entry
 	Freed []Copy
+	// Abandoned has the streams of the downloads that this step has stopped.
+	Abandoned []uint32
 
 	records Records
 	key     [32]byte // hides a document's Original from the newsroom

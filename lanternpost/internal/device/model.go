@@ -93,6 +93,7 @@ type Head struct {
 	Outbox     Outbox
 	Uploads    []Upload                `json:",omitempty"` // on their way, oldest first
 	Kept       []Upload                `json:",omitempty"` // copies of the documents on which the person is to decide
+	Downloads  []Download              `json:",omitempty"` // of the editors' files to which the person has said yes, in that order
 	Cancels    []Cancel                `json:",omitempty"`
 	Choices    [format.Void + 1]Choice `json:",omitzero"` // by option
 	// VoidingStopped says that a voiding was given up, since it would have erased a message that awaits the choice of team.
@@ -210,6 +211,8 @@ type Entry struct {
 	// Covering says that a message waits until the newsroom has heard of the documents before it.
 	Covering bool      `json:",omitempty"`
 	Document *Document `json:",omitempty"`
+	// File is that of a reply which offers one. Its name is in the reply's text, and its Verdict says how the last download went.
+	File *Document `json:",omitempty"`
 
 	// Unopened says that it has come, and has yet to be given its Verdict.
 	Unopened bool            `json:",omitempty"`
@@ -238,7 +241,7 @@ type Document struct {
 	Withdrawn bool `json:",omitempty"`
 }
 
-// A Copy is a document's bytes in the outbox.
+// A Copy is the bytes of a document, or of an editor's file, in the outbox.
 type Copy struct {
 	File string
 	Key  format.DocumentKey
@@ -263,6 +266,16 @@ type Upload struct {
 	Run    string // of the program that opened the stream
 	// Reset says that it is cancelled, and keeps its turn until the newsroom has heard, or that would count one too many.
 	Reset bool `json:",omitempty"`
+}
+
+// A Download is an editor's file, of which the copy has the first Saved bytes.
+type Download struct {
+	Position int
+	Copy
+	Saved int64 `json:",omitempty"`
+	// Asked says that it has a Stream in this session.
+	Asked  bool   `json:",omitempty"`
+	Stream uint32 `json:",omitempty"`
 }
 
 // An Outbox tracks the source's messages from the log to the newsroom's disk.

@@ -5,6 +5,7 @@ package device
 
 import (
 	"bytes"
+	"cmp"
 
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/readers"
@@ -65,9 +66,7 @@ func (d *Device) NextBatch(end int) *Batch {
 			continue
 		}
 		frame := format.Entry{ID: e.ID, Kind: e.Kind, Format: e.Format, Refers: e.Refers, Body: bytes.Clone(d.body(b.to))}
-		if doc := e.Document; doc != nil {
-			frame.File = &format.File{Size: doc.Size, Hash: doc.Hash, Sealed: doc.Sealed}
-		}
+		frame.File = cmp.Or(e.Document, e.File).travelled()
 		b.positions = append(b.positions, b.to)
 		b.frames = append(b.frames, frame)
 	}
@@ -211,7 +210,7 @@ func (d *Device) Shown(e Entry) bool {
 
 // Verdict says how far an entry can be trusted now.
 func (d *Device) Verdict(e Entry) sealing.Verdict {
-	nameless := e.Document != nil && e.Document.Name == ""
+	nameless := e.Document != nil && e.Document.Name == "" || e.File != nil && d.Size(e.Position) == 0
 	if d.Sealing == nil || !e.Foreign || nameless || d.Absent.Has(e.Position) {
 		return e.Verdict
 	}

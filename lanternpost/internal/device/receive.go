@@ -3,6 +3,7 @@ package device
 // What a device makes of the newsroom's frames.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -114,7 +115,7 @@ func (d *Device) merge(m Moment, f format.Entry) error {
 		f.Refers = 0
 	}
 	switch {
-	case known && e.Kind != f.Kind:
+	case known && (e.Kind != f.Kind || f.Kind == format.Reply && (e.File == nil) != (f.File == nil)):
 		return format.ErrMalformed
 	case known:
 		d.noteRepeat(&e)
@@ -151,6 +152,7 @@ func (d *Device) recognise(e Entry, f format.Entry) {
 		}
 		d.learn(e, fateOf(f))
 	}
+	d.noteDeletion(e, fateOf(f).Deleted)
 }
 
 // adopt adds an entry that is new to this device.
@@ -165,10 +167,10 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 		e.Number = d.Count[f.Kind]
 	}
 	e.Unopened = d.needsVerdict(f)
-	if f.File != nil {
+	if f.Kind == format.Document {
 		e.Saved = f.File.Fate.Verdict == format.Verified
-		e.Document = d.documentOf(f)
 	}
+	d.describeFile(&e, f)
 	d.append(&e, f.Body)
 	if e.Own() && e.Saved {
 		d.Rivals.Shown.add(e.Position)
@@ -178,10 +180,20 @@ func (d *Device) adopt(m Moment, f format.Entry) Entry {
 		d.Unopened++
 	case f.Kind == format.Reply:
 		d.News = append(d.News, e)
-	case f.Kind == format.Document && d.Sealing != nil: // it is deleted, and may be a parent
-		d.index(nameKey(sealing.NameOf(d.Sealing.Thread.Anchor, e.Kind, e.ID)), e.Position)
+	}
+	if f.File != nil && !e.Unopened && d.Sealing != nil { // it is deleted, and may be a parent
+		d.index(nameKey(sealing.NameOf(d.Sealing.Thread.Anchor, f.TravelsAs(), e.ID)), e.Position)
 	}
 	return e
+}
+
+func (d *Device) describeFile(e *Entry, f format.Entry) {
+	switch {
+	case f.Kind == format.Document:
+		e.Document = d.documentOf(f)
+	case f.File != nil:
+		e.File = &Document{Size: f.File.Size, Hash: f.File.Hash, Sealed: f.File.Sealed, Fate: format.Fate{Deleted: f.File.Fate.Deleted}}
+	}
 }
 
 func (d *Device) documentOf(f format.Entry) *Document {
@@ -195,16 +207,18 @@ func (d *Device) documentOf(f format.Entry) *Document {
 
 // revive takes a document that this device has known only as deleted, and that a restore has brought back.
 func (d *Device) revive(e *Entry, f format.Entry) {
-	if e.Document == nil || len(f.Body) == 0 || e.Document.Name != "" || d.Size(e.Position) > 0 {
+	if doc := cmp.Or(e.Document, e.File); doc == nil || len(f.Body) == 0 || doc.Name != "" || d.Size(e.Position) > 0 {
 		return
 	}
 	e.Format = f.Format
-	e.Document = d.documentOf(f)
+	d.describeFile(e, f)
 	e.Unopened = d.needsVerdict(f)
 	d.put(*e)
+	if e.Unopened || e.File != nil {
+		d.records.Put(keyAt(bodyPrefix, e.Position), f.Body)
+	}
 	if e.Unopened {
 		d.Unopened++
-		d.records.Put(keyAt(bodyPrefix, e.Position), f.Body)
 		d.reconsiderFrom(e.Position)
 	}
 }
@@ -216,6 +230,7 @@ func (d *Device) takeState(f format.State) {
 	for i := range format.EntryID(f.Span.Count) {
 		e, known := d.find(f.Span.First + i)
 		if !known || !e.Own() {
+			d.noteDeletion(e, f.Fate.Deleted)
 			continue
 		}
 		d.learn(e, f.Fate)

@@ -3,6 +3,7 @@ package device_test
 // The simulation's newsroom, when it seals.
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -97,7 +98,8 @@ func (w *world) requireNoAlarm(d *device.Device) {
 	var placed []sealing.Placed
 	for _, position := range d.Order() {
 		e := d.Entry(position)
-		deleted := e.Document != nil && e.Document.Fate.Deleted && e.Verdict == sealing.Plain
+		doc := cmp.Or(e.Document, e.File)
+		deleted := doc != nil && doc.Fate.Deleted && e.Verdict == sealing.Plain
 		w.require(e.Unopened || deleted || d.Verdict(e) == sealing.Verified, "%+v is %v at the source", e, d.Verdict(e))
 		flaw := d.Flaw(e)
 		w.require(flaw == sealing.InOrder || flaw == sealing.Missing && explained, "%+v is %v at the source", e, flaw)
@@ -128,6 +130,10 @@ func frameOf(e lanternpost.Entry) format.Entry {
 
 // plain returns a newsroom's entry as it would be without sealing.
 func (w *world) plain(e lanternpost.Entry) lanternpost.Entry {
+	if e.Kind == lanternpost.FromEditor && e.Document != nil { // editorsState has it verified
+		e.Text = []byte(w.files.words[format.EntryID(e.EntryID)])
+		return e
+	}
 	if w.office == nil || e.Kind == lanternpost.Note || e.Document != nil && e.Document.Deleted { // the only notes are the desk's own
 		return e
 	}
@@ -177,7 +183,7 @@ func (w *world) editorsState() sealing.State {
 			continue
 		}
 		if e.Document != nil && e.Document.Deleted {
-			placed = append(placed, sealing.Placed{Name: sealing.NameOf(sourceKeys.Identity().Fingerprint(), format.Document, format.EntryID(e.EntryID))})
+			placed = append(placed, sealing.Placed{Name: sealing.NameOf(sourceKeys.Identity().Fingerprint(), frameOf(e).TravelsAs(), format.EntryID(e.EntryID))})
 			continue
 		}
 		opened := th.Take(o.trust, o.unseal(frameOf(e)))
@@ -190,7 +196,8 @@ func (w *world) editorsState() sealing.State {
 }
 
 // compose returns what an editor files for a reply: nothing while the source has no key, and sometimes a new audience first.
-func (s *story) compose(words string) (messages []conversation.Message) {
+// If there is content, the reply offers that, and it is sealed in place.
+func (s *story) compose(words string, content []byte) (messages []conversation.Message) {
 	o := s.office
 	if o == nil {
 		return []conversation.Message{{ID: words, Text: []byte(words)}}
@@ -200,6 +207,9 @@ func (s *story) compose(words string) (messages []conversation.Message) {
 	}
 	th := o.editors[s.count%2].With(s.editorsState())
 	reply := format.Entry{ID: editorKeys[0].EntryID(s.pointer, format.Reply, words, nil), Kind: format.Reply, Body: []byte(words)}
+	if content != nil {
+		reply = editorKeys[0].Attach(s.pointer, words, words, content)
+	}
 	o.replies[reply.ID] = words
 	batch := []format.Entry{reply}
 	if s.count%3 == 0 || th.AudienceMissing() {

@@ -82,6 +82,9 @@ func (d *Device) follow(e Entry) {
 		return
 	}
 	standing := d.Standing(e)
+	if e.File != nil {
+		e.Kind = sealing.KindAttachment
+	}
 	if standing == Arrived || standing == Unconfirmed || standing == Waiting && e.Kind == format.Message {
 		d.Sealing.Thread.Follow(e.Kind, e.Name, e.Parents)
 	}

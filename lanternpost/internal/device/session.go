@@ -24,6 +24,9 @@ func (d *Device) Leave(next Route) {
 	for i, u := range d.Uploads {
 		d.Uploads[i] = Upload{Position: u.Position, Copy: u.Copy}
 	}
+	for i := range d.Downloads {
+		d.Downloads[i].Asked = false
+	}
 	for i := range d.Cancels {
 		d.Cancels[i].Written = false
 	}

@@ -10,7 +10,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
@@ -173,16 +172,9 @@ func (s *story) reply() {
 	words := fmt.Sprint("r", s.count)
 	s.tell("an editor writes %s", words)
 	s.written[words] = &writing{number: s.count}
-	messages := s.compose(words)
-	s.step(s.pointer, func(step *conversation.Step) {
-		for _, m := range messages {
-			_, err := step.Accept(m)
-			if err == filing.ErrTooSoon { // the reply rests on that audience
-				return
-			}
-			s.must(err)
-		}
-	})
+	content := s.attach(words)
+	messages := s.compose(words, content)
+	s.step(s.pointer, func(step *conversation.Step) { s.accept(step, messages, words, content) })
 }
 
 // whole returns the words of a newsroom's entry, if it is a source's and has all arrived and is there.
@@ -190,7 +182,7 @@ func whole(e lanternpost.Entry) string {
 	switch {
 	case e.Kind == lanternpost.FromSource:
 		return string(e.Text)
-	case e.Document != nil && e.Document.Verdict == lanternpost.Verified:
+	case e.Kind == lanternpost.Upload && e.Document.Verdict == lanternpost.Verified:
 		return e.Document.Name
 	}
 	return ""

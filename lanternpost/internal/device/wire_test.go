@@ -31,6 +31,7 @@ type pipe struct {
 	file        string
 	from, start int
 	checked     bool
+	wanted      format.EntryID // by a download
 }
 
 type session struct {

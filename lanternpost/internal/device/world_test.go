@@ -39,6 +39,7 @@ type world struct {
 	everFiled map[string]bool // by their words
 	received  []lanternpost.Entry
 	office    *office
+	files     *cabinet
 }
 
 // A spool is what a backup has.
@@ -120,6 +121,7 @@ func (w *world) finish(box wick.SessionID, held *session, s *conversation.Step) 
 	w.must(s.Finish())
 	defer w.move(box, s.Move)
 	defer w.confirm(box)
+	defer w.feed(box, s.Download)
 	for _, e := range s.Received {
 		w.everFiled[whole(w.plain(e))] = true
 		w.received = append(w.received, w.plain(e))
@@ -336,6 +338,7 @@ func (p *phone) do(fn func(*device.Device)) {
 		p.upload(d)
 		d.Send(p)
 	}
+	p.download(d)
 	p.session.overFor = p.session.overFor || d.Stage == device.Unknown
 	p.w.must(d.Save())
 }
@@ -417,6 +420,9 @@ func (p *phone) settle() {
 }
 
 func (w *world) wordsOf(d *device.Device, e device.Entry) string {
+	if e.File != nil {
+		return w.files.words[e.ID]
+	}
 	if e.Unopened {
 		return w.office.replies[e.ID]
 	}

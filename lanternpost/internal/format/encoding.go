@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"time"
+
+	"example.org/wick/lanternpost/entry"
 )
 
 var order = binary.BigEndian
@@ -165,7 +167,7 @@ func (r *reader) hello() Hello {
 }
 
 func appendEntry(b []byte, e Entry) []byte {
-	b = append(order.AppendUint64(b, uint64(e.ID)), byte(e.Kind), byte(e.Format))
+	b = append(order.AppendUint64(b, uint64(e.ID)), byte(e.TravelsAs()), byte(e.Format))
 	b = order.AppendUint32(order.AppendUint64(b, uint64(e.Refers)), e.Number)
 	b = appendTime(b, e.Time)
 	if f := e.File; f != nil {
@@ -179,7 +181,7 @@ func appendEntry(b []byte, e Entry) []byte {
 func (r *reader) entry() Entry {
 	e := Entry{ID: r.id(), Kind: Kind(r.byte()), Format: BodyFormat(r.byte()), Refers: r.id(), Number: r.uint32(), Time: r.time()}
 	longest := MaxText
-	if e.Kind == Document {
+	if e.Kind == Document || e.Kind == entry.Attachment {
 		e.File = r.file()
 		longest = MaxName
 	}
@@ -188,6 +190,10 @@ func (r *reader) entry() Entry {
 	}
 	r.require(e.ID != 0 && e.Kind != 0 && len(r.rest) <= longest)
 	r.require(len(r.rest) > 0 || e.Kind != Message && e.Kind != Reply)
+	if e.Kind == entry.Attachment {
+		e.Kind = Reply
+		r.require(e.File.Size <= MaxAttachment)
+	}
 	if len(r.rest) > 0 {
 		e.Body = r.take(len(r.rest))
 	}

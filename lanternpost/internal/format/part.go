@@ -50,6 +50,15 @@ func (k *DocumentKey) Open(n int, sealed []byte) ([]byte, error) {
 	return part, nil
 }
 
+// Stream returns the AES-CTR key stream from an offset on, for a key that has no other use. It hides bytes, and a hash must guard them.
+func (k *DocumentKey) Stream(offset int64) cipher.Stream {
+	block, _ := aes.NewCipher(k[:]) // it has 32 bytes
+	stream := cipher.NewCTR(block, binary.BigEndian.AppendUint64(make([]byte, 8), uint64(offset/aes.BlockSize)))
+	skipped := make([]byte, offset%aes.BlockSize)
+	stream.XORKeyStream(skipped, skipped)
+	return stream
+}
+
 func (k *DocumentKey) aead() cipher.AEAD {
 	// Neither can fail with a 32-byte key.
 	block, _ := aes.NewCipher(k[:])
