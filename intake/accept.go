@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/service/pressure"
@@ -69,7 +69,7 @@ func (n *Node) Accept() (net.Conn, error) {
 			case <-n.backlog.wake:
 			case <-n.listening.Done():
 			}
-		} else if stream, err := (*wick.Session)(r.driver).AcceptStream(now); err == nil {
+		} else if stream, err := (*api.Session)(r.driver).AcceptStream(now); err == nil {
 			n.backlog.push(r) // it may have more, which wait their turn
 			return stream, nil
 		}
@@ -160,7 +160,7 @@ func (r *resident) watchGuest(now time.Time) time.Time {
 	return r.askedAt.Add(patience / asks)
 }
 
-type serviceAddr struct{ wick.Address }
+type serviceAddr struct{ api.Address }
 
 func (serviceAddr) Network() string { return "wick" }
 

@@ -9,7 +9,7 @@ import (
 	"os"
 	"strings"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/store"
@@ -43,7 +43,7 @@ func ReadBackupContext(ctx context.Context, cfg Config, path string, record func
 	}
 	defer several.Close()
 	for number, file := range cells.PartsOf(&several.Reader) {
-		cfg.Cell = wick.Cell(number)
+		cfg.Cell = api.Cell(number)
 		err = errors.Join(err, read(file.Open))
 	}
 	return err

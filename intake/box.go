@@ -10,7 +10,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/service/store"
@@ -34,12 +34,12 @@ const detachedKey = "d"
 
 // A loan is a resident's side of its attachment. The driver's lock guards it.
 type loan struct {
-	box      *wick.SessionID // nil unless the session is attached
-	detached bool            // it has had a box
+	box      *api.SessionID // nil unless the session is attached
+	detached bool           // it has had a box
 
 	// These belong to the pass.
-	kept   *wick.SessionID // box, as of the last flush
-	hinted *wick.SessionID // the box under which its shard lists it as the holder
+	kept   *api.SessionID // box, as of the last flush
+	hinted *api.SessionID // the box under which its shard lists it as the holder
 }
 
 // Box implements [driver.End].
@@ -51,30 +51,30 @@ func (l *loan) Box() driver.Box {
 }
 
 // Box returns the box whose records a step has. For a session that is over and has no other, that is its own ID.
-func Box(tx *wick.Tx) (box wick.SessionID, ok bool) {
+func Box(tx *api.Tx) (box api.SessionID, ok bool) {
 	if r := residentOf(tx); r.isTomb() {
 		return r.id, true
 	}
-	box = wick.SessionID((*driver.Tx)(tx).Box())
-	return box, box != wick.SessionID{}
+	box = api.SessionID((*driver.Tx)(tx).Box())
+	return box, box != api.SessionID{}
 }
 
 // attachable reports whether a step's session can still be given a box.
-func attachable(tx *wick.Tx) bool {
+func attachable(tx *api.Tx) bool {
 	_, has := Box(tx)
 	return !has && !residentOf(tx).detached
 }
 
 // NewBox attaches a step's session to an empty box, whose ID is random. The box gets all that this step puts, and
 // nothing of an earlier step's. A session is attached at most once: a step that asks again fails.
-func NewBox(tx *wick.Tx) wick.SessionID {
+func NewBox(tx *api.Tx) api.SessionID {
 	r := residentOf(tx)
 	if !attachable(tx) {
 		(*driver.Tx)(tx).Fail(errAttachedBefore)
 	}
-	box := wick.SessionID(session.DrawID(uint8(r.id.Cell())))
+	box := api.SessionID(session.DrawID(uint8(r.id.Cell())))
 	for box.Shard() != r.id.Shard() {
-		box = wick.SessionID(session.DrawID(uint8(r.id.Cell())))
+		box = api.SessionID(session.DrawID(uint8(r.id.Cell())))
 	}
 	r.link(tx, box)
 	return box
@@ -82,7 +82,7 @@ func NewBox(tx *wick.Tx) wick.SessionID {
 
 // Detach leaves the box of a step's session with none, once the step is saved. That is done for it when it retires.
 // This step has the box's records to its end, and no later step has them.
-func Detach(tx *wick.Tx) {
+func Detach(tx *api.Tx) {
 	r := residentOf(tx)
 	step := (*driver.Tx)(tx)
 	if step.Box() == (driver.Box{}) {
@@ -102,7 +102,7 @@ func Detach(tx *wick.Tx) {
 	})
 }
 
-func (r *resident) link(tx *wick.Tx, box wick.SessionID) {
+func (r *resident) link(tx *api.Tx, box api.SessionID) {
 	(*driver.Tx)(tx).SetBox(driver.Box(box))
 	(*driver.Tx)(tx).Attach(func() {
 		r.box = &box
@@ -110,16 +110,16 @@ func (r *resident) link(tx *wick.Tx, box wick.SessionID) {
 	})
 }
 
-func linkTo(key string, id wick.SessionID) store.Change {
+func linkTo(key string, id api.SessionID) store.Change {
 	return store.Change{Key: key, Value: id[:], Lazy: true, Packs: true}
 }
 
-func unlink(holder, box wick.SessionID) []store.Change {
+func unlink(holder, box api.SessionID) []store.Change {
 	return []store.Change{{Key: holderKey(box), Delete: true}, {Key: boxKey(holder), Delete: true}}
 }
 
 // hint has the shard list the session as the holder of a box, or of none.
-func (r *resident) hint(box *wick.SessionID) {
+func (r *resident) hint(box *api.SessionID) {
 	if box == r.hinted {
 		return
 	}
@@ -136,12 +136,12 @@ func (r *resident) hint(box *wick.SessionID) {
 }
 
 // idOf returns the ID under which a box's records are kept.
-func (r *resident) idOf(box driver.Box) wick.SessionID { return cmp.Or(wick.SessionID(box), r.id) }
+func (r *resident) idOf(box driver.Box) api.SessionID { return cmp.Or(api.SessionID(box), r.id) }
 
 // Attach gives a box that has no session to a running one of its shard, in a step of that session, and returns once
 // that is saved. If the step fails, nothing has changed. Only the node that owns the shard can do it.
 // If it loses the shard meanwhile, the step happened in full or not at all, and a call to the box shows which.
-func (n *Node) Attach(id, box wick.SessionID, step wick.Handler) error {
+func (n *Node) Attach(id, box api.SessionID, step api.Handler) error {
 	if id.Shard() != box.Shard() || id.Cell() != box.Cell() {
 		return fmt.Errorf("session %v is not in the cell and shard of its box", id)
 	}
@@ -160,16 +160,16 @@ func (n *Node) Attach(id, box wick.SessionID, step wick.Handler) error {
 	// The box stays reserved until the outcome is known, so no caller's context may cut the wait short.
 	return r.driver.Update(n.ctx, func(tx *driver.Tx) error {
 		status := tx.Status()
-		if status.Opening || status.Cause != session.Running || !attachable((*wick.Tx)(tx)) {
+		if status.Opening || status.Cause != session.Running || !attachable((*api.Tx)(tx)) {
 			return ErrNoSession
 		}
-		r.link((*wick.Tx)(tx), box)
-		return cmp.Or(step((*wick.Tx)(tx)), tx.Fault())
+		r.link((*api.Tx)(tx), box)
+		return cmp.Or(step((*api.Tx)(tx)), tx.Fault())
 	})
 }
 
 // reserve keeps a box from being loaded as a tomb, or reserved by another, until release is called.
-func (sh *shard) reserve(box wick.SessionID) (release func()) {
+func (sh *shard) reserve(box api.SessionID) (release func()) {
 	done := make(chan struct{})
 	for {
 		other, taken := sh.reserved.LoadOrStore(box, done)
@@ -185,7 +185,7 @@ func (sh *shard) reserve(box wick.SessionID) (release func()) {
 }
 
 // vacate sees that nothing writes a reserved box, and that its records have keys of their own.
-func (sh *shard) vacate(box wick.SessionID) error {
+func (sh *shard) vacate(box api.SessionID) error {
 	holder, err := sh.readLink(holderKey(box))
 	if err != nil {
 		return err
@@ -207,17 +207,17 @@ func (sh *shard) vacate(box wick.SessionID) error {
 	return sh.reunite(box)
 }
 
-func (sh *shard) readLink(key string) (*wick.SessionID, error) {
+func (sh *shard) readLink(key string) (*api.SessionID, error) {
 	e, err := sh.Get(key)
-	if len(e.Value) != len(wick.SessionID{}) {
+	if len(e.Value) != len(api.SessionID{}) {
 		return nil, err
 	}
-	return new(wick.SessionID(e.Value)), err
+	return new(api.SessionID(e.Value)), err
 }
 
 // boxOf returns the box of a session that is being loaded, or nil. The box's link has the last word, since a salvage
 // may bring back either.
-func (sh *shard) boxOf(id wick.SessionID) (*wick.SessionID, error) {
+func (sh *shard) boxOf(id api.SessionID) (*api.SessionID, error) {
 	box, err := sh.readLink(boxKey(id))
 	if box == nil {
 		return nil, err
@@ -230,7 +230,7 @@ func (sh *shard) boxOf(id wick.SessionID) (*wick.SessionID, error) {
 }
 
 // checkUnlent gives errLent for a box that has a session, or is about to.
-func (sh *shard) checkUnlent(box wick.SessionID) error {
+func (sh *shard) checkUnlent(box api.SessionID) error {
 	_, reserved := sh.reserved.Load(box) // first, since a reservation ends with the link
 	holder, err := sh.readLink(holderKey(box))
 	if reserved || holder != nil {
@@ -240,7 +240,7 @@ func (sh *shard) checkUnlent(box wick.SessionID) error {
 }
 
 // update takes a step in the session that an ID names, or that is attached to the box which it names.
-func (sh *shard) update(ctx context.Context, id wick.SessionID, step func(*driver.Tx) error) error {
+func (sh *shard) update(ctx context.Context, id api.SessionID, step func(*driver.Tx) error) error {
 	sh.mu.Lock()
 	holder, hinted := sh.holders[id]
 	sh.mu.Unlock()
@@ -260,7 +260,7 @@ func (sh *shard) update(ctx context.Context, id wick.SessionID, step func(*drive
 	}
 }
 
-func (sh *shard) tryUpdate(ctx context.Context, id wick.SessionID, step func(*driver.Tx) error) error {
+func (sh *shard) tryUpdate(ctx context.Context, id api.SessionID, step func(*driver.Tx) error) error {
 	holder, err := sh.readLink(holderKey(id))
 	if err != nil {
 		return err
@@ -276,7 +276,7 @@ func (sh *shard) tryUpdate(ctx context.Context, id wick.SessionID, step func(*dr
 }
 
 // updateHolder gives errLent if the session does not have the box.
-func (sh *shard) updateHolder(ctx context.Context, holder, box wick.SessionID, step func(*driver.Tx) error) error {
+func (sh *shard) updateHolder(ctx context.Context, holder, box api.SessionID, step func(*driver.Tx) error) error {
 	r, err := sh.load(holder)
 	if errors.Is(err, ErrNoSession) {
 		return errLent
@@ -299,7 +299,7 @@ func (sh *shard) updateHolder(ctx context.Context, holder, box wick.SessionID, s
 }
 
 // settleLink waits while a box changes hands. It removes a link to a session whose state a salvage has lost.
-func (sh *shard) settleLink(ctx context.Context, box wick.SessionID) error {
+func (sh *shard) settleLink(ctx context.Context, box api.SessionID) error {
 	defer sh.reserve(box)()
 	holder, err := sh.readLink(holderKey(box))
 	if holder == nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/peer"
@@ -22,15 +22,15 @@ var (
 // ConfirmCells is for work that must leave no cell out. It fails unless most of the authorities are heard after
 // it is called, which takes a second or two, so that [Node.Cells] has every cell that had begun by then.
 // It returns the cells that are not there only because the root has retired them and they are down. Those may still hold sessions.
-func (n *Node) ConfirmCells(ctx context.Context) (lost []wick.Cell, err error) {
+func (n *Node) ConfirmCells(ctx context.Context) (lost []api.Cell, err error) {
 	list, err := n.confirmedList(ctx, peer.None{})
 	return n.lostIn(list), err
 }
 
-func (n *Node) lostIn(list cells.List) (lost []wick.Cell) {
+func (n *Node) lostIn(list cells.List) (lost []api.Cell) {
 	for _, cell := range list {
-		if cell.Lost() && wick.Cell(cell.Number) != n.cfg.Cell {
-			lost = append(lost, wick.Cell(cell.Number))
+		if cell.Lost() && api.Cell(cell.Number) != n.cfg.Cell {
+			lost = append(lost, api.Cell(cell.Number))
 		}
 	}
 	return lost

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/network/charter"
 )
 
@@ -28,7 +28,7 @@ type CellList struct {
 	// Complete is false if that charter has no list. There may then be cells that this node has never heard of.
 	Complete bool
 	// Lost are as [Node.ConfirmCells] gives them. The root may have retired one by mistake, so it counts until it is off the roster.
-	Lost []wick.Cell
+	Lost []api.Cell
 }
 
 // CellList returns the service's cells, and the charter that they follow from. It never waits.
@@ -38,7 +38,7 @@ func (n *Node) CellList() CellList {
 }
 
 // checkListed fails if a charter has a list of cells, and that lacks this one.
-func checkListed(c *charter.Charter, cell wick.Cell) error {
+func checkListed(c *charter.Charter, cell api.Cell) error {
 	if c.Cells.Lacks(uint8(cell)) {
 		return fmt.Errorf("the charter does not list cell %v: correct `cell` in this node's file, or "+howToList, cell, cell)
 	}
@@ -58,7 +58,7 @@ func (n *Node) checkNumberUnused() error {
 }
 
 // listAdvice says what the operator should do about a charter's list of cells, or is empty.
-func listAdvice(c *charter.Charter, own wick.Cell) string {
+func listAdvice(c *charter.Charter, own api.Cell) string {
 	switch {
 	case !c.Cells.IsList():
 		return noList
@@ -71,9 +71,9 @@ func listAdvice(c *charter.Charter, own wick.Cell) string {
 // A CellOrder changes the charter's list of cells.
 type CellOrder struct {
 	// Add lists cells as serving. Every other cell then counts them, and waits for them while they are down.
-	Add []wick.Cell
+	Add []api.Cell
 	// Retire ends that for good. It deletes nothing: a cell that still runs goes on serving its sessions.
-	Retire []wick.Cell
+	Retire []api.Cell
 }
 
 // ListCells has the root sign a change to its list of cells, and keeps that in the root's file. If a nodes' file

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
 )
@@ -16,7 +16,7 @@ import (
 // ErrNotDelegated refuses what the service's present delegate has not signed.
 var ErrNotDelegated = errors.New("it is not signed by the key that the service's root has named as its delegate")
 
-// SignCardAndDelegate is [SignCard], and also names the Ed25519 key that signs [wick.Card.Delegated]. Zero names none.
+// SignCardAndDelegate is [SignCard], and also names the Ed25519 key that signs [api.Card.Delegated]. Zero names none.
 func SignCardAndDelegate(rootFile string, text []byte, delegate [ed25519.PublicKeySize]byte, nodesFile ...string) error {
 	keys, err := loadCertifiedRoot(rootFile, nodesFile...)
 	if err != nil {
@@ -30,11 +30,11 @@ func SignCardAndDelegate(rootFile string, text []byte, delegate [ed25519.PublicK
 
 // Card returns the card that sources see, or the one in this node's file if that is later.
 // What the delegate has signed is as sources last saw it.
-func (n *Node) Card() wick.Card {
+func (n *Node) Card() api.Card {
 	nb := &n.neighbours
 	nb.listing.Lock()
 	defer nb.listing.Unlock()
-	card := wick.Card{Serial: nb.charter.CardSerial, Text: slices.Clone(nb.charter.Card), Delegate: nb.charter.Delegate}
+	card := api.Card{Serial: nb.charter.CardSerial, Text: slices.Clone(nb.charter.Card), Delegate: nb.charter.Delegate}
 	if nb.charter.Delegates(nb.delegated) {
 		card.Delegated = slices.Clone(nb.delegated.Card)
 		card.DelegatedSerial = nb.delegated.Serial

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/service/store"
 )
@@ -47,7 +47,7 @@ func (n *Node) Swap(ctx context.Context, e Entry, instead ...Entry) error {
 // PutEntry sets a shared entry in the same commit as a session's step, so that either both are saved
 // or neither. It compares no version, so it is for keys that nothing else changes, such as the lines
 // of a log. The entry does not belong to the session, and outlives it.
-func PutEntry(tx *wick.Tx, key string, value []byte) {
+func PutEntry(tx *api.Tx, key string, value []byte) {
 	r := residentOf(tx)
 	change := store.Change{Key: sharedSpace + key, Value: slices.Clone(value)}
 	(*driver.Tx)(tx).Count(key, value)

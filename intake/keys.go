@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/service/store"
 )
 
@@ -23,7 +23,7 @@ const (
 )
 
 // idDigits is the length of a session's ID in a key.
-const idDigits = 2 * len(wick.SessionID{})
+const idDigits = 2 * len(api.SessionID{})
 
 var shardPrefixes = func() (prefixes [store.Shards]string) {
 	for shard := range prefixes {
@@ -34,21 +34,21 @@ var shardPrefixes = func() (prefixes [store.Shards]string) {
 
 func shardPrefix(shard int) string { return shardPrefixes[shard] }
 
-func statePrefix(id wick.SessionID) string {
+func statePrefix(id api.SessionID) string {
 	return shardPrefix(store.ShardOf(id[:])) + id.String() + "/"
 }
 
-func sessionOfState(shard int, key string) (wick.SessionID, error) {
+func sessionOfState(shard int, key string) (api.SessionID, error) {
 	digits := strings.TrimPrefix(key, shardPrefix(shard))
-	return wick.ParseSessionID(digits[:min(idDigits, len(digits))])
+	return api.ParseSessionID(digits[:min(idDigits, len(digits))])
 }
 
-func tombKey(id wick.SessionID) string    { return tombSpace + id.String() }
-func holderKey(box wick.SessionID) string { return holderSpace + box.String() }
-func boxKey(id wick.SessionID) string     { return boxSpace + id.String() }
+func tombKey(id api.SessionID) string    { return tombSpace + id.String() }
+func holderKey(box api.SessionID) string { return holderSpace + box.String() }
+func boxKey(id api.SessionID) string     { return boxSpace + id.String() }
 
 // recordKey puts the table first, so that one range covers a table in all sessions.
-func recordKey(id wick.SessionID, key string) string {
+func recordKey(id api.SessionID, key string) string {
 	table, _, _ := strings.Cut(key, "/")
 	return recordSpace + table + "/" + id.String() + key[len(table):]
 }
@@ -58,7 +58,7 @@ func parseRecord(e store.Entry) (r Record, err error) {
 	id := rest[:min(idDigits, len(rest))]
 	r.Key = table + rest[len(id):]
 	r.Value = e.Value
-	r.Session, err = wick.ParseSessionID(id)
+	r.Session, err = api.ParseSessionID(id)
 	return r, err
 }
 
@@ -135,7 +135,7 @@ func (page pager) spans(prefix string) (spans []span, err error) {
 }
 
 // in yields a session's records in a span that sort later than after.
-func (page pager) in(s span, id wick.SessionID, after string) iter.Seq2[Record, error] {
+func (page pager) in(s span, id api.SessionID, after string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		from := ""
 		if strings.HasPrefix(after, s.table+"/") {
@@ -164,12 +164,12 @@ func (page pager) in(s span, id wick.SessionID, after string) iter.Seq2[Record, 
 }
 
 // records yields a session's records that start with prefix.
-func (page pager) records(id wick.SessionID, prefix string) iter.Seq2[Record, error] {
+func (page pager) records(id api.SessionID, prefix string) iter.Seq2[Record, error] {
 	return page.recordsAfter(id, prefix, "")
 }
 
 // recordsAfter is records, from the first that sorts later than after.
-func (page pager) recordsAfter(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+func (page pager) recordsAfter(id api.SessionID, prefix, after string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		spans, err := page.spans(prefix)
 		if err != nil {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/peer"
@@ -53,7 +53,7 @@ func checkMethodName(name string) {
 // served more than once, and by a node that was paused even after Ask has returned. Make a change whose
 // order matters with a [SessionMethod], or a [Node.Swap] of a version that the request names. Ask returns [ErrCellSilent] once every node has failed, or when ctx ends.
 // An error of the method's own comes back as its text alone.
-func (m Method[In, Out]) Ask(ctx context.Context, n *Node, cell wick.Cell, request In) (Out, error) {
+func (m Method[In, Out]) Ask(ctx context.Context, n *Node, cell api.Cell, request In) (Out, error) {
 	return peer.Method[In, Out](m).Ask(ctx, n.toCell(cell), request)
 }
 
@@ -66,14 +66,14 @@ func (n *Node) serveCells() {
 	cells.MethodEra.Serve(&n.methods, func(context.Context, peer.None) (uint64, error) { return n.store.Era(), nil })
 }
 
-func (n *Node) toCell(cell wick.Cell) peer.Send {
+func (n *Node) toCell(cell api.Cell) peer.Send {
 	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
 		return n.askCell(ctx, cell, method, request)
 	}
 }
 
 // askCell goes once through the nodes of a cell.
-func (n *Node) askCell(ctx context.Context, cell wick.Cell, method string, request []byte) ([]byte, error) {
+func (n *Node) askCell(ctx context.Context, cell api.Cell, method string, request []byte) ([]byte, error) {
 	if cell == n.cfg.Cell {
 		return n.askSelf(ctx, method, request)
 	}

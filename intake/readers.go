@@ -12,7 +12,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/service/readers"
@@ -174,7 +174,7 @@ func (s *readerServer) reply(replies []session.Reply) {
 func (s *readerServer) publish() {
 	if share := s.Node.share(); share != s.share {
 		s.share = share
-		s.table.Keep(func(id session.ID) bool { return s.Owns(wick.SessionID(id)) })
+		s.table.Keep(func(id session.ID) bool { return s.Owns(api.SessionID(id)) })
 	}
 	counts := s.table.Counts()
 	s.readers.count.Store(int64(counts.Readers))

@@ -9,19 +9,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/service/store"
 )
 
-// A Record is one of the application's records: see [wick.Tx].
+// A Record is one of the application's records: see [api.Tx].
 type Record struct {
-	Session wick.SessionID
+	Session api.SessionID
 	Key     string
 	Value   []byte // nil, in a watch, if the record was deleted
 }
 
 // Record returns the latest saved value of one record, or nil if there is none.
-func (n *Node) Record(ctx context.Context, id wick.SessionID, key string) ([]byte, error) {
+func (n *Node) Record(ctx context.Context, id api.SessionID, key string) ([]byte, error) {
 	if id.Cell() == n.cfg.Cell {
 		e, err := n.store.Get(ctx, recordKey(id, key))
 		if e.Value != nil || err != nil {
@@ -43,12 +43,12 @@ func valueOf(records iter.Seq2[Record, error], key string) ([]byte, error) {
 
 // Records yields a session's saved records that start with prefix, table by table and in order.
 // It reads a few at a time, so they need not all be of one instant.
-func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) iter.Seq2[Record, error] {
+func (n *Node) Records(ctx context.Context, id api.SessionID, prefix string) iter.Seq2[Record, error] {
 	return n.RecordsAfter(ctx, id, prefix, "")
 }
 
 // RecordsAfter is Records, from the first that sorts later than after. That and prefix must be of one table.
-func (n *Node) RecordsAfter(ctx context.Context, id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+func (n *Node) RecordsAfter(ctx context.Context, id api.SessionID, prefix, after string) iter.Seq2[Record, error] {
 	return n.instantsOf(ctx, id.Cell()).anywhere(id, prefix, after)
 }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/vault"
@@ -23,7 +23,7 @@ const (
 )
 
 // insist returns a way to a cell that outlasts its outages, as calls within a cell do.
-func (n *Node) insist(cell wick.Cell) peer.Send {
+func (n *Node) insist(cell api.Cell) peer.Send {
 	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
 		for pause := firstCellPause; ; pause = min(2*pause, maxCellPause) {
 			answer, err := n.askCell(ctx, cell, method, request)
@@ -95,7 +95,7 @@ func (n *Node) readAt(ctx context.Context, revision int64, prefix, after string,
 }
 
 // instantsOf reads the records that a cell has saved. A cell that does not exist has none.
-func (n *Node) instantsOf(ctx context.Context, cell wick.Cell) instants {
+func (n *Node) instantsOf(ctx context.Context, cell api.Cell) instants {
 	return func() pager {
 		var revision int64
 		return func(prefix, after string, limit int) (entries []store.Entry, err error) {
@@ -110,7 +110,7 @@ func (n *Node) instantsOf(ctx context.Context, cell wick.Cell) instants {
 }
 
 // askForPage is readAt, in another cell.
-func (n *Node) askForPage(ctx context.Context, cell wick.Cell, req pageRequest) (entries []store.Entry, revision int64, err error) {
+func (n *Node) askForPage(ctx context.Context, cell api.Cell, req pageRequest) (entries []store.Entry, revision int64, err error) {
 	for {
 		page, err := rangeMethod.Ask(ctx, n.insist(cell), req)
 		switch {

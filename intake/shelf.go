@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/service/store"
@@ -56,7 +56,7 @@ func (n *Node) serves(id shelf.ID) bool {
 }
 
 // rows yields copies of the whole of a session's row.
-func (n *Node) rows(id wick.SessionID) iter.Seq[session.Row] {
+func (n *Node) rows(id api.SessionID) iter.Seq[session.Row] {
 	return n.shelf.Rows(n.ctx, id, 0, supply.Places(n.protocol.Capacity))
 }
 

@@ -3,7 +3,7 @@ package intake
 import (
 	"slices"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/protocol/session"
 )
 
@@ -18,13 +18,13 @@ func (r *resident) report(events []session.Event) {
 		}
 		switch {
 		case e.Kind == session.Stocked && t.Stocked != nil:
-			t.Stocked(r.id, session.BlocksAs[wick.BlockID](e.Blocks))
+			t.Stocked(r.id, session.BlocksAs[api.BlockID](e.Blocks))
 		case e.Kind == session.Discarded && t.Discarded != nil:
-			t.Discarded(r.id, session.BlocksAs[wick.BlockID](e.Blocks))
+			t.Discarded(r.id, session.BlocksAs[api.BlockID](e.Blocks))
 		case e.Kind == session.Spent && t.Spent != nil:
-			t.Spent(r.id, wick.BlockID(e.Blocks[0]), wick.Purpose(e.Purpose))
+			t.Spent(r.id, api.BlockID(e.Blocks[0]), api.Purpose(e.Purpose))
 		case e.Kind == session.Starved && t.Starved != nil:
-			t.Starved(r.id, wick.StreamID(e.Stream), int64(e.End))
+			t.Starved(r.id, api.StreamID(e.Stream), int64(e.End))
 		}
 	}
 }

@@ -13,13 +13,13 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/vault"
 )
 
 // vault returns the vault that has a session, or would.
-func (page pager) vault(id wick.SessionID) (vault.Vault, error) {
+func (page pager) vault(id api.SessionID) (vault.Vault, error) {
 	prefix, after := vault.Seek(id)
 	found, err := page(prefix, after, 1)
 	if len(found) == 0 {
@@ -29,7 +29,7 @@ func (page pager) vault(id wick.SessionID) (vault.Vault, error) {
 }
 
 // packed returns a session from its vault, or nil.
-func (page pager) packed(id wick.SessionID) (*vault.Session, error) {
+func (page pager) packed(id api.SessionID) (*vault.Session, error) {
 	v, err := page.vault(id)
 	return v.Find(id), err
 }
@@ -47,7 +47,7 @@ func recordsOf(s *vault.Session, prefix, after string) iter.Seq2[Record, error] 
 
 // anywhere yields a session's records as recordsAfter does, whether or not they are in a vault.
 // They may be packed or unpacked at any time, so it looks in both places as of one instant.
-func (next instants) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+func (next instants) anywhere(id api.SessionID, prefix, after string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		after := after
 		for outdated := true; outdated; { // the caller may dwell on a record until the store has forgotten that instant
@@ -67,7 +67,7 @@ func (next instants) anywhere(id wick.SessionID, prefix, after string) iter.Seq2
 }
 
 // keptOrPacked is anywhere, for a pager whose reads are all of one instant.
-func (page pager) keptOrPacked(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+func (page pager) keptOrPacked(id api.SessionID, prefix, after string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		found := false
 		for r, err := range page.recordsAfter(id, prefix, after) {
@@ -89,7 +89,7 @@ func (page pager) keptOrPacked(id wick.SessionID, prefix, after string) iter.Seq
 }
 
 // packing returns the session, or its box, as a vault would have it, or nil if it is to keep its keys. It is bare if it has no records.
-func (r *resident) packing(id wick.SessionID) (s *vault.Session, bare bool) {
+func (r *resident) packing(id api.SessionID) (s *vault.Session, bare bool) {
 	n := r.shard.node
 	s = &vault.Session{ID: id, Tomb: r.tomb.marshal()}
 	size := len(s.Tomb)
@@ -110,7 +110,7 @@ func (sh *shard) move(s *vault.Session, in bool, changes ...store.Change) error 
 	defer sh.vaults.Unlock()
 	v, err := pager(sh.Range).vault(s.ID)
 	if err != nil {
-		return errors.Join(wick.ErrNotSaved, err)
+		return errors.Join(api.ErrNotSaved, err)
 	}
 	v.Remove(s.ID)
 	if in {
@@ -139,7 +139,7 @@ func (r *resident) unpack() error {
 
 // reunite takes a session that has keys out of its vault. Only a salvage leaves one in both places, by
 // undoing part of a move. Its keys would then hide its packed records, and replace them when it is next packed.
-func (sh *shard) reunite(id wick.SessionID) error {
+func (sh *shard) reunite(id api.SessionID) error {
 	s, err := pager(sh.Range).packed(id)
 	if s == nil || err != nil {
 		return err

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
@@ -95,7 +95,7 @@ func addressesOf(spool store.Config) []string {
 
 func (s *service) own() cells.Cell { return cells.Cell{Number: uint8(s.cfg.Cell)} }
 
-func (s *service) isOwn(cell cells.Cell) bool { return wick.Cell(cell.Number) == s.cfg.Cell }
+func (s *service) isOwn(cell cells.Cell) bool { return api.Cell(cell.Number) == s.cfg.Cell }
 
 // spool returns the key and the addresses by which a cell is reached.
 func (s *service) spool(cell cells.Cell) (store.Config, error) {

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"fmt"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 )
 
 type keyCells struct {
-	Root   string      `arg:"" help:"The root's file."`
-	Out    string      `arg:"" optional:"" help:"The nodes' file, which is written again. Leave it out if they run on the root's."`
-	Add    []wick.Cell `placeholder:"CELL" help:"A cell that is to serve. A root that has no list yet must be told of all."`
-	Retire []wick.Cell `placeholder:"CELL" help:"A cell that 'wick cluster retire' has ended, or that is lost for good. This is final."`
+	Root   string     `arg:"" help:"The root's file."`
+	Out    string     `arg:"" optional:"" help:"The nodes' file, which is written again. Leave it out if they run on the root's."`
+	Add    []api.Cell `placeholder:"CELL" help:"A cell that is to serve. A root that has no list yet must be told of all."`
+	Retire []api.Cell `placeholder:"CELL" help:"A cell that 'wick cluster retire' has ended, or that is lost for good. This is final."`
 }
 
 func (c *keyCells) Run() error {

@@ -12,7 +12,7 @@ import (
 	"os"
 	"slices"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/base/version"
@@ -77,14 +77,14 @@ func Keep(path, why string) error {
 // lineages returns where each of a backup's cells comes from. If it fails, it still names the cells that it can.
 func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error) {
 	found := map[uint8]replica.Lineage{}
-	return found, eachCell(cfg, path, func(cell wick.Cell, spool store.Config, backup io.Reader) (err error) {
+	return found, eachCell(cfg, path, func(cell api.Cell, spool store.Config, backup io.Reader) (err error) {
 		found[uint8(cell)], err = replica.ReadLineage(spool, backup)
 		return err
 	})
 }
 
 // eachCell calls use with each cell's part of a backup, even after one has failed.
-func eachCell(cfg intake.Config, path string, use func(wick.Cell, store.Config, io.Reader) error) error {
+func eachCell(cfg intake.Config, path string, use func(api.Cell, store.Config, io.Reader) error) error {
 	read := func(backup io.ReadCloser, err error) error {
 		if err != nil {
 			return err
@@ -102,7 +102,7 @@ func eachCell(cfg intake.Config, path string, use func(wick.Cell, store.Config, 
 	}
 	defer several.Close()
 	for number, file := range cells.PartsOf(&several.Reader) {
-		cfg.Cell = wick.Cell(number)
+		cfg.Cell = api.Cell(number)
 		err = errors.Join(err, read(file.Open()))
 	}
 	return err
@@ -124,26 +124,26 @@ func Supersedes(cfg intake.Config, later, earlier string) bool {
 }
 
 // Cells returns the cells that a backup has. cfg is that of the node that is to restore it.
-func Cells(cfg intake.Config, path string) (found []wick.Cell) {
+func Cells(cfg intake.Config, path string) (found []api.Cell) {
 	several, err := zip.OpenReader(path)
 	if err != nil {
-		return []wick.Cell{wick.Cell(cfg.Cell)}
+		return []api.Cell{api.Cell(cfg.Cell)}
 	}
 	defer several.Close()
 	for number := range cells.PartsOf(&several.Reader) {
-		found = append(found, wick.Cell(number))
+		found = append(found, api.Cell(number))
 	}
 	return found
 }
 
 // OpenCell opens one cell's part of a backup.
-func OpenCell(path string, cell wick.Cell) (io.ReadCloser, error) {
+func OpenCell(path string, cell api.Cell) (io.ReadCloser, error) {
 	several, err := zip.OpenReader(path)
 	if err != nil {
 		return os.Open(path)
 	}
 	for number, file := range cells.PartsOf(&several.Reader) {
-		if wick.Cell(number) != cell {
+		if api.Cell(number) != cell {
 			continue
 		}
 		part, err := file.Open()

@@ -16,7 +16,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/base/netio"
@@ -115,7 +115,7 @@ func (s *survey) serviceExpiries() (all []expiry) {
 		if root.Delegate == [32]byte{} {
 			continue
 		}
-		e := expiry{what: fmt.Sprintf("the key list of %.13s...", wick.Address(service)), notice: limits.ListNotice,
+		e := expiry{what: fmt.Sprintf("the key list of %.13s...", api.Address(service)), notice: limits.ListNotice,
 			remedy: "nobody can answer a source: have the enrolling editor's program run"}
 		isList := true // one that has yet to be published is unknown
 		if signed := root.LatestDelegated(v.Charters()[root.Delegate]); signed != nil {

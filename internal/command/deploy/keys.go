@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/netplan"
@@ -136,7 +136,7 @@ func (f *folder) signDesks(root string, desks []*machine) error {
 	if err := intake.Certify(root, f.path(serviceFile), order); err != nil || !keys.Charter.Cells.Lacks(cell) {
 		return err
 	}
-	return intake.ListCells(root, intake.CellOrder{Add: []wick.Cell{wick.Cell(cell)}}, f.path(serviceFile))
+	return intake.ListCells(root, intake.CellOrder{Add: []api.Cell{api.Cell(cell)}}, f.path(serviceFile))
 }
 
 // formerIdentities returns those of the machines that the last run wrote.

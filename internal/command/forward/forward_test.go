@@ -112,7 +112,7 @@ func TestOnlyAnEndWithNothingLeftSucceeds(t *testing.T) {
 		}
 	}()
 	for _, finished := range []bool{true, false} {
-		f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
+		f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
 		stream := must.Get(f.session.OpenStream(t.Context(), wick.Bulk))(t)
 		size := 100
 		patience := testservice.Patience
@@ -122,7 +122,7 @@ func TestOnlyAnEndWithNothingLeftSucceeds(t *testing.T) {
 		}
 		must.Get(stream.Write(make([]byte, size)))(t)
 		must.Succeed(t, stream.CloseWrite())
-		if err := f.end(patience); (err == nil) != finished {
+		if err := f.End(patience); (err == nil) != finished {
 			t.Errorf("with %d bytes to send, the end gave %v", size, err)
 		}
 	}
@@ -131,7 +131,7 @@ func TestOnlyAnEndWithNothingLeftSucceeds(t *testing.T) {
 func TestAnEndAfterTheServiceCutAConnectionFails(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
+	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
 	ours, client := connected(t)
 	client.Close()
 	go func() {
@@ -141,14 +141,14 @@ func TestAnEndAfterTheServiceCutAConnectionFails(t *testing.T) {
 	}()
 	f.queued.Add(1)
 	f.carry(ours)
-	if f.end(testservice.Patience) == nil {
+	if f.End(testservice.Patience) == nil {
 		t.Error("it succeeded")
 	}
 }
 
 // carrying connects a client through a new session to the service, and returns the service's end.
-func carrying(t *testing.T, s *testservice.Service, pacing wick.Pacing) (f *forwarder, client *net.TCPConn, served *wick.Stream) {
-	f = &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: pacing}))(t), class: wick.Bulk}
+func carrying(t *testing.T, s *testservice.Service, pacing wick.Pacing) (f *Forwarder, client *net.TCPConn, served *wick.Stream) {
+	f = &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: pacing}))(t), class: wick.Bulk}
 	ours, client := connected(t)
 	f.queued.Add(1)
 	f.carriers.Go(func() { f.carry(ours) })
@@ -156,7 +156,7 @@ func carrying(t *testing.T, s *testservice.Service, pacing wick.Pacing) (f *forw
 }
 
 // sendAndClose returns once the whole upload is in the forwarder's memory, and its stream is closed.
-func sendAndClose(t *testing.T, f *forwarder, client *net.TCPConn, upload []byte) {
+func sendAndClose(t *testing.T, f *Forwarder, client *net.TCPConn, upload []byte) {
 	must.Get(client.Write(upload))(t)
 	client.Close()
 	testnet.Eventually(t, "the upload to be taken", func() bool {
@@ -166,7 +166,7 @@ func sendAndClose(t *testing.T, f *forwarder, client *net.TCPConn, upload []byte
 }
 
 // answerNothing returns once the connection has ended both ways.
-func answerNothing(t *testing.T, f *forwarder, served *wick.Stream) {
+func answerNothing(t *testing.T, f *Forwarder, served *wick.Stream) {
 	must.Succeed(t, served.CloseWrite())
 	must.Succeed(t, f.awaitAnswers(testservice.Patience))
 }
@@ -187,7 +187,7 @@ func TestAnEndSucceedsOnlyIfTheAnswerIsWhole(t *testing.T) {
 			patience = testservice.Patience
 			go served.CloseWrite()
 		}
-		if err := f.end(patience); (err == nil) != whole {
+		if err := f.End(patience); (err == nil) != whole {
 			t.Errorf("with a whole answer %v, the end gave %v", whole, err)
 		}
 	}
@@ -203,7 +203,7 @@ func TestAnEndFailsIfARestartCutAnUploadWhoseConnectionHadEnded(t *testing.T) {
 	s.Stop(0)
 	sendAndClose(t, f, client, make([]byte, 1<<20))
 	s.Start()
-	if f.end(testservice.Patience) == nil {
+	if f.End(testservice.Patience) == nil {
 		t.Error("it succeeded")
 	}
 }
@@ -220,7 +220,7 @@ func TestAnEndFailsIfARestartCutOnlyTheEndOfAnUpload(t *testing.T) {
 	s.Stop(0)
 	sendAndClose(t, f, client, nil)
 	s.Start()
-	if f.end(testservice.Patience) == nil {
+	if f.End(testservice.Patience) == nil {
 		t.Error("it succeeded")
 	}
 }
@@ -232,7 +232,7 @@ func TestAnEndThatRunsOutOfTimeWithBytesUnreadFails(t *testing.T) {
 	sendAndClose(t, f, client, []byte("an order"))
 	answerNothing(t, f, served)
 	must.Succeed(t, f.awaitDelivery(testservice.Patience))
-	if f.end(time.Millisecond) == nil {
+	if f.End(time.Millisecond) == nil {
 		t.Error("it succeeded")
 	}
 }
@@ -246,7 +246,7 @@ func TestAnEndThatLacksOnlyTheServicesWordWaitsLonger(t *testing.T) {
 	answerNothing(t, f, served)
 	must.Succeed(t, f.awaitDelivery(testservice.Patience))
 	ended := make(chan error, 1)
-	go func() { ended <- f.end(0) }()
+	go func() { ended <- f.End(0) }()
 	testnet.Eventually(t, "the end to begin", func() bool { return f.session.Status().State == wick.Ending })
 	must.Get(io.ReadAll(served))(t)
 	must.Succeed(t, <-ended)
@@ -286,14 +286,14 @@ func TestAnEndFailsIfTheServerClosedBeforeAnUploadCame(t *testing.T) {
 		go Splice(t.Context(), served, ours)
 		must.Get(io.ReadAll(client))(t)
 		sendAndClose(t, f, client, make([]byte, size))
-		if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
+		if err := f.End(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
 			t.Errorf("with %d bytes dropped, the end gave %v", size, err)
 		}
 	}
 }
 
 // queueing returns once the rest of an upload is in the queue of serve's socket, whose server does not read.
-func queueing(t *testing.T, s *testservice.Service, upload []byte) (f *forwarder, served *wick.Stream, server *net.TCPConn, spliced chan error) {
+func queueing(t *testing.T, s *testservice.Service, upload []byte) (f *Forwarder, served *wick.Stream, server *net.TCPConn, spliced chan error) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux shows a socket's queue")
 	}
@@ -313,7 +313,7 @@ func TestAnUploadIsNotReadWhileItIsInTheQueueOfASocket(t *testing.T) {
 	t.Parallel()
 	upload := bytes.Repeat([]byte("0123456789abcdef"), 14<<10)
 	f, _, server, _ := queueing(t, testservice.Start(t, testnet.Options{}, intake.Config{}), upload)
-	if f.end(2*time.Second) == nil {
+	if f.End(2*time.Second) == nil {
 		t.Fatal("the end succeeded, though the death of serve would have taken the rest")
 	}
 	if got, err := io.ReadAll(server); !bytes.Equal(got, upload) {
@@ -348,7 +348,7 @@ func TestAnEndAfterOrdinaryRequestsSucceeds(t *testing.T) {
 			}
 		}
 	}()
-	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t), class: wick.Bulk}
+	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t), class: wick.Bulk}
 	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer ln.Close()
 	go f.accept(ln)
@@ -361,7 +361,7 @@ func TestAnEndAfterOrdinaryRequestsSucceeds(t *testing.T) {
 		}
 	}
 	client.CloseIdleConnections()
-	must.Succeed(t, f.end(testservice.Patience))
+	must.Succeed(t, f.End(testservice.Patience))
 }
 
 func TestBytesAreNotReleasedUntilTheSocketHasThem(t *testing.T) {
@@ -390,16 +390,16 @@ func TestConnectionsThatWereMadeBeforeAnInterruptAreCarried(t *testing.T) {
 			served.Close()
 		}
 	}()
-	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
+	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
 	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
 	for range orders {
 		client := must.Get(net.Dial("tcp", ln.Addr().String()))(t)
 		must.Get(io.WriteString(client, "an order"))(t)
 		client.Close()
 	}
-	stop := f.listen(ln)
+	stop := f.Listen(ln)
 	stop()
-	if err := f.end(testservice.Patience); err != nil || arrived.Load() != orders {
+	if err := f.End(testservice.Patience); err != nil || arrived.Load() != orders {
 		t.Errorf("%d of %d arrived, and the end gave %v", arrived.Load(), orders, err)
 	}
 }
@@ -407,11 +407,11 @@ func TestConnectionsThatWereMadeBeforeAnInterruptAreCarried(t *testing.T) {
 func TestAnInterruptIsNoSuccessWhereHandshakesCannotBeStopped(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
+	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
 	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
 	defer ln.Close()
 	must.Succeed(t, f.drain(ln, func(*net.TCPListener) bool { return false }))
-	if err := f.end(testservice.Patience); err == nil || !strings.Contains(err.Error(), "unknown") {
+	if err := f.End(testservice.Patience); err == nil || !strings.Contains(err.Error(), "unknown") {
 		t.Errorf("the end gave %v", err)
 	}
 }
@@ -449,7 +449,7 @@ func TestARestartThatCutsAConnectionWhichHadEndedSparesTheSession(t *testing.T) 
 		f.warnOfLoss()
 		return f.warned
 	})
-	if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
+	if err := f.End(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
 		t.Errorf("the end gave %v", err)
 	}
 }
@@ -482,7 +482,7 @@ func TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession(t *testi
 		return f.warned
 	})
 	must.Succeed(t, next.Close())
-	if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
+	if err := f.End(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
 		t.Errorf("the end gave %v", err)
 	}
 }
@@ -513,7 +513,7 @@ func TestAnUploadThatAnEndHasCutDoesNotEndCleanly(t *testing.T) {
 func TestNoEndIsPassedOnOnceTheSessionIsOver(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
+	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
 	stream := must.Get(f.session.OpenStream(t.Context(), wick.Bulk))(t)
 	must.Succeed(t, f.endWithin(testservice.Patience))
 	ours, client := connected(t)
@@ -602,7 +602,7 @@ func TestAWholeExchangeIsNotCalledCutWhileTheServiceIsSilent(t *testing.T) {
 	must.Succeed(t, f.awaitAnswers(30*time.Second))
 	s.Net.SetLoss(0)
 	must.Get(io.ReadAll(served))(t)
-	must.Succeed(t, f.end(testservice.Patience))
+	must.Succeed(t, f.End(testservice.Patience))
 }
 
 func TestAClientThatIdlesAfterItsWholeAnswerIsNotCalledCut(t *testing.T) {
@@ -615,5 +615,5 @@ func TestAClientThatIdlesAfterItsWholeAnswerIsNotCalledCut(t *testing.T) {
 	must.Succeed(t, served.Close())
 	must.Get(io.ReadAll(client))(t)
 	f.carriers.Wait()
-	must.Succeed(t, f.end(testservice.Patience))
+	must.Succeed(t, f.End(testservice.Patience))
 }

@@ -1,3 +1,4 @@
+// Package forward carries TCP connections over streams: from the clients of wick-connect, and to the servers of `wick serve`.
 package forward
 
 import (
@@ -10,15 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/command/limits"
 	"example.org/wick/internal/protocol/driver"
 )
 
-// A forwarder gives each connection a stream.
-type forwarder struct {
-	session  *wick.Session
-	class    wick.Class
+// A Forwarder gives each connection a stream.
+type Forwarder struct {
+	session  *api.Session
+	class    api.Class
 	port     uint16        // for the connections that name none
 	overtime time.Duration // for an end that lacks only the service's word
 	warned   bool          // see warnOfLoss
@@ -30,8 +31,28 @@ type forwarder struct {
 	carriers sync.WaitGroup // each lasts until it is known whether its connection was cut
 }
 
-// listen carries the connections that come. Once stop has returned, each that was made before it was called is counted.
-func (f *forwarder) listen(ln *net.TCPListener) (stop func()) {
+// NewForwarder returns one whose streams are of a class, and go to a port unless a connection names its own.
+func NewForwarder(session *api.Session, class api.Class, port uint16) *Forwarder {
+	return &Forwarder{session: session, class: class, port: port, overtime: limits.LastWord}
+}
+
+// Session returns the one that carries the connections.
+func (f *Forwarder) Session() *api.Session { return f.session }
+
+// Expect counts a connection at once. It must then be given to CarryExpected.
+func (f *Forwarder) Expect() {
+	f.queued.Add(1)
+	f.carriers.Add(1)
+}
+
+// CarryExpected returns once it is known whether the connection was cut.
+func (f *Forwarder) CarryExpected(tcp *net.TCPConn, port uint16) {
+	defer f.carriers.Done()
+	f.carryTo(tcp, port)
+}
+
+// Listen carries the connections that come. Once stop has returned, each that was made before it was called is counted.
+func (f *Forwarder) Listen(ln *net.TCPListener) (stop func()) {
 	var accepting sync.WaitGroup
 	accepting.Go(func() { f.accept(ln) })
 	return func() {
@@ -47,7 +68,7 @@ func (f *forwarder) listen(ln *net.TCPListener) (stop func()) {
 
 // drain takes the connections that wait in the kernel, whose clients may have said all and left. They come
 // in order, so one of its own marks the last from before the interrupt. Others may follow that until the door is shut.
-func (f *forwarder) drain(ln *net.TCPListener, shutDoor func(*net.TCPListener) bool) error {
+func (f *Forwarder) drain(ln *net.TCPListener, shutDoor func(*net.TCPListener) bool) error {
 	mark, err := net.DialTimeout("tcp", ln.Addr().String(), limits.Goodbye)
 	if err != nil {
 		return err
@@ -71,16 +92,17 @@ func (f *forwarder) drain(ln *net.TCPListener, shutDoor func(*net.TCPListener) b
 	return nil
 }
 
-func (f *forwarder) accept(ln net.Listener) { acceptEach(ln, f.take) }
+func (f *Forwarder) accept(ln net.Listener) { AcceptEach(ln, f.take) }
 
-func acceptEach(ln net.Listener, take func(net.Conn)) {
+// AcceptEach returns once the listener is closed, or its deadline has passed.
+func AcceptEach(ln net.Listener, take func(net.Conn)) {
 	for {
 		conn, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 		if err != nil { // such as a shortage of descriptors
-			printTrouble(err)
+			fmt.Fprintln(os.Stderr, "Still trying, but", err)
 			time.Sleep(time.Second)
 			continue
 		}
@@ -88,15 +110,15 @@ func acceptEach(ln net.Listener, take func(net.Conn)) {
 	}
 }
 
-func (f *forwarder) take(conn net.Conn) {
+func (f *Forwarder) take(conn net.Conn) {
 	f.queued.Add(1)
 	tcp := ResetUnlessFinished(conn)
 	f.carriers.Go(func() { f.carry(tcp) })
 }
 
-func (f *forwarder) carry(tcp tcpConn) { f.carryTo(tcp, f.port) }
+func (f *Forwarder) carry(tcp tcpConn) { f.carryTo(tcp, f.port) }
 
-func (f *forwarder) carryTo(tcp tcpConn, port uint16) {
+func (f *Forwarder) carryTo(tcp tcpConn, port uint16) {
 	ctx, cancel := context.WithTimeout(context.Background(), limits.LongestQueue)
 	defer cancel()
 	(*driver.Session)(f.session).WatchForLoss() // see warnOfLoss
@@ -115,20 +137,20 @@ func (f *forwarder) carryTo(tcp tcpConn, port uint16) {
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		f.noteCut("as many others are open as the service allows: close some")
-	case errors.Is(err, wick.ErrReset):
+	case errors.Is(err, api.ErrReset):
 		f.noteCut("the service reset it: its server may have done so, or be down, or it may have none on that port")
 	case err != nil && f.session.Err() == nil: // its stream has been reset, with whatever the service had yet to read
 		f.noteCut(fmt.Sprint("it failed: ", err))
 	}
 }
 
-func (f *forwarder) noteCut(why string) {
+func (f *Forwarder) noteCut(why string) {
 	f.cut.Add(1)
 	fmt.Fprintln(os.Stderr, "A connection is cut, since", why)
 }
 
-// watch returns once the session is over, or ctx is.
-func (f *forwarder) watch(ctx context.Context) {
+// Watch returns once the session is over, or ctx is.
+func (f *Forwarder) Watch(ctx context.Context) {
 	for changed := f.session.Changed(); f.session.Err() == nil; changed = f.session.Changed() {
 		f.warnOfLoss()
 		select {
@@ -140,7 +162,7 @@ func (f *forwarder) watch(ctx context.Context) {
 }
 
 // warnOfLoss says, once, that the end will fail. The connection whose bytes were dropped may be over, and not known to be cut.
-func (f *forwarder) warnOfLoss() {
+func (f *Forwarder) warnOfLoss() {
 	var status driver.Status
 	(*driver.Session)(f.session).Try(func(tx *driver.Tx) error {
 		status = tx.Status()
@@ -152,8 +174,8 @@ func (f *forwarder) warnOfLoss() {
 	}
 }
 
-// end returns nil only if every connection has said all that it had to, the service has read that, and each has its whole answer.
-func (f *forwarder) end(patience time.Duration) error {
+// End returns nil only if every connection has said all that it had to, the service has read that, and each has its whole answer.
+func (f *Forwarder) End(patience time.Duration) error {
 	fmt.Println("Ending the session...")
 	err := f.awaitDelivery(patience)
 	if err == nil {
@@ -164,11 +186,11 @@ func (f *forwarder) end(patience time.Duration) error {
 		fmt.Println("Still waiting for the service to say that it has read everything; interrupt again to give up.")
 		ended = f.endWithin(f.overtime)
 	}
-	if errors.Is(ended, wick.ErrFailed) {
+	if errors.Is(ended, api.ErrFailed) {
 		return ended
 	}
 	// Once the service has read all, it does not matter whether it hears of the end.
-	if err == nil && !errors.Is(f.session.Err(), wick.ErrEnded) {
+	if err == nil && !errors.Is(f.session.Err(), api.ErrEnded) {
 		err = errors.New("the service has not said that it has read all that was sent, so some of that may never arrive")
 	}
 	if err == nil {
@@ -183,14 +205,14 @@ func (f *forwarder) end(patience time.Duration) error {
 	return err
 }
 
-func (f *forwarder) endWithin(patience time.Duration) error {
+func (f *Forwarder) endWithin(patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	return f.session.End(ctx)
 }
 
 // sending reports whether a connection is open, or has bytes on their way. The wait for the service to read them is End's.
-func (f *forwarder) sending() (sending bool) {
+func (f *Forwarder) sending() (sending bool) {
 	(*driver.Session)(f.session).Try(func(tx *driver.Tx) error {
 		for _, id := range tx.Streams() {
 			s, _ := tx.Stream(id)
@@ -201,7 +223,7 @@ func (f *forwarder) sending() (sending bool) {
 	return sending
 }
 
-func (f *forwarder) awaitDelivery(patience time.Duration) error {
+func (f *Forwarder) awaitDelivery(patience time.Duration) error {
 	late := time.After(patience)
 	for {
 		changed := f.session.Changed()
@@ -217,7 +239,7 @@ func (f *forwarder) awaitDelivery(patience time.Duration) error {
 }
 
 // awaitAnswers waits for the connections whose clients have said all, and may still be listening.
-func (f *forwarder) awaitAnswers(patience time.Duration) error {
+func (f *Forwarder) awaitAnswers(patience time.Duration) error {
 	for late := time.Now().Add(patience); f.carried.Load() > 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(late) {
 			return errors.New("interrupted before the service had finished answering: those connections are cut")

@@ -31,10 +31,10 @@ func TestAConnectionDuringAnInterruptIsRefusedOrCounted(t *testing.T) {
 			served.Close()
 		}
 	}()
-	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
+	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
 	for i := 0; i < interrupts && arrived.Load() == sent.Load(); i++ {
 		ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
-		stop := f.listen(ln)
+		stop := f.Listen(ln)
 		var stopped atomic.Bool
 		var clients sync.WaitGroup
 		clients.Go(func() {
@@ -53,7 +53,7 @@ func TestAConnectionDuringAnInterruptIsRefusedOrCounted(t *testing.T) {
 		clients.Wait()
 		f.carriers.Wait()
 	}
-	if err := f.end(testservice.Patience); err == nil && arrived.Load() != sent.Load() {
+	if err := f.End(testservice.Patience); err == nil && arrived.Load() != sent.Load() {
 		t.Errorf("%d orders of %d arrived, and the end succeeded", arrived.Load(), sent.Load())
 	}
 }

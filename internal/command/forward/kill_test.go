@@ -86,7 +86,7 @@ func (p *party) hasAllOf(other *party) bool { return p.err == nil && bytes.Equal
 type exchange struct {
 	name           string
 	client, server party
-	f              *forwarder
+	f              *Forwarder
 	connectKilled  bool
 	serveHalted    atomic.Bool
 	parties        sync.WaitGroup
@@ -115,7 +115,7 @@ func killAtEveryStep(t *testing.T, random *rand.Rand) {
 			e := &exchange{name: fmt.Sprintf("order %d, step %d", order, step), connectKilled: step > steps}
 			e.client = party{words: words(), patient: order == 1}
 			e.server = party{words: words(), patient: order == 2}
-			e.f = &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t), overtime: testservice.Patience}
+			e.f = &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t), overtime: testservice.Patience}
 			exchanges = append(exchanges, e)
 
 			ours, client := connected(t)
@@ -179,7 +179,7 @@ func (e *exchange) judge(t *testing.T) {
 		return
 	}
 	whole := e.client.hasAllOf(&e.server) && e.server.hasAllOf(&e.client)
-	err := e.f.end(testservice.Patience)
+	err := e.f.End(testservice.Patience)
 	if err == nil && !whole {
 		t.Errorf("%s: wick-connect succeeds, though the client read %v and the server %v", e.name, e.client.err, e.server.err)
 	}

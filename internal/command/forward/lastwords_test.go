@@ -18,7 +18,7 @@ import (
 )
 
 // tunnel joins a client and a server through wick-connect and serve.
-func tunnel(t *testing.T, s *testservice.Service) (f *forwarder, client, server *net.TCPConn) {
+func tunnel(t *testing.T, s *testservice.Service) (f *Forwarder, client, server *net.TCPConn) {
 	f, client, served := carrying(t, s, wick.Fast)
 	ours, server := connected(t)
 	go Splice(t.Context(), served, ours)
@@ -45,7 +45,7 @@ func TestWhatIsSaidBeforeAResetArrivesBeforeIt(t *testing.T) {
 			if got, err := io.ReadAll(listening); !bytes.Equal(got, words) || !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("of the %s's %d bytes came %d, and then %v", speaker, size, len(got), err)
 			}
-			if f.end(testservice.Patience) == nil {
+			if f.End(testservice.Patience) == nil {
 				t.Errorf("the %s reset the connection, and the end succeeded", speaker)
 			}
 		}
@@ -82,7 +82,7 @@ func TestAClientThatTalksAsItReadsHasTimeToFinish(t *testing.T) {
 	}
 	must.Get(io.ReadAll(client))(t)
 	client.Close()
-	if f.end(testservice.Patience) == nil {
+	if f.End(testservice.Patience) == nil {
 		t.Error("its words were dropped, and the end succeeded")
 	}
 }

@@ -44,7 +44,7 @@ func TestAnEndFailsIfARestartCutAnEndThatWasSaved(t *testing.T) {
 	f.carriers.Wait()
 	s.Stop(0)
 	s.Start()
-	if f.end(testservice.Patience) == nil {
+	if f.End(testservice.Patience) == nil {
 		t.Error("it succeeded, though nobody read the upload's end")
 	}
 }

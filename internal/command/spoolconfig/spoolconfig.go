@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
@@ -32,12 +32,12 @@ func Of(cfg intake.Config) (store.Config, error) {
 
 // OfCell returns the key and the addresses by which any cell of a node's service is reached.
 func OfCell(cfg intake.Config, cell cells.Cell) (store.Config, error) {
-	if wick.Cell(cell.Number) == cfg.Cell {
+	if api.Cell(cell.Number) == cfg.Cell {
 		return Of(cfg)
 	}
 	addresses := cell.Addresses()
 	if len(addresses) == 0 {
 		return store.Config{}, errors.New("none of its nodes has been heard with a cluster address: start them, with cluster set")
 	}
-	return Of(intake.Config{Key: cfg.Key, Cell: wick.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]})
+	return Of(intake.Config{Key: cfg.Key, Cell: api.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]})
 }

@@ -1,4 +1,4 @@
-package forward
+package connect
 
 // This file is the server's side of SOCKS5's opening (RFC 1928), for CONNECT to a name. It reads
 // no byte beyond the request, and leaves the socket to splice, which alone keeps resets and receipts.

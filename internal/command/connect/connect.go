@@ -1,5 +1,5 @@
-// Package forward carries TCP connections over streams: from the clients of wick-connect, and to the servers of `wick serve`.
-package forward
+// Package connect is wick-connect: it opens sessions, and gives each its connections.
+package connect
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/client/proxy"
+	"example.org/wick/internal/command/forward"
 	"example.org/wick/internal/command/limits"
 )
 
@@ -114,16 +115,15 @@ func (c *Connect) gatewayDir() (string, error) {
 }
 
 // dial returns the forwarder of a new session.
-func (c *Connect) dial(ctx context.Context, address wick.Address, cfg wick.Config) (*forwarder, error) {
+func (c *Connect) dial(ctx context.Context, address wick.Address, cfg wick.Config) (*forward.Forwarder, error) {
 	session, err := wick.Dial(ctx, address, cfg)
 	if err != nil {
 		return nil, err
 	}
-	f := &forwarder{session: session, class: wick.Bulk, port: c.Port, overtime: limits.LastWord}
 	if c.Interactive {
-		f.class = wick.Interactive
+		return forward.NewForwarder(session, wick.Interactive, c.Port), nil
 	}
-	return f, nil
+	return forward.NewForwarder(session, wick.Bulk, c.Port), nil
 }
 
 // carryAll passes every connection to the one service.
@@ -133,19 +133,19 @@ func (c *Connect) carryAll(ctx context.Context, cfg wick.Config, ln *net.TCPList
 	if err != nil {
 		return err
 	}
-	defer f.session.Close()
+	defer f.Session().Close()
 	fmt.Printf("Connections to %s go to the service\n", ln.Addr())
-	stopAccepting := f.listen(ln)
-	f.watch(ctx)
-	if f.session.Err() == nil {
+	stopAccepting := f.Listen(ln)
+	f.Watch(ctx)
+	if f.Session().Err() == nil {
 		stopAccepting()
-		return f.end(limits.Goodbye)
+		return f.End(limits.Goodbye)
 	}
 	if c.Constant {
 		fmt.Println("The session is over. Cover goes on, so that nobody can see when; interrupt to stop it.")
 		<-ctx.Done()
 	}
-	return f.session.Err()
+	return f.Session().Err()
 }
 
 func printTrouble(trouble error) {

@@ -1,4 +1,4 @@
-package forward
+package connect
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/command/forward"
 	"example.org/wick/internal/command/limits"
 )
 
@@ -21,7 +22,7 @@ var (
 // A switchboard is the SOCKS5 proxy. It gives each service a session of its own, for as long as that is used.
 // Only a session that has opened takes a place, so addresses at which nobody answers cost the others nothing.
 type switchboard struct {
-	dial    func(context.Context, wick.Address, wick.Config) (*forwarder, error)
+	dial    func(context.Context, wick.Address, wick.Config) (*forward.Forwarder, error)
 	turns   chan struct{} // holds a value for each opening under way
 	cfg     wick.Config
 	idle    time.Duration
@@ -38,7 +39,7 @@ type switchboard struct {
 // A service is one session of a switchboard's.
 type service struct {
 	opened chan struct{} // closed once f or err is set
-	f      *forwarder
+	f      *forward.Forwarder
 	err    error
 	retire context.CancelFunc
 
@@ -58,7 +59,7 @@ func newSwitchboard(c *Connect, cfg wick.Config) *switchboard {
 
 // run returns nil only if the end of every session that it has had did.
 func (b *switchboard) run(ctx context.Context, ln net.Listener) error {
-	go acceptEach(ln, func(conn net.Conn) { go b.serve(conn) })
+	go forward.AcceptEach(ln, func(conn net.Conn) { go b.serve(conn) })
 	for ctx.Err() == nil {
 		select {
 		case <-time.After(b.idle / 10):
@@ -111,10 +112,9 @@ func (b *switchboard) serve(conn net.Conn) {
 		unreachable.send(conn)
 		return
 	}
-	defer s.f.carriers.Done()
-	tcp := ResetUnlessFinished(conn)
+	tcp := forward.ResetUnlessFinished(conn)
 	granted.send(tcp)
-	s.f.carryTo(tcp, asked.port)
+	s.f.CarryExpected(tcp, asked.port)
 }
 
 // tell prints why a client is refused, unless it has just done so.
@@ -183,7 +183,7 @@ func (b *switchboard) place(s *service) error {
 	if b.full() {
 		idlest := b.idlest()
 		if idlest == nil {
-			b.running.Go(func() { s.f.session.Close() })
+			b.running.Go(func() { s.f.Session().Close() })
 			return errCrowded
 		}
 		b.retire(*idlest)
@@ -202,8 +202,7 @@ func (b *switchboard) admit(s *service) error {
 	case s.err != nil:
 		return s.err
 	}
-	s.f.queued.Add(1)
-	s.f.carriers.Add(1)
+	s.f.Expect()
 	return nil
 }
 
@@ -226,12 +225,12 @@ func (b *switchboard) keep(ctx context.Context, address wick.Address, s *service
 		return
 	}
 	close(s.opened)
-	defer s.f.session.Close()
-	s.f.watch(ctx)
+	defer s.f.Session().Close()
+	s.f.Watch(ctx)
 	forget()
-	err := s.f.session.Err()
+	err := s.f.Session().Err()
 	if err == nil {
-		err = s.f.end(limits.Goodbye)
+		err = s.f.End(limits.Goodbye)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -245,7 +244,7 @@ func (b *switchboard) keep(ctx context.Context, address wick.Address, s *service
 }
 
 // open gives up at once on an address that the network does not know.
-func (b *switchboard) open(ctx context.Context, address wick.Address) (*forwarder, error) {
+func (b *switchboard) open(ctx context.Context, address wick.Address) (*forward.Forwarder, error) {
 	ctx, cancel := context.WithTimeout(ctx, limits.Opening)
 	defer cancel()
 	select {
