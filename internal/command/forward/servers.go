@@ -130,11 +130,11 @@ func (s *Servers) Dial(ctx context.Context, port uint16) (tcpConn, error) {
 		}
 		return unixConn{conn.(*net.UnixConn)}, nil
 	}
-	dialer := net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
+	dialer := net.Dialer{Control: func(_, address string, raw syscall.RawConn) error {
 		if to, err := netip.ParseAddrPort(address); !s.localIsUntrusted && (err != nil || leadsToLoopback(to.Addr())) {
 			return errLocal(server)
 		}
-		return nil
+		return narrow(raw)
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", server)
 	if err != nil {

@@ -1,0 +1,23 @@
+package forward
+
+import (
+	"errors"
+	"syscall"
+)
+
+// A server may write again only once a third of its buffer has been read, and Linux sizes that buffer by the segments and the
+// window that the reader takes. On the loopback it grows to megabytes, which are minutes of a download, so the server times out.
+const (
+	narrowSegment = 1400
+	narrowBuffer  = 16 << 10
+)
+
+// narrow keeps the buffers of a connection small at both ends. It must come before the handshake.
+func narrow(raw syscall.RawConn) (err error) {
+	closed := raw.Control(func(fd uintptr) {
+		err = errors.Join(
+			syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, narrowSegment),
+			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, narrowBuffer))
+	})
+	return errors.Join(closed, err)
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package forward
+
+import "syscall"
+
+// narrow leaves the buffers as they are here.
+func narrow(syscall.RawConn) error { return nil }
