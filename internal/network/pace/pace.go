@@ -24,6 +24,10 @@ const (
 // Default serves a network whose file names no rates. It must not be changed.
 var Default = Rates{0.1, 2, 12, 40, 80, 160, 320, 640}
 
+// GentleReplies a second from each of two gateways carry the busiest conversation, and are 0.5 Mbit/s in all.
+// They pass no more to a source that is not fast, but for a burst of two seconds' worth.
+const GentleReplies = 8
+
 // These bound what a network can ask of a source.
 const (
 	// MaxLevels keeps the rates few: each that a source can be seen at tells it from others.

@@ -108,7 +108,7 @@ func (w *World) Fire(block int, message []byte) {
 
 // squeeze takes a forward packet through the bottleneck, to the intake.
 func (w *World) squeeze(message []byte, duplicate bool) {
-	wait, taken := w.Bottleneck.pass(w.Now)
+	wait, taken := w.Bottleneck.Pass(w.Now)
 	switch {
 	case !taken || message == nil:
 	case wait == 0:
@@ -132,8 +132,8 @@ type queued struct{ in, out time.Time }
 // Backlog returns how long the link needs for the packets that it has.
 func (l *Link) Backlog(now time.Time) time.Duration { return max(l.free.Sub(now), 0) }
 
-// pass returns how long a packet that comes now waits, and false if the queue is full.
-func (l *Link) pass(now time.Time) (time.Duration, bool) {
+// Pass returns how long a packet that comes now waits, and false if the queue is full.
+func (l *Link) Pass(now time.Time) (time.Duration, bool) {
 	if l == nil {
 		return 0, true
 	}
