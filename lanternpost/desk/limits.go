@@ -18,7 +18,7 @@ const (
 	auditPageSize = 100
 	// searchTime is how long one page of a search takes up further conversations. The next page goes on from there.
 	searchTime = 1500 * time.Millisecond
-	// readTime is how long it then waits for those that it has taken up.
+	// readTime is what reading a conversation may take, unless the desk is overloaded.
 	readTime = 3 * time.Second
 	// longestPurge is how long another cell is waited for.
 	longestPurge = time.Hour

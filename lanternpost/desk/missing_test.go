@@ -26,11 +26,17 @@ import (
 type faultyFolder struct {
 	newsroom.Folder
 	fault atomic.Pointer[error]
+	delay atomic.Int64
 }
 
 const ledger = "the ledger"
 
 func (f *faultyFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	select {
+	case <-time.After(time.Duration(f.delay.Load())):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	if fault := f.fault.Load(); fault != nil && n != 0 && n != len(ledger) {
 		return nil, *fault
 	}
@@ -70,6 +76,17 @@ func testALostSegmentHidesNoDocumentAndNoSearchPassesOverIt(t *testing.T) {
 	var export bytes.Buffer
 	must.Succeed(t, c.all[0].pack(t.Context(), &export, must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t), "ada"))
 	must.Get(must.Get(zip.NewReader(bytes.NewReader(export.Bytes()), int64(export.Len())))(t).Open("documents/0-ledger.csv"))(t)
+}
+
+func TestASearchFinishesAReadingThatIsOnlySlow(t *testing.T) {
+	virtual.Test(t, testASearchFinishesAReadingThatIsOnlySlow)
+}
+
+func testASearchFinishesAReadingThatIsOnlySlow(t *testing.T) {
+	c, archive, s := foldedTip(t)
+	ada := c.program("ada", true)
+	archive.delay.Store(int64(searchTime + readTime + 200*time.Millisecond))
+	ada.want(200, "GET", "/api/conversations?q=harbour", nil, `"incomplete":false`, s.ID.String())
 }
 
 func TestATipThatCouldNotBeShownStaysUnread(t *testing.T) {

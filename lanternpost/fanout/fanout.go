@@ -2,6 +2,7 @@
 //
 // It promises that a cell which is down holds up only the first few questions. A cell that has
 // failed to answer counts as silent at once, until a probe in the background hears from it again.
+// One that is only busy is not silent: a question waits for as long as its cell answers probes, up to a limit.
 package fanout
 
 import (
@@ -13,12 +14,15 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/filing"
 )
 
 const (
 	// Patience is how long a cell has for a question that takes a read or a commit: longer than an election.
 	Patience = 2 * time.Second
+	// busyPatience is how long it has if it answers probes meanwhile.
+	busyPatience = 20 * time.Second
 	// probeEvery is the pause between two probes of a silent cell.
 	probeEvery = 200 * time.Millisecond
 )
@@ -93,19 +97,24 @@ type Answer[Out any] struct {
 	Err   error
 }
 
-// Ask asks one cell, which has until limit to answer.
+// Ask asks one cell, which is silent once it has answered neither that nor a probe for as long as limit.
 func Ask[In, Out any](ctx context.Context, c *Cells, cell wick.Cell, method intake.Method[In, Out], question In, limit time.Duration) (answer Out, err error) {
 	if c.isSilent(cell) {
 		return answer, Silence{cell}
 	}
-	limited, cancel := context.WithTimeout(ctx, limit)
+	limited, cancel := context.WithTimeout(ctx, max(limit, busyPatience))
 	defer cancel()
-	answer, err = method.Ask(limited, c.node, cell, question)
-	if errors.Is(err, intake.ErrCellSilent) && ctx.Err() == nil {
-		c.noteSilent(cell)
-		return answer, Silence{cell}
+	err = when.WhileAnswering(limited, limit, func(ctx context.Context) error { return c.probe(ctx, cell) }, func(ctx context.Context) (err error) {
+		answer, err = method.Ask(ctx, c.node, cell, question)
+		return err
+	})
+	if ctx.Err() != nil || !errors.Is(err, intake.ErrCellSilent) && !errors.Is(err, when.ErrSilent) {
+		return answer, err
 	}
-	return answer, err
+	if limited.Err() == nil { // otherwise the cell works, and only this question is stuck
+		c.noteSilent(cell)
+	}
+	return answer, Silence{cell}
 }
 
 // Start asks some cells side by side. The channel gets one answer from each, and need not be read to its end.
@@ -152,7 +161,7 @@ func (c *Cells) noteSilent(cell wick.Cell) {
 
 // awaitReturn probes a silent cell until it answers, or is no longer one of the newsroom's.
 func (c *Cells) awaitReturn(cell wick.Cell) {
-	for c.ctx.Err() == nil && !c.probe(cell) {
+	for c.ctx.Err() == nil && !c.isBack(cell) {
 		time.Sleep(probeEvery)
 	}
 	c.mu.Lock()
@@ -160,9 +169,14 @@ func (c *Cells) awaitReturn(cell wick.Cell) {
 	delete(c.silent, cell)
 }
 
-func (c *Cells) probe(cell wick.Cell) (over bool) {
+func (c *Cells) isBack(cell wick.Cell) bool {
 	ctx, cancel := context.WithTimeout(c.ctx, Patience)
 	defer cancel()
-	_, err := probeMethod.Ask(ctx, c.node, cell, None{})
+	err := c.probe(ctx, cell)
 	return err == nil || errors.Is(err, intake.ErrNoCell)
+}
+
+func (c *Cells) probe(ctx context.Context, cell wick.Cell) error {
+	_, err := probeMethod.Ask(ctx, c.node, cell, None{})
+	return err
 }

@@ -76,6 +76,8 @@ func (n *Newsroom) confirmIn(ctx context.Context, cells []wick.Cell, deleted []w
 func (n *Newsroom) Archived(ctx context.Context) error { return n.archivedIn(ctx, n.cells.All()) }
 
 func (n *Newsroom) archivedIn(ctx context.Context, cells []wick.Cell) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience) // a cell that waits for its archive still answers probes
+	defer cancel()
 	answers, silent := fanout.Gather(ctx, n.cells, cells, ArchivedMethod, fanout.None{}, confirmPatience)
 	if len(silent) > 0 || slices.Contains(answers, false) {
 		return ErrUnconfirmed
