@@ -38,7 +38,7 @@ var (
 
 // Archived waits until every archive has all that the cell had saved before the call, and shows that no recovery has
 // replaced the cell. That takes about a second. It fails with [ErrArchiveDown] at once if an archive has failed for
-// 3 s, and otherwise within 15 s. Without [Config.Archives] it returns nil at once.
+// 3 s, and otherwise within 15 s. In a cell of several with no [Config.Archives] it returns nil at once.
 func (n *Node) Archived(ctx context.Context) error {
 	return n.explainRefusal(n.store.Log().Archived(ctx))
 }
@@ -59,6 +59,8 @@ func (n *Node) explainRefusal(err error) error {
 	switch {
 	case errors.Is(err, archivelog.ErrSuperseded):
 		return fmt.Errorf("%w, so %s will not serve again. To join the restored cell, move that folder away and start the node", err, n.cfg.Dir)
+	case errors.Is(err, archivelog.ErrBehind) && n.cfg.keepsOwnLog():
+		return fmt.Errorf("%w (%s): %w, so it will not serve. %s", ErrWentBack, n.cfg.Dir, err, salvageAdvice)
 	case errors.Is(err, archivelog.ErrBehind):
 		return fmt.Errorf("%w (%s): %w, as when all the cell's disks are put back to a copy or made anew, so it will not serve. "+
 			"Stop every node of the cell. If you have the later disks, put them all back. If not, move the folders away and restore from the archive", ErrWentBack, n.cfg.Dir, err)

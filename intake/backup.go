@@ -56,11 +56,8 @@ func ReadSpool(ctx context.Context, cfg Config, record func(Record), entry func(
 		return err
 	}
 	spool := cfg.storeUnder(keys)
-	from, to := io.Pipe()
+	from := salvaged(ctx, spool)
 	defer from.Close()
-	go func() {
-		to.CloseWithError(replica.Salvage(ctx, spool, to, func(what string) error { return errors.New(what) }))
-	}()
 	return replica.ReadBackup(spool, from, teller(ctx, record, entry))
 }
 

@@ -48,7 +48,7 @@ func testNoBackupDestroysOneThatMayHoldMore(t *testing.T) {
 	}
 
 	s.Stop(0)
-	must.Succeed(t, (&clusterSalvage{file, path, true}).Run(ctx))
+	must.Succeed(t, (&clusterSalvage{file, path, "", true}).Run(ctx))
 	if !kept(tuesday) {
 		t.Error("a salvage has destroyed the last backup")
 	}

@@ -320,7 +320,7 @@ func testABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
 
 	s.Stop(0)
 	s.Stop(1)
-	must.Succeed(t, (&clusterSalvage{zero, salvaged, false}).Run(ctx))
+	must.Succeed(t, (&clusterSalvage{zero, salvaged, "", false}).Run(ctx))
 	must.Succeed(t, os.RemoveAll(s.Configs[1].Dir))
 	wantError(t, (&clusterRestore{intakeFile: one, File: salvaged}).Run(ctx), "of another cell")
 

@@ -43,7 +43,7 @@ func testClusterCommands(t *testing.T) {
 	expect((&clusterBackup{file, s.Configs[0].Key}).Run(ctx), "is not a backup")
 	expect((&clusterAdd{file, "nowhere"}).Run(ctx), "give a host and port")
 	expect((&clusterRemove{file, "127.0.0.1:1"}).Run(ctx), "is not in the cluster")
-	expect((&clusterSalvage{file, backup, true}).Run(ctx), "is in use")
+	expect((&clusterSalvage{file, backup, "", true}).Run(ctx), "is in use")
 
 	s.Stop(2)
 	expect(status.Run(ctx), "not every node is serving")
@@ -53,9 +53,9 @@ func testClusterCommands(t *testing.T) {
 	s.Stop(1)
 	s.Stop(0)
 	expect((&clusterBackup{file, backup}).Run(ctx), "no node that could do this")
-	expect((&clusterSalvage{file, backup, false}).Run(ctx), "--accept-loss")
-	expect((&clusterSalvage{file, file.Config, true}).Run(ctx), "is not a backup")
-	expect((&clusterSalvage{file, backup, true}).Run(ctx), "")
+	expect((&clusterSalvage{file, backup, "", false}).Run(ctx), "--accept-loss")
+	expect((&clusterSalvage{file, file.Config, "", true}).Run(ctx), "is not a backup")
+	expect((&clusterSalvage{file, backup, "", true}).Run(ctx), "")
 	expect((&clusterRestore{intakeFile: file, File: backup}).Run(ctx), "move it away")
 	expect(os.RemoveAll(s.Configs[0].Dir), "")
 	s.Configs[0].Peers = nil // or it would wait for them

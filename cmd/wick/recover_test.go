@@ -43,3 +43,51 @@ func testALoneNodeWithAnArchiveOutlivesItsDisk(t *testing.T) {
 		t.Errorf("the order is %q", e.Value)
 	}
 }
+
+func TestALoneNodeWithNoArchiveOutlivesDamageToItsSpool(t *testing.T) {
+	for name, damage := range map[string]func(t *testing.T, member, earlier string){
+		"a bad database": func(t *testing.T, member, _ string) {
+			path := filepath.Join(member, "snap", "db")
+			db := must.Get(os.ReadFile(path))(t)
+			for i := 2 * os.Getpagesize(); i < len(db); i += 64 {
+				db[i] ^= 1
+			}
+			must.Succeed(t, os.WriteFile(path, db, 0o600))
+		},
+		"the last writes cleanly lost": func(t *testing.T, member, earlier string) {
+			for _, part := range []string{"snap", "wal"} {
+				must.Succeed(t, os.RemoveAll(filepath.Join(member, part)))
+				must.Succeed(t, os.Rename(filepath.Join(earlier, part), filepath.Join(member, part)))
+			}
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			ctx := testservice.Context(t)
+			s := testservice.StartQuickly(t, testnet.Options{}, intake.Config{})
+			file := fileOf(t, s.Configs[0])
+			member := filepath.Join(s.Configs[0].Dir, "member")
+			backup := filepath.Join(t.TempDir(), "backup")
+			salvage := &clusterSalvage{intakeFile: file, File: backup}
+			wantError(t, salvage.Run(ctx), "in use")
+			s.Stop(0)
+			earlier := t.TempDir()
+			must.Succeed(t, os.CopyFS(earlier, os.DirFS(member)))
+			s.Start()
+			must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: "order", Value: []byte("paid")}))
+			s.Stop(0)
+			damage(t, member, earlier)
+			if _, err := intake.Listen(ctx, s.Configs[0]); err == nil {
+				t.Fatal("the spool serves")
+			}
+
+			must.Succeed(t, salvage.Run(ctx))
+			must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
+			must.Succeed(t, (&clusterRestore{intakeFile: file, File: backup}).Run(ctx))
+			s.Start()
+			if e := must.Get(s.Nodes[0].Get(ctx, "order"))(t); string(e.Value) != "paid" {
+				t.Errorf("the order is %q", e.Value)
+			}
+			must.Succeed(t, s.Nodes[0].Archived(ctx))
+		})
+	}
+}

@@ -29,6 +29,7 @@ type Writer struct {
 	head      uint64 // the beat at which it ends; zero if there is no chain
 	confirmed uint64
 	damaged   uint64 // the latest beat with an object that did not read back
+	retired   uint64 // a snapshot up to this beat is to be replaced, however fresh
 	// The latest beats given out, so that a put that fails is tried again on the beat.
 	segment, snapshot uint64
 	stopped           error
@@ -75,6 +76,9 @@ func (w *Writer) Damaged(o Object) {
 	w.head = 0
 }
 
+// Renew makes a snapshot due before its time, and so the pruning of all that is stored now.
+func (w *Writer) Renew() { w.retired = w.head }
+
 // Segment returns the segment to store next, if any. The caller still has every change since the beat numbered oldest.
 func (w *Writer) Segment(h History, at time.Time, oldest uint64) (o Object, due bool) {
 	if !w.ready() || w.broken(oldest) || h.Last <= max(w.head, w.segment) {
@@ -87,7 +91,7 @@ func (w *Writer) Segment(h History, at time.Time, oldest uint64) (o Object, due 
 // Snapshot returns the snapshot to store next, if any. The caller must keep all later changes until it is stored.
 func (w *Writer) Snapshot(h History, at time.Time, oldest uint64) (o Object, due bool) {
 	// A snapshot from the future is of unknown age.
-	fresh := at.Sub(time.Unix(w.base.Time, 0)).Abs() < SnapshotEvery
+	fresh := at.Sub(time.Unix(w.base.Time, 0)).Abs() < SnapshotEvery && w.base.Beat.Number > w.retired
 	if !w.ready() || fresh && !w.broken(oldest) || h.Last <= max(w.snapshot, w.damaged) {
 		return o, false
 	}

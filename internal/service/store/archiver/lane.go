@@ -25,6 +25,8 @@ const (
 	partGap = 100 * time.Millisecond
 	// putsAtOnce keeps a distant archive's round trips from holding up one that a barrier, or a recovered cell, does wait for.
 	putsAtOnce = 4
+	// An archive on this machine may share the spool's disk. It gets a snapshot once its segments have leastRenewed, and twice the spool.
+	leastRenewed = 64 << 20
 )
 
 // A lane is a run's work on one archive. Segments, listings and confirmations share one goroutine, so that
@@ -39,6 +41,7 @@ type lane struct {
 	// These belong to keepStoring.
 	surveyed time.Time         // zero if a survey is due
 	previous archivelog.Object // the last that was confirmed
+	grown    int64             // bytes of segments since a snapshot was begun
 
 	// The rest are under the run's lock.
 	writer    archivelog.Writer
@@ -58,6 +61,7 @@ type lane struct {
 type stored struct {
 	beat beat
 	last archivelog.Object
+	size int64
 	err  error
 }
 
@@ -116,6 +120,7 @@ func (l *lane) advance(ctx context.Context) error {
 		}
 	}
 	r := l.run
+	used, _ := r.replica.Usage()
 	r.mu.Lock()
 	b := r.latest
 	segment, due := l.writer.Segment(b.History, b.Time, r.tail.oldest)
@@ -124,6 +129,9 @@ func (l *lane) advance(ctx context.Context) error {
 		changes = r.tail.since(segment.From)
 	}
 	if l.snapshot == 0 {
+		if l.in.Local() && l.grown > max(leastRenewed, 2*used) {
+			l.writer.Renew()
+		}
 		l.beginSnapshot(b, due)
 	}
 	r.mu.Unlock()
@@ -138,6 +146,7 @@ func (l *lane) advance(ctx context.Context) error {
 			}
 		}
 	})
+	l.grown += s.size
 	err := l.confirm(ctx, s)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -153,6 +162,7 @@ func (l *lane) beginSnapshot(b beat, atLeisure bool) {
 		return
 	}
 	l.snapshot = b.History.Last
+	l.grown = 0
 	l.founding = !atLeisure
 	gap := time.Duration(0)
 	if atLeisure {
@@ -166,10 +176,12 @@ func (l *lane) store(ctx context.Context, o archivelog.Object, b beat, gap time.
 	others, putting := errgroup.WithContext(ctx)
 	others.SetLimit(putsAtOnce)
 	var last archivelog.Part
+	var size int64
 	for part, err := range l.in.keys.Seal(o, b.History, changes) {
 		if err != nil || putting.Err() != nil {
 			return stored{err: cmp.Or(others.Wait(), err, ctx.Err())}
 		}
+		size += int64(len(part.Body))
 		if part.Last {
 			last = part
 			break
@@ -180,7 +192,7 @@ func (l *lane) store(ctx context.Context, o archivelog.Object, b beat, gap time.
 	if err := others.Wait(); err != nil {
 		return stored{err: err}
 	}
-	return stored{b, last.Object, l.in.put(ctx, l.in.keys.Name(last.Object), last.Body)}
+	return stored{b, last.Object, size, l.in.put(ctx, l.in.keys.Name(last.Object), last.Body)}
 }
 
 func (l *lane) confirmSnapshot(ctx context.Context, s stored) error {

@@ -25,6 +25,7 @@ type Order struct {
 	Copy     io.Reader
 	GoBack   bool
 	Whole    bool
+	AsBackup bool // of a rehearsal: its stream is a backup of the cluster, and no recovery's spool
 	Progress func(done, total int)
 	// Restore makes a spool from a stream, as [replica.Restore] does. It is called again if the log is pruned under the recovery.
 	Restore func(context.Context, io.Reader) error
@@ -76,6 +77,9 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	if r.claimed != (archivelog.Era{}) {
 		first.History = r.rules.History()
 		first.Claim = o.Secret.Claim(r.claimed)
+	}
+	if o.AsBackup {
+		first = was
 	}
 	if err := r.spool.install(first); err != nil {
 		return Origin{}, err
