@@ -6,10 +6,12 @@ package intake
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/service/cells"
+	"example.org/wick/sphinx"
 )
 
 const offRoster = "the roster has given this cell to other nodes, as after a restore on new machines: stop this one"
@@ -26,6 +28,18 @@ func (n *Node) Superseded() string {
 		return offRoster
 	}
 	return ""
+}
+
+// isVouchedFor reports that most authorities are heard, and give this node's cell to no other cluster. It renews the cell's lease while no archive does.
+func (n *Node) isVouchedFor() bool {
+	v := n.port.View()
+	if v == nil || !n.port.Clock().HearsMajority(time.Now()) || n.Superseded() != "" {
+		return false
+	}
+	return !slices.ContainsFunc(v.Cell(n.address, uint8(n.cfg.Cell)).Working, func(ref sphinx.Ref) bool {
+		era := v.Entry(ref.Node).Report.Era
+		return era != 0 && era != uint32(n.store.Era())
+	})
 }
 
 // CutOff reports that the node hears the roster neither from most authorities nor from any relay.

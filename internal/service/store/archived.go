@@ -15,11 +15,11 @@ import (
 func (s *Store) Log() *archiver.Archiver { return s.archiver }
 
 // settle waits until a saved group may be confirmed, and returns the outcome of its commits.
-func (s *Store) settle(g *group) error {
+func (s *Store) settle(tenure context.Context, g *group) error {
 	if !slices.ContainsFunc(g.commits, func(c commit) bool { return c.shard != nil && c.timed == nil }) {
 		return nil
 	}
-	if s.archiver.Settle(s.ctx, g.revision) != nil {
+	if s.archiver.AwaitArchives(s.ctx, g.revision) != nil || s.archiver.AwaitLease(tenure, g.revision) != nil {
 		return ErrLost
 	}
 	s.settling.Store(int64(time.Since(g.savedAt)))
@@ -55,7 +55,12 @@ func (s *Store) Swap(ctx context.Context, c Change, revision int64, instead ...E
 	if err := s.Spool.Swap(ctx, c, revision, instead...); err != nil {
 		return err
 	}
-	if err := s.archiver.Settle(ctx, s.replica.Revision()); err != nil {
+	saved := s.replica.Revision()
+	err := s.archiver.AwaitArchives(ctx, saved)
+	if err == nil {
+		err = s.archiver.AwaitLease(ctx, saved)
+	}
+	if err != nil {
 		return errors.Join(ErrUnknown, err)
 	}
 	return nil

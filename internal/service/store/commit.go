@@ -129,7 +129,7 @@ func (t *tenure) run(ctx context.Context, lost func()) error {
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
 		for g := range saved {
-			err := t.store.settle(g)
+			err := t.store.settle(ctx, g)
 			for _, c := range g.commits {
 				c.done(err)
 			}

@@ -1,6 +1,7 @@
 package archivelog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -39,14 +40,14 @@ type Writer struct {
 func NewWriter(keys uint64) Writer { return Writer{keys: keys} }
 
 // Survey takes a listing of the whole log. One comes before anything is stored, and later ones find what has been lost.
-// After [ErrSuperseded] or [ErrBehind], the writer does no more.
+// After [ErrSuperseded] or [ErrBehind], the writer confirms no more.
 func (w *Writer) Survey(h History, l Listing) error {
-	if err := w.check(h, l); err != nil {
+	if err := w.check(h, l); errors.Is(err, ErrBehind) {
 		return err
 	}
 	w.surveyed = l.claims(h.Era)
 	if !w.surveyed {
-		return ErrUnclaimed
+		return cmp.Or(w.stopped, ErrUnclaimed)
 	}
 	links := chain(l.whole(func(o Object) bool {
 		return o.Era == h.Era && o.Keys == w.keys && h.has(o.Beat) && o.Beat.Number > w.damaged
@@ -56,7 +57,7 @@ func (w *Writer) Survey(h History, l Listing) error {
 	if len(links) > 0 {
 		w.base = links[0]
 	}
-	return nil
+	return w.stopped
 }
 
 func (w *Writer) check(h History, l Listing) error {
@@ -86,6 +87,14 @@ func (w *Writer) Segment(h History, at time.Time, oldest uint64) (o Object, due 
 	}
 	w.segment = h.Last
 	return Object{Era: h.Era, Keys: w.keys, Beat: h.beat(h.Last), From: w.head, Time: at.Unix()}, true
+}
+
+// LastSegment is [Writer.Segment] after [ErrSuperseded], for what the cell confirmed before it heard. The recovery waits for that.
+func (w Writer) LastSegment(h History, at time.Time, oldest uint64) (o Object, due bool) {
+	if errors.Is(w.stopped, ErrSuperseded) {
+		w.stopped = nil
+	}
+	return w.Segment(h, at, oldest)
 }
 
 // Snapshot returns the snapshot to store next, if any. The caller must keep all later changes until it is stored.

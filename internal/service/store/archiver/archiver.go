@@ -4,7 +4,8 @@
 // It promises that:
 //   - a recovered spool holds a state that the cell really had, with all that a barrier has confirmed;
 //   - a cluster that a recovery has replaced, or whose disks are behind the log, confirms nothing, and stops for good;
-//   - no write of a cell of several nodes waits for it.
+//   - a write that no archive has is confirmed only under a lease, which a recovery outwaits;
+//   - no write of a cell of several nodes waits for it, while that lease holds.
 //
 // A node's part is in these files:
 //
@@ -16,6 +17,7 @@
 //	upkeep.go    read them back, and prune
 //	reach.go     pass the lead on, if only others reach the archives
 //	barrier.go   wait until they are stored
+//	lease.go     confirm writes meanwhile, and store the last of them when the cell is replaced
 //	archive.go   an archive's folder, with a limit on each request
 //	recover.go   rebuild a spool, with replay.go
 package archiver
@@ -56,6 +58,7 @@ type Archiver struct {
 	run     atomic.Pointer[run] // nil unless this node leads
 	trouble atomic.Pointer[string]
 	metrics metrics
+	lease   lease
 
 	passedAt time.Time // when this node last passed the lead on. It belongs to the run.
 }
@@ -83,6 +86,7 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	if err := a.check(ctx); err != nil {
 		return nil, err
 	}
+	grantMethod.Serve(a.cfg.Methods, a.serveGrant)
 	reachMethod.Serve(a.cfg.Methods, a.serveReach)
 	a.running.Go(a.keepLeading)
 	a.running.Go(a.keepReading)
@@ -202,7 +206,9 @@ func (a *Archiver) keepLeading() {
 // keepReading learns from the record what the leader knows.
 func (a *Archiver) keepReading() {
 	var last int64
+	var looked time.Time
 	for still := 0; sleep(a.ctx, pollEvery*2); {
+		now := time.Now()
 		rec, revision, err := a.read()
 		if isRefusal(err) {
 			if !a.replica.Lone() {
@@ -214,7 +220,9 @@ func (a *Archiver) keepReading() {
 		if revision != last {
 			still = 0
 			last = revision
+			a.lease.with(func(l *archivelog.Lease) { l.Beat(looked, time.Now()) })
 		}
+		looked = now
 		if time.Duration(still)*pollEvery*2 > barrierPatience {
 			rec.Trouble = "no node writes the cell's log: see that the cell has a leader, and that every node names the same archives"
 		}

@@ -31,7 +31,7 @@ func (a *Archiver) Archived(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, barrierPatience)
 	defer cancel()
 	for {
-		why, err := a.askLeader(waiting)
+		why, err := askLeader(waiting, a, barrierMethod, a.serveBarrier)
 		switch {
 		case a.ctx.Err() != nil:
 			return cmp.Or(a.Refusal(), replica.ErrStopped)
@@ -46,10 +46,10 @@ func (a *Archiver) Archived(ctx context.Context) error {
 }
 
 // askLeader gives up when the leader changes, since one that is paused would never answer.
-func (a *Archiver) askLeader(ctx context.Context) (why string, err error) {
+func askLeader[Out any](ctx context.Context, a *Archiver, m peer.Method[peer.None, Out], here func(context.Context, peer.None) (Out, error)) (Out, error) {
 	address, changed := a.replica.Leader()
 	if a.replica.Leading() || address == "" {
-		return a.serveBarrier(ctx, peer.None{})
+		return here(ctx, peer.None{})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -61,7 +61,7 @@ func (a *Archiver) askLeader(ctx context.Context) (why string, err error) {
 		}
 		cancel()
 	}()
-	return barrierMethod.Ask(ctx, a.replica.Peers().Apart(address), peer.None{})
+	return m.Ask(ctx, a.replica.Peers().Apart(address), peer.None{})
 }
 
 func (a *Archiver) serveBarrier(ctx context.Context, _ peer.None) (why string, err error) {
@@ -87,9 +87,8 @@ func (a *Archiver) serveBarrier(ctx context.Context, _ peer.None) (why string, e
 // Alone reports whether this node's disk would be the only one to have a write, and there is an archive to be the second.
 func (a *Archiver) Alone() bool { return len(a.archives) > 0 && a.replica.Lone() }
 
-// Settle returns once a write that was saved at a revision may be confirmed. A lone node waits for each
-// archive until that has the write, or is down. One that is only slow is waited for (rule 12).
-func (a *Archiver) Settle(ctx context.Context, revision int64) error {
+// AwaitArchives holds a lone node's write back until each archive has it, or is down. One that is only slow is waited for (rule 12).
+func (a *Archiver) AwaitArchives(ctx context.Context, revision int64) error {
 	for a.Alone() && a.ctx.Err() == nil {
 		if r := a.run.Load(); r != nil && r.await(ctx, revision, (*lane).isDown) == nil {
 			return nil
@@ -101,7 +100,7 @@ func (a *Archiver) Settle(ctx context.Context, revision int64) error {
 	if a.Alone() {
 		return cmp.Or(a.Refusal(), replica.ErrStopped)
 	}
-	return a.Refusal()
+	return nil
 }
 
 // await returns nil once each lane has confirmed a beat after a revision, or is excused. That is asked under the lock.

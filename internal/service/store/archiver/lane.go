@@ -48,6 +48,8 @@ type lane struct {
 	confirmed beat
 	snapshot  uint64        // the beat of the one that is being stored, or zero
 	took      time.Duration // the last segment
+	slow      int           // how many in a row took too long to renew a lease
+	leased    time.Time     // when the put of the last that was confirmed began
 	failure   error         // since the last confirmation
 	unrenewed error         // why the last snapshot failed
 	unkempt   error         // why the last upkeep failed
@@ -59,10 +61,11 @@ type lane struct {
 
 // stored is the outcome of putting a snapshot's or a segment's parts.
 type stored struct {
-	beat beat
-	last archivelog.Object
-	size int64
-	err  error
+	beat  beat
+	last  archivelog.Object
+	size  int64
+	began time.Time // of the last part's put
+	err   error
 }
 
 func newLane(r *run, in archive) *lane {
@@ -94,6 +97,9 @@ func (l *lane) keepStoring() {
 // note takes the outcome of a try. The next comes with the next beat.
 func (l *lane) note(err error) {
 	r := l.run
+	if errors.Is(err, archivelog.ErrSuperseded) {
+		r.claimedIn.Store(&l.in)
+	}
 	if isRefusal(err) {
 		r.end(err)
 	}
@@ -139,19 +145,27 @@ func (l *lane) advance(ctx context.Context) error {
 		return nil
 	}
 	began := time.Now()
-	s := l.store(ctx, segment, b, 0, func(yield func(archivelog.Change, error) bool) {
-		for _, c := range changes {
-			if !yield(c, nil) {
-				return
-			}
-		}
-	})
+	s := l.store(ctx, segment, b, 0, each(changes))
 	l.grown += s.size
 	err := l.confirm(ctx, s)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l.took = time.Since(began)
+	l.slow++
+	if l.took < archivelog.LeaseFor/2 {
+		l.slow = 0
+	}
 	return err
+}
+
+func each(changes []archivelog.Change) iter.Seq2[archivelog.Change, error] {
+	return func(yield func(archivelog.Change, error) bool) {
+		for _, c := range changes {
+			if !yield(c, nil) {
+				return
+			}
+		}
+	}
 }
 
 // beginSnapshot starts one if it is due. The caller has the lock.
@@ -192,7 +206,7 @@ func (l *lane) store(ctx context.Context, o archivelog.Object, b beat, gap time.
 	if err := others.Wait(); err != nil {
 		return stored{err: err}
 	}
-	return stored{b, last.Object, size, l.in.put(ctx, l.in.keys.Name(last.Object), last.Body)}
+	return stored{b, last.Object, size, time.Now(), l.in.put(ctx, l.in.keys.Name(last.Object), last.Body)}
 }
 
 func (l *lane) confirmSnapshot(ctx context.Context, s stored) error {
@@ -238,6 +252,9 @@ func (l *lane) confirm(ctx context.Context, s stored) error {
 		if s.beat.revision >= l.confirmed.revision {
 			l.confirmed = s.beat
 			l.previous = s.last
+		}
+		if s.began.After(l.leased) {
+			l.leased = s.began
 		}
 		l.failure = nil
 		l.run.announce()

@@ -40,7 +40,8 @@ type record struct {
 	History archivelog.History
 	Time    time.Time
 	Run     uint64
-	Ticks   int // how many of the run's beats came on the second, and not early
+	Members []string `json:",omitzero"` // their addresses, for a recovery to ask
+	Ticks   int      // how many of the run's beats came on the second, and not early
 
 	// Kept is the revision of the beat from which the next leader should keep changes. It is zero until an archive confirms.
 	Kept    int64   `json:",omitzero"`

@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/replica"
 )
 
-// listenFor is how long the log must stand still before the cell counts as stopped (rule 17).
-const listenFor = 3*archivelog.BeatEvery + archivelog.BeatEvery/2
+// memberPatience is how long a node of the cell has to say that it still serves.
+const memberPatience = 2 * time.Second
 
 var errHasLog = errors.New("the archives have a log of this cell, so the copy cannot be vouched for")
 
@@ -41,6 +46,7 @@ type recovery struct {
 	spool    *draft // nil until there is something to put in it
 
 	claimed     archivelog.Era
+	claimedAt   time.Time
 	unreadable  []archivelog.Object
 	done, total int
 }
@@ -106,15 +112,25 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listened := time.Now().Add(listenFor)
+	listened := time.Now().Add(archivelog.Outwait) // rule 17
 	if r.Copy != nil {
 		if err := r.takeCopy(ctx, listings); err != nil {
 			return err
 		}
 	}
+	if r.Mode == archivelog.Force {
+		listened = time.Time{}
+	}
+	asked := false
 	for again := r.Copy != nil; ; again = true {
 		if again {
-			if r.Mode == archivelog.Restore && len(r.archives) > 0 {
+			if r.Mode == archivelog.Restore && len(r.archives) > 0 && !asked && r.spool != nil {
+				asked = true
+				if err := r.checkNobodyServes(ctx); err != nil {
+					return err
+				}
+			}
+			if r.Mode != archivelog.Rehearse && len(r.archives) > 0 {
 				sleep(ctx, time.Until(listened))
 			}
 			listings, err = listAll(ctx, r.archives)
@@ -129,10 +145,38 @@ func (r *recovery) run(ctx context.Context) error {
 		if err := cmp.Or(r.replay(ctx, step.Read), ctx.Err()); err != nil {
 			return err
 		}
+		if r.claimed != (archivelog.Era{}) && r.Mode == archivelog.Restore && listened.Before(r.claimedAt) {
+			listened = r.claimedAt.Add(archivelog.Outwait) // the cell woke just before the claim
+		}
 		if err := r.claim(ctx, step.Claim); err != nil {
 			return err
 		}
+		if r.Mode == archivelog.Force && r.Copy == nil {
+			listened = r.claimedAt.Add(archivelog.Outwait)
+		}
 	}
+}
+
+// checkNobodyServes asks the members that the spool names, since a cell that is cut off from the archives goes on with a still log.
+func (r *recovery) checkNobodyServes(ctx context.Context) error {
+	was, _ := parseRecord(r.spool.Record()) // the recovery fails for that in the end
+	client, err := replica.NewClient(r.cfg)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	defer cancel()
+	var asking errgroup.Group
+	for _, address := range slices.Concat(was.Members, r.cfg.Peers) {
+		asking.Go(func() error {
+			if _, err := grantMethod.Ask(ctx, client.Apart(address), peer.None{}); err != nil {
+				return nil
+			}
+			return fmt.Errorf("%w: its leader answers at %s", archivelog.ErrAlive, address)
+		})
+	}
+	return asking.Wait()
 }
 
 func (r *recovery) takeCopy(ctx context.Context, listings []archivelog.Listing) error {
@@ -166,6 +210,7 @@ func (r *recovery) claim(ctx context.Context, era archivelog.Era) error {
 			return err
 		}
 	}
+	r.claimedAt = time.Now()
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/service/store/archivelog"
@@ -41,6 +42,8 @@ type run struct {
 	local bool          // no provider sees the beats, so a lone node's may come early
 	hurry chan struct{} // asks for one that does
 
+	claimedIn atomic.Pointer[archive] // one that has shown a later claim
+
 	mu      sync.Mutex // for the rest, and for the lanes'
 	tail    *tail      // which ends at latest
 	latest  beat
@@ -66,6 +69,9 @@ func (a *Archiver) lead(deposed <-chan struct{}) error {
 	case <-r.ctx.Done():
 	}
 	r.tasks.Wait()
+	if errors.Is(context.Cause(r.ctx), archivelog.ErrSuperseded) {
+		r.handOver()
+	}
 	return context.Cause(r.ctx)
 }
 
@@ -131,6 +137,7 @@ func (r *run) commit(last beat, onTime bool) (next beat, err error) {
 		writers = append(writers, l.writer)
 	}
 	r.mu.Unlock()
+	next.Members = r.replica.Addresses()
 	next.History = last.History.Next(r.id, writers...)
 	ctx, cancel := context.WithTimeout(r.ctx, beatPatience)
 	defer cancel()

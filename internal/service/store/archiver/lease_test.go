@@ -1,0 +1,101 @@
+package archiver_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/archiver"
+	"example.org/wick/internal/service/store/replica"
+)
+
+func TestACellThatIsReplacedByForceLosesNothingThatItConfirmed(t *testing.T) {
+	for _, after := range []time.Duration{0, 350 * time.Millisecond, 700 * time.Millisecond} {
+		virtual.Run(t, fmt.Sprint(after), func(t *testing.T) {
+			c := newCell(t, 3, twoArchives())
+			c.write()
+			time.Sleep(2*time.Second + after)
+			next := c.successor(1, c.archives...)
+			must.Get(next.recover(archiver.Order{Mode: archivelog.Force}))(t)
+			c.expectRefusal(archivelog.ErrSuperseded)
+			c.stop()
+			next.start()
+			c.judge(next, c.confirmed(always))
+		})
+	}
+}
+
+// cutOffCell runs, and no longer reaches its archives.
+func cutOffCell(t *testing.T, size int) (c *cell, cut *atomic.Bool) {
+	c = emptyCell(t, size, twoArchives())
+	cut = new(atomic.Bool)
+	for _, n := range c.nodes {
+		for i, a := range n.cfg.Archives {
+			n.cfg.Archives[i] = route{a, cut, new(atomic.Bool)}
+		}
+		must.Succeed(t, replica.Create(n.cfg))
+	}
+	c.start()
+	c.awaitArchived()
+	c.write()
+	cut.Store(true)
+	return c, cut
+}
+
+func TestARestoreRefusesACellThatIsOnlyCutOffFromItsArchives(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			c, cut := cutOffCell(t, size)
+			time.Sleep(time.Second)
+			if _, err := c.successor(1, c.archives...).recover(archiver.Order{Mode: archivelog.Restore}); !errors.Is(err, archivelog.ErrAlive) {
+				t.Fatalf("the restore ends with %v", err)
+			}
+			cut.Store(false)
+			c.awaitArchived()
+		})
+	}
+}
+
+func TestWritesAreConfirmedWhileEitherWitnessVouches(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			c, cut := cutOffCell(t, size)
+			var unheard atomic.Bool
+			for _, s := range c.serving() {
+				s.Log().HeedNetwork(func() bool { return !unheard.Load() })
+			}
+			turn := 0
+			expect := func(when string, confirms bool, settled time.Duration) {
+				time.Sleep(settled)
+				before := c.confirmed(always)
+				for _, s := range c.serving() {
+					turn++
+					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+					err := s.Swap(ctx, store.Change{Key: fmt.Sprint("k", turn), Value: []byte{1}}, 0)
+					cancel()
+					if err == nil != confirms {
+						t.Errorf("%s, a swap gives %v", when, err)
+					}
+				}
+				time.Sleep(2 * time.Second)
+				if after := c.confirmed(always); after != before != confirms {
+					t.Errorf("%s, the confirmed writes go from %v to %v", when, before, after)
+				}
+			}
+			expect("with no archive", true, 13*time.Second)
+			unheard.Store(true)
+			expect("with neither", false, time.Second)
+			cut.Store(false)
+			expect("with no network", true, 50*time.Second) // a listing that hangs is given that long
+			cut.Store(true)
+			expect("with neither again", false, archivelog.LeaseFor)
+		})
+	}
+}
