@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 var (
 	// ErrNoLog means that no archive has a log of the cell.
 	ErrNoLog = archivelog.ErrEmpty
-	// ErrAlive means that the log is still growing: see [Recovery.Force].
+	// ErrAlive means that the log is still growing, or the cell's leader answers: see [Recovery.Force].
 	ErrAlive = archivelog.ErrAlive
 	// ErrOldCopy means that the log has writes which [Recovery.Copy] lacks: see [Recovery.GoBack].
 	ErrOldCopy = archivelog.ErrBehind
@@ -29,6 +30,7 @@ var (
 // A Recovery says how to rebuild a cell.
 type Recovery struct {
 	// Root is the path of the root's file, which alone opens the log. Empty means [Config.Key], if that is the root's.
+	// With "-" the root stays elsewhere, and is asked through standard input and output: run the program by `wick key answer`.
 	Root string
 	// Died is when the cell stopped, if that is known. No log shows that its own end is missing, so the result is stale without it.
 	Died time.Time
@@ -105,13 +107,16 @@ func (r Recovery) mode() archivelog.Mode {
 	return archivelog.Restore
 }
 
-func logSecret(path string, spool store.Config) (archivelog.Secret, error) {
+func logSecret(path string, spool store.Config) (archivelog.Root, error) {
+	if path == "-" {
+		return archiver.RemoteRoot(spool.Service, spool.Cell, os.Stdin, os.Stdout), nil
+	}
 	root, err := keyfile.LoadRoot(path)
 	if err != nil {
-		return archivelog.Secret{}, fmt.Errorf("only the root opens the log and claims an archive: %w", err)
+		return nil, fmt.Errorf("only the root opens the log and claims an archive: %w", err)
 	}
 	if root.Charter.Address != spool.Service {
-		return archivelog.Secret{}, fmt.Errorf("%s is the root of another service: give this one's", path)
+		return nil, fmt.Errorf("%s is the root of another service: give this one's", path)
 	}
 	return archivelog.NewSecret(root.Seed(), spool.Cell), nil
 }

@@ -39,7 +39,7 @@ const withoutHint = "To go on without an archive that is down or at fault, add -
 type restoreCmd struct {
 	configArg
 	Folder string    `arg:"" optional:"" help:"A backup. It supplies what the archives have lost, and the spool if they have no log as late."`
-	Root   string    `placeholder:"FILE" help:"The root key, which alone opens the log."`
+	Root   string    `placeholder:"FILE" help:"The root key, which alone opens the log. To keep it off this machine, give --root=- and run this through 'wick key answer'."`
 	Died   time.Time `placeholder:"TIME" xor:"end" help:"When the cell stopped, such as 2027-01-31T23:59:00Z. Without it, you are asked."`
 	Stale  bool      `xor:"end" help:"The log may end too soon, so suspend every account and withhold every history."`
 	// Each of these is off because it gives something up; there is no gain to measure. See journal/switching-to-the-log.md.

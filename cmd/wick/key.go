@@ -22,6 +22,7 @@ type keyCmd struct {
 	Certify keyCertify `cmd:"" help:"Certify the intake nodes, or renew their certificates, and write the file for them."`
 	Revoke  keyRevoke  `cmd:"" help:"After a theft: void all that the nodes hold, and write a new file for them."`
 	Cells   keyCells   `cmd:"" help:"Add a cell to the service's list, or retire one."`
+	Answer  keyAnswer  `cmd:"" help:"Run a restore on another machine, and answer for the root, which stays here."`
 	Show    keyShow    `cmd:"" help:"Say what a key file holds, without its secrets."`
 }
 

@@ -15,7 +15,7 @@ import (
 
 // fromArchives are the flags of a restore for a node that has archive_dirs.
 type fromArchives struct {
-	Root string    `placeholder:"FILE" help:"The root's file, which alone opens the log. It is needed unless the node's own key file is that."`
+	Root string    `placeholder:"FILE" help:"The root's file, which alone opens the log. It is needed unless the node's own key file is that. With --root=- it stays with 'wick key answer'."`
 	Died time.Time `placeholder:"2027-01-31T14:05:09Z" help:"When the cell stopped. With it, the restore can tell whether the log's end is missing."`
 	// Ends a cell that cannot be reached; the gain was not measured. Off because a mistake would stop a working service. Use it
 	// only if the nodes are lost to you, and still run. See journal/archive-log.md.

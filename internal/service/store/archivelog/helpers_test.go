@@ -146,7 +146,7 @@ func (c *cell) recover(r *Recovery, meanwhile func(Step)) (recovered spool, err 
 			c.archive[testSecret.Claim(step.Claim)] = nil
 		}
 		for _, o := range step.Read {
-			h, changes, err := testSecret.Open(c.keys, Part{o, c.archive[c.keys.Name(o)]})
+			h, changes, err := c.keys.Open(testSecret, Part{o, c.archive[c.keys.Name(o)]})
 			if err != nil {
 				unreadable = append(unreadable, o)
 				break

@@ -28,6 +28,14 @@ const (
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
+// A Root is what a recovery needs of a [Secret], which may be on another machine.
+type Root interface {
+	// PartKey returns the key of the one part that has this name, and begins with enc.
+	PartKey(o Object, enc []byte) ([]byte, error)
+	// Sign returns [Secret.Claim].
+	Sign(Era) (string, error)
+}
+
 // A Secret opens a cell's log and signs its claims. It is the service's root key, and stays off the servers.
 //
 // The log is encrypted to the X25519 form of that key, as age encrypts to an SSH key. So the service's address is all
@@ -54,6 +62,9 @@ func (s Secret) Claim(era Era) string {
 	stem := fmt.Sprintf(claimLayout, era.Number, era.Draw)
 	return stem + "." + hex.EncodeToString(ed25519.Sign(s.signer, claimed(s.cell, stem)))
 }
+
+// Sign implements [Root].
+func (s Secret) Sign(era Era) (string, error) { return s.Claim(era), nil }
 
 // claimed returns what a claim's signature covers. Its label sets it apart from all else that the root signs.
 func claimed(cell uint8, stem string) []byte {

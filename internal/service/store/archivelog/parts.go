@@ -1,6 +1,8 @@
 package archivelog
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/hpke"
 	"crypto/rand"
@@ -15,9 +17,10 @@ import (
 	"example.org/wick/internal/base/wire"
 )
 
-// A part is encrypted to the cell's public key, and then authenticated, with its name, under the writers' key:
+// A part is encrypted under a key of its own, which HPKE exports for its name and the service's address. So the root can open one part,
+// and give nothing else away. It is then authenticated, with its name, under the writers' key:
 //
-//	part   = u8(version) ‖ HPKE(history ‖ blob(change…) ‖ zeros) ‖ HMAC
+//	part   = u8(version) ‖ enc ‖ AES-GCM(history ‖ blob(change…) ‖ zeros) ‖ HMAC
 //	change = flags(delete) ‖ blob(key) ‖ blob(value)
 var partFormat = version.Format{Name: "log part", Newest: 1}
 
@@ -32,6 +35,15 @@ const (
 	// MaxPart bounds what a get need read.
 	MaxPart = mostPadded + 1<<10
 )
+
+const (
+	encSize      = 32
+	partKeySize  = 32
+	partKeyLabel = "wick log part"
+)
+
+// onlyNonce will do, since each key seals one part.
+var onlyNonce [12]byte
 
 var errTooLarge = errors.New("a change is too large for the log")
 
@@ -87,12 +99,37 @@ func (k Keys) seal(o Object, header, changes []byte) (Part, error) {
 	}
 	plain := make([]byte, max(leastPadded, 1<<bits.Len(uint(size-1))))
 	wire.AppendBlob(append(plain[:0], header...), changes)
-	sealed, err := hpke.Seal(k.recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(o.stem()), plain)
+	enc, sender, err := hpke.NewSender(k.recipient, hpke.HKDFSHA256(), hpke.ExportOnly(), []byte(o.stem()))
 	if err != nil {
 		return Part{}, err
 	}
-	body := append(partFormat.Append(make([]byte, 0, 1+len(sealed)+sha256.Size)), sealed...)
+	aead, err := partCipher(sender.Export(partKeyLabel, partKeySize))
+	if err != nil {
+		return Part{}, err
+	}
+	body := append(partFormat.Append(make([]byte, 0, 1+len(enc)+len(plain)+aead.Overhead()+sha256.Size)), enc...)
+	body = aead.Seal(body, onlyNonce[:], plain, nil)
 	return Part{o, append(body, k.tag(o, body)...)}, nil
+}
+
+// PartKey implements [Root].
+func (s Secret) PartKey(o Object, enc []byte) ([]byte, error) {
+	recipient, err := hpke.NewRecipient(enc, s.opener, hpke.HKDFSHA256(), hpke.ExportOnly(), []byte(o.stem()))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v has no key", ErrForged, o)
+	}
+	return recipient.Export(partKeyLabel, partKeySize)
+}
+
+func partCipher(key []byte, err error) (cipher.AEAD, error) {
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
 }
 
 func (k Keys) tag(o Object, body []byte) []byte {
@@ -109,7 +146,7 @@ func (k Keys) Verify(p Part) error {
 }
 
 // Open verifies and decrypts a part.
-func (s Secret) Open(k Keys, p Part) (History, []Change, error) {
+func (k Keys) Open(root Root, p Part) (History, []Change, error) {
 	if err := k.Verify(p); err != nil {
 		return History{}, nil, err
 	}
@@ -117,7 +154,12 @@ func (s Secret) Open(k Keys, p Part) (History, []Change, error) {
 	if err != nil {
 		return History{}, nil, err
 	}
-	plain, err := hpke.Open(s.opener, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(p.stem()), sealed)
+	enc := sealed[:min(len(sealed), encSize)]
+	aead, err := partCipher(root.PartKey(p.Object, enc))
+	if err != nil {
+		return History{}, nil, err
+	}
+	plain, err := aead.Open(nil, onlyNonce[:], sealed[len(enc):], nil)
 	if err != nil {
 		return History{}, nil, fmt.Errorf("%w: %v does not decrypt", ErrForged, p.Object)
 	}

@@ -69,7 +69,7 @@ func TestWhatCannotBeSealedHasNoLastPart(t *testing.T) {
 
 func TestOnlyTheSecretOpensAPart(t *testing.T) {
 	t.Parallel()
-	_, _, err := NewSecret([32]byte{3}, 0).Open(testKeys(t), sealed(t)[0])
+	_, _, err := testKeys(t).Open(NewSecret([32]byte{3}, 0), sealed(t)[0])
 	expectError(t, err, ErrForged)
 }
 
@@ -91,7 +91,7 @@ func TestALaterReleasesPartIsNotCalledDamaged(t *testing.T) {
 	k := testKeys(t)
 	part := Part{Body: []byte{byte(partFormat.Newest + 1)}}
 	part.Body = append(part.Body, k.tag(part.Object, part.Body)...)
-	_, _, err := testSecret.Open(k, part)
+	_, _, err := k.Open(testSecret, part)
 	expectError(t, err, version.ErrNewer)
 }
 

@@ -13,7 +13,7 @@ var (
 	ErrMissing = errors.New("part of the log is missing or damaged")
 	ErrForged  = errors.New("part of the log is forged, or under keys that this root lacks")
 	ErrForked  = errors.New("the log has two histories, as when a disk has been put back or copied")
-	ErrAlive   = errors.New("the log is still growing, so the cell is running")
+	ErrAlive   = errors.New("the cell is still running")
 )
 
 // mostLag is how far the log's head trails a working cell: one beat, and the time to store it.
@@ -84,7 +84,7 @@ func (r *Recovery) conclude(l Listing, listings []Listing, moved bool) (Step, er
 	case r.mode == Rehearse:
 		return Step{}, nil
 	case r.mode == Restore && moved:
-		return Step{}, ErrAlive
+		return Step{}, fmt.Errorf("%w: its log grows", ErrAlive)
 	case r.claim == Era{}:
 		r.claim = Era{max(l.latestClaim().Number, r.at.Era.Number, r.history.Era.Number) + 1, r.draw}
 	}
@@ -163,7 +163,7 @@ func (r *Recovery) plan(l Listing, head Object, unreadable []Object) (s Step, er
 	return s, nil
 }
 
-// Apply takes the next part of a [Step], with the history that [Secret.Open] found in it.
+// Apply takes the next part of a [Step], with the history that [Keys.Open] found in it.
 // The caller then applies its changes, to an empty spool if it is the first part of a snapshot.
 func (r *Recovery) Apply(o Object, h History) error {
 	if !o.Snapshot() && !h.has(r.at.Beat) {

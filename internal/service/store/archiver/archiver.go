@@ -20,6 +20,7 @@
 //	lease.go     confirm writes meanwhile, and store the last of them when the cell is replaced
 //	archive.go   an archive's folder, with a limit on each request
 //	recover.go   rebuild a spool, with replay.go
+//	root.go      and ask the root for each key, on the operator's machine
 package archiver
 
 import (

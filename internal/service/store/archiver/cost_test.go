@@ -52,7 +52,7 @@ func (c *cell) logHas(key string) bool {
 	keys := must.Get(c.nodes[0].cfg.LogKeys())(c.t)
 	for name, body := range c.archives[0].Objects() {
 		for _, o := range keys.Listing([]string{strings.TrimPrefix(name, keys.Folder())}).Objects {
-			_, changes, err := secret.Open(keys, archivelog.Part{Object: o, Body: body})
+			_, changes, err := keys.Open(secret, archivelog.Part{Object: o, Body: body})
 			must.Succeed(c.t, err)
 			for _, change := range changes {
 				if strings.HasSuffix(string(change.Key), key) {

@@ -24,7 +24,7 @@ var errHasLog = errors.New("the archives have a log of this cell, so the copy ca
 
 // An Order says how to rebuild a spool. Package intake describes the fields that it shares.
 type Order struct {
-	Secret   archivelog.Secret
+	Secret   archivelog.Root
 	Mode     archivelog.Mode
 	Died     time.Time
 	Copy     io.Reader
@@ -46,6 +46,7 @@ type recovery struct {
 	spool    *draft // nil until there is something to put in it
 
 	claimed     archivelog.Era
+	claimName   string
 	claimedAt   time.Time
 	unreadable  []archivelog.Object
 	done, total int
@@ -82,7 +83,7 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	first := record{Origin: origin}
 	if r.claimed != (archivelog.Era{}) {
 		first.History = r.rules.History()
-		first.Claim = o.Secret.Claim(r.claimed)
+		first.Claim = r.claimName
 	}
 	if o.AsBackup {
 		first = was
@@ -197,7 +198,7 @@ func (r *recovery) takeCopy(ctx context.Context, listings []archivelog.Listing) 
 	return cmp.Or(err, r.spool.flush())
 }
 
-func (r *recovery) claim(ctx context.Context, era archivelog.Era) error {
+func (r *recovery) claim(ctx context.Context, era archivelog.Era) (err error) {
 	if era == (archivelog.Era{}) {
 		return nil
 	}
@@ -205,8 +206,12 @@ func (r *recovery) claim(ctx context.Context, era archivelog.Era) error {
 		return errors.New("an archive does not list the claim that it has just taken, so it cannot fence a cell off: use another")
 	}
 	r.claimed = era
+	r.claimName, err = r.Secret.Sign(era)
+	if err != nil {
+		return err
+	}
 	for _, a := range r.archives {
-		if err := a.put(ctx, r.Secret.Claim(era), nil); err != nil {
+		if err := a.put(ctx, r.claimName, nil); err != nil {
 			return err
 		}
 	}

@@ -101,7 +101,7 @@ func (r *recovery) fetch(ctx context.Context, o archivelog.Object) fetched {
 			}
 			if err == nil && r.keys.Verify(part) == nil {
 				var f fetched
-				f.history, f.changes, f.err = r.Secret.Open(r.keys, part)
+				f.history, f.changes, f.err = r.keys.Open(r.Secret, part)
 				return f
 			}
 		}
