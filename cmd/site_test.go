@@ -85,13 +85,13 @@ func (w *site) backUp() { w.run("lanternpost-desk", "backup", w.desks[0].file, "
 
 // restore rebuilds a desk's cell from the log, and takes its end for the time at which the cell stopped.
 func (w *site) restore(d *desk) {
-	args := []string{"restore", "--root", "root.key", d.file}
-	said, _ := w.command("lanternpost-desk", args...).CombinedOutput()
+	args := []string{"key", "answer", "root.key", w.command("lanternpost-desk").Path, "restore", "--root=-", d.file}
+	said, _ := w.command("wick", args...).CombinedOutput()
 	died := regexp.MustCompile(`--died (\S+Z)`).FindSubmatch(said)
 	if died == nil {
 		w.t.Fatalf("the restore says: %s", said)
 	}
-	w.run("lanternpost-desk", append(args, "--died", string(died[1]))...)
+	w.run("wick", append(args, "--died", string(died[1]))...)
 }
 
 // loseSpool stops the first desk, and moves its spool to spool-lost.

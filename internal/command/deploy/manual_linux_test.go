@@ -20,6 +20,7 @@ func pretend(t *testing.T, before, block string) string {
 		touch done hosts.toml root/root.key
 		echo 'shift; PATH=$PWD/bin:$PATH sh -c "$*"' >bin/ssh
 		for name in scp wick lanternpost-desk install.sh; do echo "echo $name >>done; [ \"\${2:-}\" != replace ]" >bin/$name; done
+		sed -i '1i [ "$2" != answer ] || { shift 3; exec "$@"; }' bin/wick
 		chmod +x bin/*
 		cp bin/install.sh .
 		`+before+`
