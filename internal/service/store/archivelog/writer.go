@@ -77,8 +77,8 @@ func (w *Writer) Damaged(o Object) {
 	w.head = 0
 }
 
-// Renew makes a snapshot due before its time, and so the pruning of all that is stored now.
-func (w *Writer) Renew() { w.retired = w.head }
+// Renew makes a snapshot due before its time, and so the pruning of all up to a beat.
+func (w *Writer) Renew(beat uint64) { w.retired = max(w.retired, beat) }
 
 // Segment returns the segment to store next, if any. The caller still has every change since the beat numbered oldest.
 func (w *Writer) Segment(h History, at time.Time, oldest uint64) (o Object, due bool) {

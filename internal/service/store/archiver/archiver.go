@@ -15,7 +15,7 @@
 //	tail.go      and keep the changes between them
 //	lane.go      store those in one archive, with snapshots
 //	upkeep.go    read them back, and prune
-//	reach.go     pass the lead on, if only others reach the archives
+//	reach.go     by way of the other nodes, if only they reach an archive
 //	barrier.go   wait until they are stored
 //	lease.go     confirm writes meanwhile, and store the last of them when the cell is replaced
 //	archive.go   an archive's folder, with a limit on each request
@@ -60,8 +60,6 @@ type Archiver struct {
 	trouble atomic.Pointer[string]
 	metrics metrics
 	lease   lease
-
-	passedAt time.Time // when this node last passed the lead on. It belongs to the run.
 }
 
 // Open returns once the archives that answer have no objection to the spool. ctx bounds only the wait.
@@ -88,7 +86,8 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 		return nil, err
 	}
 	grantMethod.Serve(a.cfg.Methods, a.serveGrant)
-	reachMethod.Serve(a.cfg.Methods, a.serveReach)
+	requestMethod.Serve(a.cfg.Methods, a.serveRequest)
+	pruneMethod.Serve(a.cfg.Methods, a.servePrune)
 	a.running.Go(a.keepLeading)
 	a.running.Go(a.keepReading)
 	if err := a.awaitFirstConfirmation(ctx); err != nil {

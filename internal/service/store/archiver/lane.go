@@ -27,6 +27,9 @@ const (
 	putsAtOnce = 4
 	// An archive on this machine may share the spool's disk. It gets a snapshot once its segments have leastRenewed, and twice the spool.
 	leastRenewed = 64 << 20
+	// Segments are put ahead only while the lane is at most mostAhead beats behind, and they are small. More would slow a narrow link further.
+	mostAhead    = 5
+	largestAhead = 1 << 20
 )
 
 // A lane is a run's work on one archive. Segments, listings and confirmations share one goroutine, so that
@@ -54,6 +57,8 @@ type lane struct {
 	unrenewed error         // why the last snapshot failed
 	unkempt   error         // why the last upkeep failed
 	surveying int           // the tick at which the survey that is under way began, or zero
+	storing   bool          // a segment is being put or confirmed
+	pruned    uint64        // the snapshot before which nothing is left
 	founding  bool          // no segment can be stored until the snapshot is
 	forged    int
 	lostAt    time.Time
@@ -133,10 +138,11 @@ func (l *lane) advance(ctx context.Context) error {
 	var changes []archivelog.Change
 	if due {
 		changes = r.tail.since(segment.From)
+		l.storing = true
 	}
 	if l.snapshot == 0 {
 		if l.in.Local() && l.grown > max(leastRenewed, 2*used) {
-			l.writer.Renew()
+			l.writer.Renew(l.confirmed.History.Last)
 		}
 		l.beginSnapshot(b, due)
 	}
@@ -150,12 +156,27 @@ func (l *lane) advance(ctx context.Context) error {
 	err := l.confirm(ctx, s)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	l.storing = false
 	l.took = time.Since(began)
 	l.slow++
 	if l.took < archivelog.LeaseFor/2 {
 		l.slow = 0
 	}
 	return err
+}
+
+// putAhead puts a beat's segment while a slow archive still has an earlier one in hand, so that the log trails by one request and not three.
+// It confirms nothing: to the rules it is a put that was given up, and came late. The caller has the lock.
+func (l *lane) putAhead(b beat) {
+	r := l.run
+	if !l.storing || l.in.Local() || l.failure != nil || b.Ticks-l.confirmed.Ticks > mostAhead || r.tail.size > largestAhead || r.ctx.Err() != nil {
+		return
+	}
+	writer := l.writer
+	if segment, due := writer.Segment(b.History, b.Time, r.tail.oldest); due {
+		changes := each(r.tail.since(segment.From))
+		r.tasks.Go(func() { l.store(r.ctx, segment, b, 0, changes) })
+	}
 }
 
 func each(changes []archivelog.Change) iter.Seq2[archivelog.Change, error] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,11 +95,65 @@ func (r route) List(ctx context.Context, folder, after string) ([]string, error)
 	return r.Archive.List(ctx, folder, after)
 }
 
-func TestTheLeadMovesOnlyIfTheLeaderAloneIsCutOffFromTheArchives(t *testing.T) {
-	virtual.Test(t, testTheLeadMovesOnlyIfTheLeaderAloneIsCutOffFromTheArchives)
+func TestTheLogKeepsUpWhenTheLeaderAloneIsCutOffOrTheArchivesAreSlow(t *testing.T) {
+	for _, fault := range []string{"cut", "full", "slow"} {
+		virtual.Run(t, fault, func(t *testing.T) {
+			c := emptyCell(t, 3, twoArchives())
+			faults := map[*node]map[string]*atomic.Bool{}
+			for _, n := range c.nodes {
+				faults[n] = map[string]*atomic.Bool{"cut": {}, "full": {}, "slow": {}}
+				for i, a := range n.cfg.Archives {
+					n.cfg.Archives[i] = route{a, faults[n]["cut"], faults[n]["full"]}
+				}
+				must.Succeed(t, replica.Create(n.cfg))
+			}
+			c.start()
+			c.awaitArchived()
+			faults[story{cell: c}.leader()][fault].Store(true)
+			if fault == "slow" {
+				for _, a := range c.archives {
+					a.Delay.Store(int64(1500 * time.Millisecond))
+				}
+			}
+			// No two seconds pass in which an archive gets no new beat, so a loss of every disk at any moment keeps the bound.
+			head := func() string { return names(c.archives[0])[len(names(c.archives[0]))-1][:len("log/0/")+43] }
+			last, at := head(), time.Now()
+			for range 200 {
+				time.Sleep(50 * time.Millisecond)
+				if head() != last {
+					last, at = head(), time.Now()
+				}
+				if time.Since(at) > 2*time.Second {
+					t.Fatal("the log stands still for two seconds")
+				}
+			}
+			c.awaitArchived()
+		})
+	}
 }
 
-func testTheLeadMovesOnlyIfTheLeaderAloneIsCutOffFromTheArchives(t *testing.T) {
+func TestPruningLeavesNothingEarlier(t *testing.T) { virtual.Test(t, testPruningLeavesNothingEarlier) }
+
+func testPruningLeavesNothingEarlier(t *testing.T) {
+	c := newCell(t, 3, twoArchives())
+	for _, s := range c.serving() {
+		before := slices.Concat(names(c.archives[0]), names(c.archives[1]))
+		must.Succeed(t, s.Log().Prune(patient(t)))
+		for _, name := range slices.Concat(names(c.archives[0]), names(c.archives[1])) {
+			if slices.Contains(before, name) {
+				t.Fatalf("%s is left", name)
+			}
+		}
+	}
+	c.stop()
+	c.rehearse(barrier{}, c.archives[0])
+}
+
+func TestOutagesMoveNoLeadAndOneThatIsTheLeadersAloneLosesNoMore(t *testing.T) {
+	virtual.Test(t, testOutagesMoveNoLeadAndOneThatIsTheLeadersAloneLosesNoMore)
+}
+
+func testOutagesMoveNoLeadAndOneThatIsTheLeadersAloneLosesNoMore(t *testing.T) {
 	c := emptyCell(t, 3, twoArchives())
 	cut := map[*node]*atomic.Bool{}
 	var full atomic.Bool

@@ -1,11 +1,12 @@
 package archiver
 
-// Only the leader writes the log, so one that alone cannot reach the archives passes the lead on. A move holds up the
-// cell's writes, and so the log's lag is no reason by itself: the leader and a follower make the same request, by turns.
+// Only the leader writes the log, and it alone may be cut off from an archive. So a put or a listing that fails, or is
+// overdue, is also made through the other nodes. A second copy of a put does no harm, since it has the same name and bytes.
 
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick/internal/service/peer"
@@ -13,88 +14,153 @@ import (
 )
 
 const (
-	// The leader has twice as long as a follower, so that an archive which is slow for both does not tell them apart.
-	followerPatience = 500 * time.Millisecond
-	leaderPatience   = 2 * followerPatience
-	// The leader must fail reachTurns times, each between two of the follower's successes. An outage's start or end cannot look so.
-	reachTurns = 2
-	// passEvery bounds the moves that archives which fail at random can cause.
-	passEvery = 5 * time.Minute
-	// afterAll sorts after every name in the log, so a listing from there is empty.
-	afterAll = "~"
+	// A request is overdue after overdueAfter, or twice as long as the last of its kind took. So an archive that is slow for all gets no copies.
+	overdueAfter = archivelog.BeatEvery / 3
+	largePut     = 256 << 10
+	// detourFor is how long the node that last succeeded is asked first, before this one tries again.
+	detourFor = time.Minute
 )
 
-// reachMethod says whether a node is up to date, and some archive answers it quickly.
-const reachMethod peer.Method[peer.None, bool] = "wick.reaches-archive/1"
-
-func (a *Archiver) serveReach(ctx context.Context, _ peer.None) (bool, error) {
-	if _, err := a.replica.AsOfNow(ctx); err != nil {
-		return false, err
-	}
-	return a.reaches(ctx, followerPatience), nil
+// A request is a put, or else a listing.
+type request struct {
+	Archive       string
+	Name          string
+	Body          []byte
+	Folder, After string
 }
 
-// reaches reports whether any archive answers this node in time.
-func (a *Archiver) reaches(ctx context.Context, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// A kind of request takes about as long each time.
+type kind struct{ put, large bool }
+
+func (q request) kind() kind {
+	return kind{q.Name != "", len(q.Body) > largePut || q.Name == "" && q.After == q.Folder}
+}
+
+func (q request) makeOf(ctx context.Context, in archivelog.Archive) ([]string, error) {
+	if q.Name != "" {
+		return nil, in.Put(ctx, q.Name, q.Body)
+	}
+	return in.List(ctx, q.Folder, q.After)
+}
+
+const requestMethod peer.Method[request, []string] = "wick.archive-request/1"
+
+func (a *Archiver) serveRequest(ctx context.Context, q request) ([]string, error) {
+	at := slices.IndexFunc(a.archives, func(in archive) bool { return in.String() == q.Archive && !in.Local() })
+	if at < 0 {
+		return nil, peer.ErrNotReady
+	}
+	return q.makeOf(ctx, a.archives[at].Archive)
+}
+
+// A detour is an archive, by any node's way to it.
+type detour struct {
+	archivelog.Archive
+	node *Archiver
+
+	mu     sync.Mutex
+	via    string // the node that is asked first, or nothing for this one
+	since  time.Time
+	lasted map[kind]time.Duration
+}
+
+// withDetour leaves a folder as it is, since another node's of the same name may be another folder.
+func (a *Archiver) withDetour(in archive) archive {
+	if !in.Local() {
+		in.Archive = &detour{Archive: in.Archive, node: a, lasted: map[kind]time.Duration{}}
+	}
+	return in
+}
+
+func (d *detour) Put(ctx context.Context, name string, body []byte) error {
+	_, err := d.make(ctx, request{Archive: d.String(), Name: name, Body: body})
+	return err
+}
+
+func (d *detour) List(ctx context.Context, folder, after string) ([]string, error) {
+	return d.make(ctx, request{Archive: d.String(), Folder: folder, After: after})
+}
+
+// An outcome is that of a request by one way.
+type outcome struct {
+	via   string
+	took  time.Duration
+	names []string
+	err   error
+}
+
+// make returns the first success, or else this node's own error.
+func (d *detour) make(ctx context.Context, q request) (_ []string, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan error, len(a.archives))
-	for _, in := range a.archives {
-		go func() {
-			_, err := in.list(ctx, afterAll)
-			answers <- err
-		}()
-	}
-	for range a.archives {
+	ways, patience := d.plan(q.kind())
+	outcomes := make(chan outcome, len(ways))
+	var deadline <-chan time.Time
+	for begun, ended := 0, 0; ended < len(ways); {
+		var overdue <-chan time.Time
+		if begun < len(ways) {
+			go func(via string) { outcomes <- d.try(ctx, via, q) }(ways[begun])
+			begun++
+			overdue = time.After(patience)
+		}
 		select {
-		case err := <-answers:
-			if err == nil {
-				return true
+		case <-overdue:
+		case o := <-outcomes:
+			if o.err == nil {
+				d.note(q.kind(), o)
+				return o.names, nil
 			}
-		case <-ctx.Done():
-			return false
+			ended++
+			if o.via == "" {
+				failure = o.err
+			}
+			if failure != nil && ended > len(ways)/2 { // a node that hangs must not hide an archive that refuses
+				deadline = time.After(patience)
+			}
+		case <-deadline:
+			return nil, failure
 		}
 	}
-	return false
+	return nil, failure
 }
 
-// keepInReach passes the lead on if no archive keeps up, and the fault is this node's.
-func (r *run) keepInReach() {
-	for sleep(r.ctx, archivelog.BeatEvery/2) {
-		if !r.unlogged() || time.Since(r.passedAt) < passEvery {
-			continue
-		}
-		voters := r.replica.OtherVoters()
-		at := slices.IndexFunc(voters, r.isOutdoneBy)
-		if at < 0 {
-			continue
-		}
-		r.cfg.Log.Warn("passing the lead on, since no archive answers this node and one answers another", "to", voters[at])
-		r.passedAt = time.Now()
-		ctx, cancel := context.WithTimeout(r.ctx, requestPatience)
-		r.replica.PassLead(ctx, voters[at]) // if it fails, the alarm stays
-		cancel()
+func (d *detour) plan(k kind) (ways []string, patience time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.since) > detourFor {
+		d.via = ""
 	}
+	ways = []string{d.via}
+	for _, via := range append([]string{""}, d.node.replica.OtherVoters()...) {
+		if via != d.via && !d.node.replica.Gone(via) {
+			ways = append(ways, via)
+		}
+	}
+	patience = max(overdueAfter, 2*d.lasted[k])
+	if k.large {
+		patience = max(patience, archivelog.BeatEvery)
+	}
+	return ways, patience
 }
 
-// unlogged reports whether every archive trails.
-func (r *run) unlogged() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return !slices.ContainsFunc(r.lanes, func(l *lane) bool { return !l.trails() })
+func (d *detour) try(ctx context.Context, via string, q request) (o outcome) {
+	began := time.Now()
+	if via == "" {
+		o.names, o.err = q.makeOf(ctx, d.Archive)
+	} else {
+		o.names, o.err = requestMethod.Ask(ctx, d.node.replica.Peers().Apart(via), q)
+	}
+	o.via = via
+	o.took = time.Since(began)
+	return o
 }
 
-func (r *run) isOutdoneBy(address string) bool {
-	follows := func() bool {
-		ctx, cancel := context.WithTimeout(r.ctx, leaderPatience)
-		defer cancel()
-		reaches, err := reachMethod.Ask(ctx, r.replica.Peers().Apart(address), peer.None{})
-		return err == nil && reaches
+func (d *detour) note(k kind, o outcome) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.lasted[k] = o.took
+	if o.via != d.via {
+		d.via = o.via
+		d.since = time.Now()
 	}
-	for range reachTurns {
-		if !follows() || r.reaches(r.ctx, leaderPatience) {
-			return false
-		}
-	}
-	return follows() && r.unlogged()
 }

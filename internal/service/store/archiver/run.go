@@ -57,10 +57,9 @@ func (a *Archiver) lead(deposed <-chan struct{}) error {
 	r.ctx, r.end = context.WithCancelCause(a.ctx)
 	r.local = !slices.ContainsFunc(a.archives, func(in archive) bool { return !in.Local() })
 	for _, in := range a.archives {
-		r.lanes = append(r.lanes, newLane(r, in))
+		r.lanes = append(r.lanes, newLane(r, a.withDetour(in)))
 	}
 	r.tasks.Go(func() { r.end(r.keepBeating()) })
-	r.tasks.Go(r.keepInReach)
 	a.run.Store(r)
 	defer a.run.Store(nil)
 	select {
@@ -189,6 +188,7 @@ func (r *run) take(b beat, changes []archivelog.Change) {
 		if l.snapshot != 0 && l.snapshot >= l.confirmed.History.Last {
 			held = min(held, l.snapshot)
 		}
+		l.putAhead(b)
 		signal(l.wake)
 	}
 	r.tail.trim(archived, held)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 )
 
@@ -14,6 +15,39 @@ const (
 	rereadParts = 16
 	rereadBytes = 4 << 20
 )
+
+const pruneMethod peer.Method[peer.None, peer.None] = "wick.prune-log/1"
+
+// Prune returns once the log has nothing that was deleted before the call. It is for a cell that will stop for good.
+func (a *Archiver) Prune(ctx context.Context) error {
+	if err := a.Archived(ctx); err != nil || len(a.archives) == 0 {
+		return err
+	}
+	_, err := askLeader(ctx, a, pruneMethod, a.servePrune)
+	return err
+}
+
+func (a *Archiver) servePrune(ctx context.Context, none peer.None) (peer.None, error) {
+	r := a.run.Load()
+	if r == nil {
+		return none, peer.ErrNotReady
+	}
+	r.mu.Lock()
+	from := r.latest.History.Last
+	for _, l := range r.lanes {
+		l.writer.Renew(from)
+	}
+	r.mu.Unlock()
+	for sleep(ctx, pollEvery) && r.ctx.Err() == nil {
+		r.mu.Lock()
+		left := slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.pruned <= from })
+		r.mu.Unlock()
+		if !left {
+			return none, nil
+		}
+	}
+	return none, peer.ErrNotReady
+}
 
 // An upkeep is what a lane remembers of its reading back.
 type upkeep struct {
@@ -74,7 +108,10 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 			}
 		}
 	}
-	return nil
+	return u.with(func(beat) error {
+		u.pruned = base.Beat.Number
+		return nil
+	})
 }
 
 // readBack reads every part that is new, and then those that were read longest ago. It stops at the first that is damaged.
