@@ -1,6 +1,6 @@
 # Bugs 2105 to 2110: what the barrier and the fence missed
 
-All were found on the real programs but 2109, which is from reading. [attacking-the-fence](../attacking-the-fence.md) has the method.
+All were found on the real programs but 2109, which is from reading. [attacking-the-fence](../attacking-the-fence.md) has the method. 2109 has since been mended, and 2108 narrowed: see [the lease](../one-cluster-confirms.md).
 
 ## 2105: a withheld history was confirmed on the session's acknowledgement (mended)
 

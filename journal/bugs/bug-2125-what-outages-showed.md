@@ -1,6 +1,6 @@
 # 2125 to 2128: what outages showed
 
-[outages](../outages.md) has the rig.
+[outages](../outages.md) has the rig. The passing of the lead has since [been replaced](../one-cluster-confirms.md), with its test.
 
 ## 2125: a leader that alone is cut off from the archives (narrowed)
 

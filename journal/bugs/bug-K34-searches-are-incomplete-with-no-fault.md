@@ -6,7 +6,7 @@
 
 **The cause.** The time limits, as far as [the second record](#the-second-record) shows.
 
-**Not mended.** A desk cannot tell a slow cell from a dead one, and the searches said so.
+**Mended** [later](../one-cluster-confirms.md#records-four-seeds). We had thought that a desk cannot tell a slow cell from a dead one.
 
 **The test.** That seed, by timing.
 
