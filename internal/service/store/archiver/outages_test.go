@@ -117,11 +117,13 @@ func TestTheLogKeepsUpWhenTheLeaderAloneIsCutOffOrTheArchivesAreSlow(t *testing.
 			}
 			// No two seconds pass in which an archive gets no new beat, so a loss of every disk at any moment keeps the bound.
 			head := func() string { return names(c.archives[0])[len(names(c.archives[0]))-1][:len("log/0/")+43] }
-			last, at := head(), time.Now()
+			last := head()
+			at := time.Now()
 			for range 200 {
 				time.Sleep(50 * time.Millisecond)
 				if head() != last {
-					last, at = head(), time.Now()
+					last = head()
+					at = time.Now()
 				}
 				if time.Since(at) > 2*time.Second {
 					t.Fatal("the log stands still for two seconds")

@@ -96,7 +96,8 @@ func (d *detour) make(ctx context.Context, q request) (_ []string, failure error
 	ways, patience := d.plan(q.kind())
 	outcomes := make(chan outcome, len(ways))
 	var deadline <-chan time.Time
-	for begun, ended := 0, 0; ended < len(ways); {
+	begun := 0
+	for ended := 0; ended < len(ways); {
 		var overdue <-chan time.Time
 		if begun < len(ways) {
 			go func(via string) { outcomes <- d.try(ctx, via, q) }(ways[begun])
