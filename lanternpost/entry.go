@@ -112,7 +112,7 @@ type Entry struct {
 	// Seq counts from 0 within its kind. It is the same at both ends, unless the history is withheld. A message that
 	// waits for a reconnection takes the next one then. It names nothing, since a restore can give it to another entry.
 	Seq int
-	// Time is when this end first had it.
+	// Time is when this end first had it. In a history that a return has brought, it is zero if the newsroom had to guess its dates.
 	Time time.Time
 	// DayOnly says that the newsroom has forgotten the time of day, so Time is midnight in UTC.
 	DayOnly bool `json:",omitempty"`

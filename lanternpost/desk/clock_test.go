@@ -285,6 +285,11 @@ func TestOnlyADateThatWasGuessedIsCalledSo(t *testing.T) {
 			ada.await(api, `"dates_guessed":true`, behind > 0)
 			ada.await("/audit", "Date may be wrong", behind > 0)
 			ada.await("/api/audit", `"date_guessed":true`, behind > 0)
+			s = c.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+			must.Succeed(t, s.WaitReady(t.Context()))
+			if tip := must.Get(s.History(t.Context()))(t)[0]; tip.Time.IsZero() != (behind > 0) {
+				t.Errorf("with a clock %v behind, a returning source is told the date %v", behind, tip.Time)
+			}
 		}
 	})
 }

@@ -145,3 +145,16 @@ func (c *campus) floodOnce(dir string, depth int) error {
 	}
 	return err
 }
+
+func TestEditorsAreToldThatMoreDocumentsMayWaitForAnAnswer(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := startCells(t, 1, 1, newsroom.Config{})
+		ada := c.editor("ada", true)
+		must.Succeed(t, c.floodOnce(t.TempDir(), 2))
+		cards, _ := c.Rooms[0].Catalogue().Cards(newsroom.Top)
+		id := slices.Collect(cards)[0].ID
+		ada.await("/c/"+id.String(), "More documents may be waiting", true)
+		must.Get(c.Rooms[0].Send(t.Context(), id, newsroom.Message{Text: []byte("Go on")}))(t)
+		ada.await("/c/"+id.String(), "More documents may be waiting", false)
+	})
+}

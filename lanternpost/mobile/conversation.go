@@ -44,7 +44,7 @@ type Message struct {
 	// Text is as its writer gave it, so show it as plain text. For a document that another program has sent, it is the name.
 	Text     string
 	Document bool
-	// Time is when this device first had it, in Unix seconds.
+	// Time is when this device first had it, in Unix seconds, or zero if that is unknown.
 	Time  int64
 	State string
 	// Flaw is "missing", "moved" or "repeated" if the newsroom has tampered with the order here. Otherwise it is empty.
@@ -153,7 +153,7 @@ func stateOf(s lanternpost.Status) (state, reason string) {
 }
 
 func messageOf(e lanternpost.Entry) Message {
-	m := Message{Position: e.Position, Mine: e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload, Time: e.Time.Unix()}
+	m := Message{Position: e.Position, Mine: e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload, Time: max(e.Time.Unix(), 0)}
 	m.Text = string(e.Text)
 	if e.Document != nil {
 		m.Document = true

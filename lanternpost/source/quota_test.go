@@ -32,3 +32,29 @@ func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
 		t.Errorf("one that has been answered is told: %v", got)
 	}
 }
+
+func TestASourceIsToldWhyItsSeventeenthDocumentWaits(t *testing.T) {
+	history := make([]lanternpost.Entry, 18)
+	for i := range history {
+		history[i] = lanternpost.Entry{Time: time.Now().Add(-time.Hour), Kind: lanternpost.Upload, Document: &lanternpost.Document{}}
+	}
+	told := func(firstWaiting int) bool {
+		items := make([]Item, len(history))
+		for i := range items {
+			if i >= firstWaiting {
+				items[i].Tone = Waiting
+			} else {
+				items[i].Tone = Good
+			}
+		}
+		explainQuotas(words.English, items, history, time.Now())
+		return strings.Contains(items[17].State, "until an editor has answered")
+	}
+	if !told(16) || told(15) {
+		t.Errorf("it is told so after 16 have arrived: %t, and after 15: %t", told(16), told(15))
+	}
+	history[16].Document.Saved = 1
+	if told(16) {
+		t.Error("it is told so while another is going")
+	}
+}

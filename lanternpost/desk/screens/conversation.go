@@ -16,6 +16,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -47,6 +48,11 @@ func (t thread) Source() string {
 		return "quiet"
 	}
 	return "connected"
+}
+
+// MayBeHeld reports that the newsroom may be holding back more of the source's documents.
+func (t thread) MayBeHeld() bool {
+	return !t.Answered() && t.Count[lanternpost.Upload] >= format.FewDocuments
 }
 
 // RestoredBefore reports that a restore has cut the conversation off just before a position.

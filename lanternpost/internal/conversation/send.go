@@ -6,6 +6,7 @@ package conversation
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -281,6 +282,9 @@ func (s *Step) writeRun(position int, r Run) bool {
 
 func (s *Step) framesOf(position int, r Run) (frames []byte) {
 	at, _ := s.timeOf(position, r)
+	if s.Guessed { // nothing says which of its dates are right
+		at = time.Time{}
+	}
 	if r.hasRecord() {
 		d, err := s.document(position)
 		if err != nil {
