@@ -42,6 +42,8 @@ A desk that has never had an agreed time deletes nothing for its age, where it h
 
 - Clocks that agree on a wrong time were believed. [That is now ended](#only-time-that-was-seen).
 - A wrong guess is not mended afterwards, so what was written meanwhile keeps its date. If that is ahead, it is also deleted late. The conversation's head notes that it has a guessed date, and its page says so.
+  An audit line notes its own. A return brings that conversation's history with no dates, and the source reads "Date unknown" (`TestOnlyADateThatWasGuessedIsCalledSo`).
+  To put the dates right afterwards was not built: they are keys of the inbox and the log. A late deletion is what the fault model allows.
   A desk waits up to 3 s for the clocks as it starts, so that an ordinary restart marks nothing.
 - The time of day is taken off old entries by their dates, doubt or no doubt, since to keep it is the greater harm.
 - A retired cell's doubts do not go with its audit lines.

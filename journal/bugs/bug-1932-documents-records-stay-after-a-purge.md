@@ -17,7 +17,7 @@ The index is the shorter budget. The default 512 MiB has room for two million ke
 ## The mend
 
 The harm was that one proof of work could leave 17,413 records. Now, once the spool or its index is a quarter used, a stranger's session begins no upload after its 16th.
-The rest wait, unacknowledged, as all new uploads do at a full spool, until an editor answers or there is room. A return lets in 16 more. Nobody is told: see [2205](bug-2205-what-seven-mends-left.md). It is one rule in package `pressure`, and stores nothing.
+The rest wait, unacknowledged, as all new uploads do at a full spool, until an editor answers or there is room. A return lets in 16 more. Both ends are told: see [2205](bug-2205-what-seven-mends-left.md). It is one rule in package `pressure`, and stores nothing.
 
 So a flood's documents keep a quarter, and then 16 records for each session. By arithmetic, the index then lasts for some 80,000 sessions. The half-hour's attack opens about 34,000, if it goes on as its first five minutes did.
 A purge still frees none of these records. Only `keep_days` or an administrator does, as for the heads.

@@ -25,7 +25,10 @@ With the leader's machine down, and not empty, the first run of 2011 waited for 
 Sixteen get receipts. The rest say "On its way", with no cause. Editors see 16 documents and the message, with no sign of more, and `/healthz` says "ok". Six more went later, and the last two after a purge and a reconnection.
 If the source leaves for good meanwhile, the rest never come.
 
-**Design.** The newsroom says that it is holding uploads back. The device then offers a bundle, and the conversation tells editors that an answer would let them in.
+**The mend.** Each end says so from what it already has. A source with no answer is told once only documents after its 16th have waited a minute, with no byte taken. Editors read that more may be waiting, on any unanswered conversation with 16.
+Tests: `TestASourceIsToldWhyItsSeventeenthDocumentWaits` and `TestEditorsAreToldThatMoreDocumentsMayWaitForAnAnswer`.
+
+**Not built.** A word from the newsroom that it is holding uploads back. That would be exact, but a new state in the protocol, and would tell a stranger how full the spool is.
 
 ## 2206: lists are called whole while a wrongly retired cell is down
 
