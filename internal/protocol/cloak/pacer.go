@@ -29,6 +29,7 @@ type Pacer struct {
 	level    pace.Level
 	stepDown time.Time // zero while the level is needed
 	next     time.Time
+	early    bool // the next slot has been brought forward
 
 	favour   bool      // it last began to race for the service's sake, with no bytes of its own
 	repaidAt time.Time // when all the slots that were spent so will have been earned again
@@ -40,10 +41,11 @@ func (p *Pacer) exponential(mean time.Duration) time.Duration {
 
 // draw picks the slot that follows the instant after.
 func (p *Pacer) draw(after time.Time) {
+	p.early = false
 	if p.constant {
 		p.next = after.Add(limits.ConstantInterval)
 	} else {
-		p.next = after.Add(p.exponential(time.Duration(float64(time.Second) / p.rates[p.level])))
+		p.next = after.Add(p.exponential(p.meanGap()))
 	}
 }
 
@@ -52,7 +54,25 @@ func (p *Pacer) useSlot(now time.Time) {
 	if p.favour && p.level >= pace.Racing || p.level > p.top() {
 		p.repaidAt = when.Latest(p.repaidAt, now).Add(limits.FavourEvery)
 	}
-	p.draw(when.Latest(p.next, now.Add(-maxCatchUp)))
+	from := when.Latest(p.next, now.Add(-maxCatchUp))
+	if p.early {
+		from = from.Add(p.meanGap() / 2)
+	}
+	p.draw(from)
+}
+
+// bringForward has a quiet source's next slot come within a time. The slot after it is put off by half a gap, so
+// that a crowd sends sooner, and not much more.
+func (p *Pacer) bringForward(now time.Time, within time.Duration) {
+	if p.constant || p.level != pace.Quiet {
+		return
+	}
+	p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(within))))
+	p.early = true
+}
+
+func (p *Pacer) meanGap() time.Duration {
+	return time.Duration(float64(time.Second) / p.rates[p.level])
 }
 
 // Level returns the level at which slots are now drawn.

@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/internal/network/pace"
 	"example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/protocol/supply"
 )
 
 // A wish is what a session asks of its pacer before every slot.
@@ -150,5 +151,31 @@ func TestADocumentsEndGoesAsFastAsItsStart(t *testing.T) {
 	p.Pacer.Pace(p.now, pace.MaxLevels, 1, pace.MaxLevels)
 	if slots, _ := p.slots(time.Minute, wish{pace.Uploading, 1, pace.MaxLevels}); !near(slots, 60*640) {
 		t.Errorf("%v slots in a minute", slots)
+	}
+}
+
+func TestAViewThatLosesMostPathsBringsOneQuietSlotForward(t *testing.T) {
+	const sources = 1000
+	thinned := new(network)
+	for layer := range supply.Layers {
+		nodes := new(network).Nodes(layer)
+		for _, ref := range nodes[:len(nodes)/3] {
+			thinned.down = append(thinned.down, ref.Node)
+		}
+	}
+	trip := holdsPerTrip * thinned.Hold()
+	slots := 0.0
+	for seed := range sources {
+		p := newSeededPair(64, seed)
+		p.SetNetwork(p.now, thinned, mailboxesAt(0, 1))
+		if wait := p.NextSlot().Sub(p.now); wait > trip {
+			t.Fatalf("the first slot comes after %v", wait)
+		}
+		for end := p.now.Add(time.Minute); p.NextSlot().Before(end); slots++ {
+			p.Slot(p.NextSlot())
+		}
+	}
+	if usual := 60 * pace.Default[pace.Quiet]; slots < sources*usual || slots > sources*(usual+1) {
+		t.Errorf("%d sources had %v slots in a minute", sources, slots)
 	}
 }

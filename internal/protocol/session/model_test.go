@@ -308,6 +308,7 @@ func (m model) session(tb testing.TB, seed uint64, bursts float64) (o outcome) {
 type talk struct {
 	w       *world
 	id      stream.ID
+	sealing int          // the bytes that it adds to a message
 	written [2]uint64    // by sender: where the stream ends once all its messages are on it
 	waiting [2][]message // by sender: those that have not arrived
 	waits   [2][]float64
@@ -337,7 +338,7 @@ func (t *talk) burst(side stream.Side, at time.Duration, count int, gap time.Dur
 	const framing = 20
 	for range count {
 		t.w.After(at, func() {
-			t.written[side] += uint64(framing + t.w.logNormal(median, p99, most))
+			t.written[side] += uint64(framing + t.sealing + t.w.logNormal(median, p99, most))
 			t.waiting[side] = append(t.waiting[side], message{t.written[side], t.w.Now})
 			t.catchUp(side)
 		})

@@ -95,6 +95,7 @@ func (h shape) share(seed uint64) float64 {
 func (h shape) converse(tb testing.TB, seed uint64, varied bool, watch func(*world)) fare {
 	w, v := h.world(tb, seed, varied)
 	talk := newTalk(w, w.greet())
+	talk.sealing = h.sealing
 	w.run(sim.Genesis.Add(warmUp).Sub(w.Now))
 	w.keepLookoutBusy()
 	h.planTraffic(talk, rand.New(rand.NewPCG(seed, 3)), h.share(seed))

@@ -107,11 +107,14 @@ func (r *reserve) size(full int) int {
 
 // floor returns how many blocks the trickle and bulk leave alone.
 func (r *reserve) floor(full int) int {
-	if r.watched || r.warned {
-		return full / floorShare
+	if r.atRest() {
+		return full/floorShare + plainReserve(full)
 	}
-	return full/floorShare + plainReserve(full)
+	return full / floorShare
 }
+
+// atRest reports that the source may think its stock full.
+func (r *reserve) atRest() bool { return !r.watched && !r.warned }
 
 func plainReserve(full int) int { return int(float64(min(full, limits.PlainCapacity)) * reserveShare) }
 

@@ -8,6 +8,9 @@ import (
 	"example.org/wick/internal/rigs/sim"
 )
 
+// sealedReply is what the tip line's sealing adds to a reply. A packet then carries five of a burst, and not twelve.
+const sealedReply = 340
+
 // A shape is a kind of correlated loss, with the traffic that it meets. Each seed is one session.
 type shape struct {
 	conditions
@@ -16,6 +19,7 @@ type shape struct {
 	messages float64       // likewise, from the sources
 	lasts    time.Duration // the traffic
 	surge    surge
+	sealing  int // the bytes that it adds to a message
 	// strike plans the faults, and returns when the last has ended. That is after the traffic, if it does not end.
 	strike func(w *world, v variation) (mended time.Duration)
 }
@@ -69,7 +73,7 @@ func shapes() map[string]shape {
 		change(&base)
 		return base
 	}
-	full := shape{conditions: gentle(), sessions: 40000, replies: 100, messages: 100, lasts: 180 * s}
+	full := shape{conditions: gentle(), sessions: 40000, replies: 100, messages: 100, lasts: 180 * s, sealing: sealedReply}
 	full.surge = surge{0.05, 130 * s, 10 * s, 12, s / 5, 300, 1000, 2000}
 	return map[string]shape{
 		"calm": with(full, func(h *shape) {

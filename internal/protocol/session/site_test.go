@@ -2,6 +2,7 @@ package session
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,4 +175,49 @@ func TestAMessageLeavesAtOnceOnBlocksOfLittleWorth(t *testing.T) {
 		w.run(50 * time.Millisecond)
 		w.require(w.tally.spent[ForData] >= minCopies, "a message took %d blocks", w.tally.spent[ForData])
 	}
+}
+
+// Such a burst fills three packets, and of a thinned stock some five arrive. So it needs a supply, or luck.
+func TestABurstAfterALostSiteIsSeldomSlow(t *testing.T) {
+	t.Parallel()
+	const sessions = 300
+	const burst = 12
+	slow := 0
+	for seed := range uint64(sessions) {
+		w := newWorld(t, seed, threeSites()).open()
+		talk := newTalk(w, w.greet())
+		talk.sealing = sealedReply
+		w.run(time.Minute)
+		w.cutSites(0, 1, time.Hour, 0)
+		talk.burst(stream.Intake, w.Uniform(5*time.Second, 15*time.Second), burst, 200*time.Millisecond, 300, 1000, 2000)
+		w.require(w.until(time.Minute, func() bool { return len(talk.waits[stream.Intake]) == burst }), "the burst has not come")
+		for _, wait := range talk.waits[stream.Intake] {
+			if wait > unloaded(w.View).Seconds() {
+				slow++
+			}
+		}
+	}
+	if slow > sessions*burst/25 {
+		t.Errorf("%d replies of %d took over a round trip", slow, sessions*burst)
+	}
+}
+
+func TestBytesThatLeftOnDoubtfulBlocksGoAgainWithTheNextSupply(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, threeSites().losing(0)).open()
+		id := w.chat(false)
+		w.run(2 * time.Minute)
+		w.Filter = func(reply bool) bool { return !reply }
+		w.CrashSite(0, 0, time.Hour)
+		w.run(time.Millisecond)
+		w.say(stream.Intake, id, 100)
+		w.require(w.until(time.Minute, w.intake.stockedSince()), "no supply came")
+		w.require(w.intake.repliedAt.Equal(w.Now), "the bytes did not go again")
+	}
+}
+
+// stockedSince returns a function that reports whether a supply has been taken since now.
+func (s *Intake) stockedSince() func() bool {
+	before := s.stock.Snapshot().Closed
+	return func() bool { return !slices.Equal(before, s.stock.Snapshot().Closed) }
 }
