@@ -19,6 +19,9 @@ import (
 	"example.org/wick/lanternpost/sealing"
 )
 
+// ErrAttachmentSize refuses an editor's file. No source meets it.
+var ErrAttachmentSize = errors.New("a file for a source holds 1 byte to 100 MB: send another")
+
 // Accept is the person's yes to the file that the entry at a position offers. Nothing of it is fetched before, and no more than its
 // Size after. It returns at once, and the download resumes after any crash or return. It gives [ErrNoFile] or [ErrVoid].
 func (c *Conversation) Accept(ctx context.Context, position int) error {
@@ -40,14 +43,14 @@ func (c *Conversation) Discard(ctx context.Context, position int) error {
 
 // OpenFile returns the editor's file at a position, once it is [Document.Fetched]. It checks the hash first, and
 // otherwise gives [ErrNoFile].
-func (c *Conversation) OpenFile(ctx context.Context, position int) (io.ReadCloser, error) {
+func (c *Conversation) OpenFile(ctx context.Context, position int) (Document, io.ReadCloser, error) {
 	var f fetched
 	err := c.look(ctx, func(d *device.Device, _ *wick.Tx) (err error) {
 		f, err = fetchedAt(c.cfg.Wick.Dir, d, position)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return Document{}, nil, err
 	}
 	r, err := f.open()
 	if err == ErrNoFile {
@@ -56,7 +59,7 @@ func (c *Conversation) OpenFile(ctx context.Context, position int) (io.ReadClose
 			return nil
 		})
 	}
-	return r, err
+	return Document{Name: f.Name, Size: f.Size, Hash: f.Hash}, r, err
 }
 
 // ReadFile is [Conversation.OpenFile] for a folder, as [Read] is.

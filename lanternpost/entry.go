@@ -26,8 +26,6 @@ var (
 	ErrTooLong  = fmt.Errorf("a message holds up to %d bytes: send this one in parts", MaxText)
 	ErrTooLarge = errors.New("a document may be up to 16 GiB, which is all that one conversation takes")
 	ErrBadName  = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
-	// ErrAttachmentSize refuses an editor's file.
-	ErrAttachmentSize = errors.New("a file for a source holds 1 byte to 100 MB, since all of it must cross the mix network on the source's own connection: send another")
 	// ErrNoFile means that an entry offers no file that can be fetched, or that this device does not have all of it.
 	ErrNoFile = device.ErrNoFile
 	// ErrFull means that the source has written all that one conversation takes.
@@ -215,14 +213,6 @@ const (
 	Damaged    = Verdict(format.Damaged)    // it has another hash, or was cut short for good
 	Declined   = Verdict(format.Declined)   // the conversation takes no more documents, or an editor deleted this one as it came
 )
-
-// CheckAttachment returns an error unless an editor can send a file of that size.
-func CheckAttachment(size int64) error {
-	if size < 1 || size > MaxAttachment {
-		return ErrAttachmentSize
-	}
-	return nil
-}
 
 // CheckText returns an error unless text can be sent as one message.
 func CheckText(text []byte) error {

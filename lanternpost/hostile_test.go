@@ -108,3 +108,27 @@ func testNoDocumentGoesUnderAMastheadThatCannotBeRead(t *testing.T) {
 		t.Errorf("it gave %v, and the history is %+v", err, history)
 	}
 }
+
+// The size that the person agreed to bounds what a newsroom can draw out of a source.
+func TestAFileThatIsLongerThanItsOfferFailsTheSession(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		offer := format.Entry{ID: 1, Kind: format.Reply, File: &format.File{Size: 9}, Body: []byte("small.txt")}
+		service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) (err error) {
+			for i, st := range tx.Status().Streams {
+				answers := [][]byte{format.Append(format.Encode(format.Welcome{}), offer), make([]byte, 10)}
+				if st.Written == 0 && err == nil {
+					_, err = tx.Write(st.ID, answers[i])
+				}
+			}
+			return err
+		}})
+		ctx := testservice.Context(t)
+		c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)
+		defer c.Close()
+		testnet.Eventually(t, "the offer is accepted", func() bool { return c.Accept(ctx, 0) == nil })
+		testnet.Eventually(t, "the session fails", func() bool { return errors.Is(c.Session().Err(), wick.ErrFailed) })
+		if HasOutbox(c.cfg.Wick.Dir) {
+			t.Error("some of it is kept")
+		}
+	})
+}

@@ -12,6 +12,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"io"
 	"log"
 	"net/url"
 	"runtime/debug"
@@ -93,7 +94,7 @@ func elements(array js.Value) []js.Value {
 	return all
 }
 
-// A page answers page.js. Each request has an id, a call and an argument, and gets one string back.
+// A page answers page.js. Each request has an id, a call and an argument, and gets one string back, or the parts of a file.
 type page struct {
 	screens *screens.Screens
 
@@ -117,7 +118,7 @@ func (p *page) receive(request js.Value) {
 	go func() { post(map[string]any{"id": request.Get("id"), "answer": p.answer(showing, request)}) }()
 }
 
-func (p *page) answer(showing context.Context, request js.Value) string {
+func (p *page) answer(showing context.Context, request js.Value) any {
 	argument := request.Get("argument").String()
 	switch request.Get("call").String() {
 	case "page":
@@ -126,10 +127,34 @@ func (p *page) answer(showing context.Context, request js.Value) string {
 		return p.screens.Do(context.Background(), argument, readForm(request.Get("fields")))
 	case "thread":
 		return p.screens.Thread(showing, argument)
+	case "file":
+		return p.file(argument)
 	case "wait":
 		p.screens.Wait(showing, argument)
 	}
 	return ""
+}
+
+// file returns an editor's file as Blobs, which a browser need not keep in memory, or else nil.
+func (p *page) file(link string) any {
+	query, _ := url.ParseQuery(link) // one that cannot be read names no file
+	_, size, content, ok := p.screens.File(context.Background(), query)
+	if !ok {
+		return nil
+	}
+	defer content.Close()
+	var parts []any
+	part := make([]byte, 1<<20)
+	for ; size > 0; size -= int64(len(part)) {
+		part = part[:min(size, int64(len(part)))]
+		if _, err := io.ReadFull(content, part); err != nil {
+			return nil
+		}
+		bytes := js.Global().Get("Uint8Array").New(len(part))
+		js.CopyBytesToJS(bytes, part)
+		parts = append(parts, js.Global().Get("Blob").New([]any{bytes}))
+	}
+	return parts
 }
 
 // readForm takes fields that have a name, and either a string, or a File and its path.

@@ -56,7 +56,7 @@ func (n *Namer) Names() int { return n.files + len(n.folders) }
 
 // claim returns a path in parent that is not taken, with a number if it needs one.
 func (n *Namer) claim(parent, name string) string {
-	name = portable(name)
+	name = Portable(name)
 	extension := path.Ext(name)
 	placed := parent + name
 	first := parent + fold(name)
@@ -82,8 +82,8 @@ func fold(name string) string {
 // device matches the names that Windows keeps for itself.
 var device = regexp.MustCompile(`(?i)^(con|prn|aux|nul|conin\$|conout\$|(com|lpt)[0-9¹²³]) *(\.|$)`)
 
-// portable returns a name that is not hidden, and that is neither a device nor a command's option.
-func portable(name string) string {
+// Portable returns a name that every disk takes, that is not hidden, and that is neither a device nor a command's option.
+func Portable(name string) string {
 	replace := func(r rune) rune {
 		if unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control) || strings.ContainsRune(`/\<>:"|?*`, r) {
 			return '_'

@@ -82,7 +82,7 @@ func TestAFileReachesItsSourceThroughCrashesOnlyOnceWanted(t *testing.T) {
 
 		offer := w.offered(s, "it is offered", named("draft.pdf"))
 		time.Sleep(10 * time.Second)
-		if _, err := s.OpenFile(t.Context(), offer.Position); err != lanternpost.ErrNoFile || lanternpost.HasOutbox(s.Config.Wick.Dir) {
+		if _, _, err := s.OpenFile(t.Context(), offer.Position); err != lanternpost.ErrNoFile || lanternpost.HasOutbox(s.Config.Wick.Dir) {
 			t.Fatalf("before the yes it gives %v", err)
 		}
 		must.Succeed(t, s.Accept(t.Context(), offer.Position))
@@ -93,7 +93,8 @@ func TestAFileReachesItsSourceThroughCrashesOnlyOnceWanted(t *testing.T) {
 		w.offered(s, "it goes on", func(d *lanternpost.Document) bool { return d.Saved > begun })
 		must.Succeed(t, s.Reconnect(t.Context()))
 		done := w.offered(s, "it has come", func(d *lanternpost.Document) bool { return d.Fetched })
-		file := must.Get(s.OpenFile(t.Context(), offer.Position))(t)
+		_, file, err := s.OpenFile(t.Context(), offer.Position)
+		must.Succeed(t, err)
 		defer file.Close()
 		if !bytes.Equal(must.Get(io.ReadAll(file))(t), content) || done.Document.Hash != sha256.Sum256(content) {
 			t.Error("the source has other bytes")

@@ -79,7 +79,10 @@ func (n *Newsroom) putAttachment(ctx context.Context, d *conversation.Document, 
 		g.Go(func() error { return n.archive.Put(putting, d.Parts.Name, part.Number, part.Bytes) })
 	}
 	d.Complete(lanternpost.Hash(hash.Sum(nil)))
-	return cmp.Or(g.Wait(), err, ctx.Err(), lanternpost.CheckAttachment(d.Document.Size))
+	if size := d.Document.Size; size == 0 || size > format.MaxAttachment {
+		err = cmp.Or(err, lanternpost.ErrAttachmentSize)
+	}
+	return cmp.Or(g.Wait(), ctx.Err(), err)
 }
 
 func (n *Newsroom) reserve(s *step, a asking[string]) error {

@@ -75,6 +75,10 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 	switch e.Kind {
 	case lanternpost.Unavailable:
 		item.Text = l.Say("This copy of Lanternpost is too old") + ". " + getNewer.In(l)
+	case lanternpost.FromEditor:
+		if e.Document != nil {
+			c.describeFile(&item, e, now)
+		}
 	case lanternpost.Upload:
 		c.describeDocument(&item, e, slices.Contains(status.Cancelling, e.Position), now)
 		item.Cancellable = e.Kept && !voided
@@ -151,12 +155,18 @@ func (c *Client) describeDocument(item *Item, e lanternpost.Entry, unheard bool,
 		item.Percent = 100
 		item.Progress = l.Say("All sent; waiting for the receipt")
 	default:
-		item.Percent = int(100 * d.Saved / d.Size)
-		item.Progress = l.Say("{saved} of {size}", l.Size(d.Saved), item.Size)
-		if speed := c.speed(e.Position, d.Saved, now); speed >= 1 {
-			left := time.Duration(min(float64(d.Size-d.Saved)/speed+1, 1e9)) * time.Second
-			item.Progress += " · " + l.Say("{speed} a second · about {time} left", l.Size(int64(speed)), l.Span(left))
-		}
+		c.describeProgress(item, e, now)
+	}
+}
+
+func (c *Client) describeProgress(item *Item, e lanternpost.Entry, now time.Time) {
+	l := c.Language()
+	d := e.Document
+	item.Percent = int(100 * d.Saved / d.Size)
+	item.Progress = l.Say("{saved} of {size}", l.Size(d.Saved), item.Size)
+	if speed := c.speed(e.Position, d.Saved, now); speed >= 1 {
+		left := time.Duration(min(float64(d.Size-d.Saved)/speed+1, 1e9)) * time.Second
+		item.Progress += " · " + l.Say("{speed} a second · about {time} left", l.Size(int64(speed)), l.Span(left))
 	}
 }
 

@@ -146,10 +146,10 @@ func (v *View) ProposedName(d *Document) string {
 	highest := 0
 	for _, item := range v.Items {
 		var n int
-		if _, err := fmt.Sscanf(item.Name, form, &n); err == nil {
+		if _, err := fmt.Sscanf(item.Name, form, &n); err == nil && item.Mine {
 			highest = max(highest, n)
 		}
-		if item.Name != "" {
+		if item.Name != "" && item.Mine {
 			documents++
 		}
 	}

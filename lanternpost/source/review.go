@@ -110,13 +110,17 @@ func (v *View) Forecast(l *words.Language, d *Document) (f Forecast) {
 	case v.Fast:
 		speed = fastSpeed
 	}
-	const start = 5 * time.Second
-	takes := start + time.Duration(d.Size/speed)*time.Second
+	takes := timeAt(speed, d.Size)
 	f.Time = l.Say("Sending will take about {time}, or longer on a slow connection or device. It goes only while Lanternpost is open.", l.Span(takes))
 	if takes >= longUpload {
 		f.Risk = l.Say("The longer an upload lasts, the more it shows. Whoever runs your network can see it. A newsroom that has a guess at your internet address may confirm it in minutes, and you should assume that hours are enough. Send only what matters, or use a connection that cannot be tied to you.")
 	}
 	return f
+}
+
+func timeAt(speed, size int64) time.Duration {
+	const start = 5 * time.Second
+	return start + time.Duration(size/speed)*time.Second
 }
 
 // ErrBrowserFull is for files that a browser will not store.

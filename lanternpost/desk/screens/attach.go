@@ -53,12 +53,13 @@ func (s *Screens) search(v *visit, r io.Reader, most int64) (*review, error) {
 	free := sync.OnceFunc(func() { s.memory.Release(most) })
 	content := bytes.NewBuffer(make([]byte, 0, most+bytes.MinRead+1))
 	size, err := content.ReadFrom(io.LimitReader(r, most+1))
-	if err != nil || size == 0 {
-		err = errNoFile
-	}
-	if err := cmp.Or(err, lanternpost.CheckAttachment(size)); err != nil {
+	switch {
+	case size > lanternpost.MaxAttachment:
 		free()
-		return nil, err
+		return nil, ErrFileSize
+	case err != nil || size == 0:
+		free()
+		return nil, errNoFile
 	}
 	found := metadata.Inspect(bytes.NewReader(content.Bytes()), size)
 	return &review{ID: rand.Text(), Size: size, Target: v.Target, Result: found, content: content.Bytes(), free: free}, nil

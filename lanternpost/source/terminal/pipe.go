@@ -116,7 +116,7 @@ func (t *terminal) obeyPipe(ctx context.Context, s *shown, view *source.View, ty
 	switch command {
 	case "/void":
 		view, err = t.prepareVoiding(ctx, s)
-	case "/reconnect", "/resend", "/show":
+	case "/reconnect", "/resend", "/show", "/fetch":
 		view, err = t.catchUp(ctx, s)
 	}
 	if err == source.ErrNotFetched && command != "/void" {

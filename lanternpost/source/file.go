@@ -1,0 +1,119 @@
+package source
+
+// A file from the editors is offered, fetched into the folder once the source says yes, and leaves that only when they save it.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/bundle"
+	"example.org/wick/lanternpost/words"
+)
+
+// What a source is told before fetching a file, and before saving one.
+var (
+	FetchRisk = words.New("Fetching keeps it inside Lanternpost, encrypted. Whoever runs your network can see a download and its size, and a large one can help a newsroom to confirm a guess at your internet address.")
+	SaveRisk  = words.New("A file on your device can give you away. Once it is saved, your codename does not protect it, and erasing the conversation does not remove it. It may be marked as yours, and opening it may tell someone where you are. Open it only offline, on a device that your employer does not control.")
+)
+
+// A File says what can be done with one that the editors have offered.
+type File struct {
+	Offered   bool // the item is one
+	Fetchable bool // see [Client.FetchFile]
+	Fetching  bool
+	Fetched   bool // see [Client.OpenFile]
+	// Forecast says how long fetching will take.
+	Forecast string
+}
+
+// describeFile completes the item of an editor's file. Its name is made fit to show and to save under.
+func (c *Client) describeFile(item *Item, e lanternpost.Entry, now time.Time) {
+	l := c.Language()
+	d := e.Document
+	item.Name = l.Say("A file") // one that was deleted comes with no name or size
+	if d.Size > 0 {
+		item.Name = bundle.Portable(d.Name)
+		item.Size = l.Size(d.Size)
+	}
+	item.File = File{Offered: true, Fetchable: !d.Accepted && !d.Deleted, Fetching: d.Accepted && !d.Fetched, Fetched: d.Fetched}
+	item.File.Forecast = l.Say("Fetching will take about {time}, or longer on a slow connection or device. It goes only while Lanternpost is open.", l.Span(c.timeToFetch(d.Size)))
+	switch {
+	case d.Fetched:
+		item.Tone = Good
+		item.State = l.Say("Fetched, and kept inside Lanternpost")
+	case d.Accepted:
+		item.State = l.Say("Being fetched")
+		c.describeProgress(item, e, now)
+	case d.Deleted:
+		item.State = l.Say("No longer on the newsroom's servers")
+	case d.Verdict == lanternpost.Damaged:
+		item.Tone = Bad
+		item.State = l.Say("It could not be fetched whole. Check that the disk has room and try again, or ask the editors to send it again")
+	case item.State == "":
+		item.State = l.Say("Offered, and not fetched")
+	}
+}
+
+func (c *Client) timeToFetch(size int64) time.Duration {
+	if o := c.current(); o != nil && o.settings.Constant {
+		return timeAt(constantSpeed, size)
+	}
+	return timeAt(steppedSpeed, size)
+}
+
+// FetchFile is the source's yes to the file of an [Item]. Show [FetchRisk] first.
+func (c *Client) FetchFile(ctx context.Context, key string) error {
+	o := c.unlocked()
+	if o == nil {
+		return ErrLocked
+	}
+	return o.conversation.Accept(ctx, positionOf(key))
+}
+
+// DiscardFile stops fetching it, and deletes what the folder has of it.
+func (c *Client) DiscardFile(ctx context.Context, key string) error {
+	o := c.unlocked()
+	if o == nil {
+		return ErrLocked
+	}
+	return o.conversation.Discard(ctx, positionOf(key))
+}
+
+// OpenFile returns the name and the bytes of one that is fetched, for the source to save. Show [SaveRisk] first.
+func (c *Client) OpenFile(ctx context.Context, key string) (name string, size int64, content io.ReadCloser, err error) {
+	o := c.unlocked()
+	if o == nil {
+		return "", 0, nil, ErrLocked
+	}
+	d, content, err := o.conversation.OpenFile(ctx, positionOf(key))
+	return bundle.Portable(d.Name), d.Size, content, err
+}
+
+// SaveFile writes one into a folder, for its owner alone, and returns its path. It replaces no file, and after an error leaves none.
+func (c *Client) SaveFile(ctx context.Context, key, folder string) (path string, err error) {
+	name, _, content, err := c.OpenFile(ctx, key)
+	if err != nil {
+		return "", err
+	}
+	defer content.Close()
+	path = filepath.Join(folder, name)
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return "", words.New("{file} is there already, and was left as it is. Save this one in another folder.", path)
+	}
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(f, content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		os.Remove(path)
+		return "", err
+	}
+	return path, nil
+}
