@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/bundle"
 	"example.org/wick/lanternpost/words"
@@ -111,8 +112,8 @@ func (c *Client) SaveFile(ctx context.Context, key, folder string) (path string,
 		return "", err
 	}
 	_, err = io.Copy(f, content)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		os.Remove(path)
+	if err := errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(folder)); err != nil {
+		durable.Remove(path)
 		return "", err
 	}
 	return path, nil
