@@ -38,7 +38,7 @@ The rule: turn the old state into one that this release makes too, on the narrow
 | row | the repair | what it costs |
 | --- | --- | --- |
 | 1681 | The converter restricts the conversation again to the editors who had the notes. It is then as this release leaves such a history: stranded if none is in the team, and an administrator hands it over. The desks' hold on notes is deleted. | The team waits for that hand-over. |
-| 1335 | The converter takes "all editors" off a team's conversation. | A true heir has the same head, and must be chosen again. |
+| 1335 | The converter takes "all editors" off a team's conversation. | A true heir has the same head. One is spared if the team has no member, the source has sent a message, and every audience has its wrap. That also spares a mistaken signer who had the key from an introduction, if the source then wrote under level 5 and the whole team has since gone. |
 | K42 | The name is taken off each restriction, assignment and mark as read that is not dated after its present holder joined. | The audit log is not rewritten: its bundles are in the archive, which the converter only reads. |
 | 1561 | A deletion of unknown extent sets the conversation aside, with its own readers. The name `salvaged` had given it to whomever an administrator invited. | |
 | K35 | The converter has the cells compare codenames, as after a restore. They now show every codename, and two that are not restored have an order too. | |
@@ -47,11 +47,14 @@ The rule: turn the old state into one that this release makes too, on the narrow
 | 1642 | The program neither lifts the restriction nor writes to all editors, and `--hand-over` puts the team back. | |
 | K37, 1270, K36, 2031 | A caution on the reply, a note in the conversation, words in the 404, and `--only`. | |
 
+1681 was also made once with the programs of 5bf3af76, on the sealed fixture. After the conversion and a hand-over the note opened, and the source went on.
+
 **What lost.**
 
 - *Any editor whom the source last heard of signs again* (1401). The wrap is not signed. So a desk could take it off a shut-out editor's audience, show that to a new laptop, and get a signature that the source believes.
 - *The source seals to the safe alone after an audience that it cannot open* (1401). A newcomer learns the source's key from its next message, so nobody but the safe could then mend it.
 - *The program restricts to the team's members, unasked* (1642). A desk that hides a narrower audience would have it widened.
+- *Take the conversation from every heir* (1335). It was built first. A source that returned before the new hand-over was asked to choose its team again, and would then seal to the safe alone.
 - *Fresh IDs* (K36). An unkeyed entry is signed for its conversation's ID, and a source's folder takes a new ID for another conversation. So from level 5 it would harm every old conversation, to spare the few that are voided.
 - *Set aside all of an old backup* (1270). The inbox would come back empty, for the sake of a few that the note marks anyway.
 - *Fold two replies with the same words* (K37). A second "yes" would be lost.

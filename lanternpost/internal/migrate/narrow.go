@@ -11,7 +11,9 @@ import (
 	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/keystore"
 	"example.org/wick/lanternpost/internal/readers"
+	keylist "example.org/wick/lanternpost/sealing"
 )
 
 // holdKey had the editors of a restriction that a source's choice of team had lifted. Level 6 kept the earlier notes for those.
@@ -34,6 +36,7 @@ type narrowing struct {
 	stored *rewrite.Stored
 	// successors are as [untaggedSuccessors] returns them.
 	successors map[string]time.Time
+	keys       *keylist.List // or nil
 	changed    bool
 }
 
@@ -45,20 +48,21 @@ var narrowings = []struct {
 	{(*narrowing).restrictAgain, noteLifted,
 		"These conversations have notes from before their sources chose a team. Each is restricted again to the editors who had it then."},
 	{(*narrowing).keepToTeam, noteTeamAlone,
-		"These conversations were a team's, and were also held as all editors', as after a hand-over. Each is kept to its team."},
+		"These conversations were a team's, and were also held as all editors'. Each is kept to its team."},
 	{(*narrowing).dropSuccessors, noteHolder,
 		"These conversations were restricted or assigned to a name that has had an earlier holder, who may have been meant. Each has lost that name."},
 }
 
 func narrowReaders(w *rewrite.Rewrite) error {
 	successors := untaggedSuccessors(w)
+	keys := latestKeyList(w)
 	named := make([][]string, len(narrowings))
 	err := w.EachSession(func(s *rewrite.Stored) error {
 		h, _ := conversation.DecodeHead(s.Get(conversation.HeadKey)) // one that cannot be read is shown to nobody
 		if h.Stage != conversation.Live {
 			return nil
 		}
-		n := &narrowing{Step: reopen(w, s, h), stored: s, successors: successors}
+		n := &narrowing{Step: reopen(w, s, h), stored: s, successors: successors, keys: keys}
 		for i, rule := range narrowings {
 			if rule.narrow(n) {
 				n.Restrict(n.Editors) // which gives it a new version
@@ -102,14 +106,36 @@ func (n *narrowing) restrictAgain() bool {
 	return true
 }
 
-// keepToTeam cannot tell an heir from an editor who has left the team, since their heads are the same. So an heir is chosen again.
-// All editors do keep a conversation that they had before sealing.
+// keepToTeam spares only a conversation that all editors had before sealing, or that has an heir.
 func (n *narrowing) keepToTeam() bool {
-	if len(n.Teams) < 2 || n.Teams[0] != readers.AllEditors || n.PlainEnd > 0 || n.Converted {
+	if len(n.Teams) < 2 || n.Teams[0] != readers.AllEditors || n.PlainEnd > 0 || n.Converted || n.hasHeir() {
 		return false
 	}
 	n.Teams = n.Teams[1:]
 	return true
+}
+
+// hasHeir reports that the team has no member, and that each audience's signer could open a message of the source's.
+// An editor who signed for all editors by mistake could not, and so had the source's key at most from its introduction.
+func (n *narrowing) hasHeir() bool {
+	if n.keys == nil || !n.Spoken || (&thread{n.stored, n.Head}).sourceMissedReaders() {
+		return false
+	}
+	inTeam := func(team uint16) bool { return team != readers.AllEditors && slices.Contains(n.Teams, team) }
+	return !slices.ContainsFunc(n.keys.Editors, func(e keylist.Listed) bool { return slices.ContainsFunc(e.Teams, inTeam) })
+}
+
+// latestKeyList returns the cell's, or nil.
+func latestKeyList(w *rewrite.Rewrite) *keylist.List {
+	lists := entryOf[[]struct{ Text []byte }](w, keystore.Prefix+"item/lists")
+	if len(lists) == 0 {
+		return nil
+	}
+	list, err := keylist.ParseList(lists[0].Text)
+	if err != nil {
+		return nil
+	}
+	return list
 }
 
 // dropSuccessors leaves to a name's later holder only what is dated after they had joined.

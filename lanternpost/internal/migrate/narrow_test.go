@@ -56,19 +56,25 @@ func TestARestrictionThatAChoiceOfTeamLiftedHoldsAgain(t *testing.T) {
 func TestATeamsConversationIsKeptToThatTeam(t *testing.T) {
 	t.Parallel()
 	w := fixture.Open(t, fixture.Level5Sealed)
+	const courts = 1
+	const ended = 9
+	asItIs := func(*thread) {}
 	for name, c := range map[string]struct {
 		teams, want []uint16
-		plain       int
+		spoil       func(*thread)
 	}{
-		"it is all editors' too":       {[]uint16{0, 1}, []uint16{1}, 0},
-		"it is from before sealing":    {[]uint16{0, 1}, []uint16{0, 1}, 1},
-		"its source has chosen nobody": {[]uint16{0}, []uint16{0}, 0},
+		"its team has a member":           {[]uint16{0, courts}, []uint16{courts}, asItIs},
+		"it has an heir":                  {[]uint16{0, ended}, []uint16{0, ended}, asItIs},
+		"its signer had no source's key":  {[]uint16{0, ended}, []uint16{ended}, dropWraps},
+		"its signer had the introduction": {[]uint16{0, ended}, []uint16{ended}, func(b *thread) { b.Spoken = false }},
+		"it is from before sealing":       {[]uint16{0, courts}, []uint16{0, courts}, func(b *thread) { b.PlainEnd = 1 }},
+		"its source has chosen nobody":    {[]uint16{0}, []uint16{0}, asItIs},
 	} {
 		var was conversation.Head
-		h, findings := convertSpoilt(t, w, 5, "to-courts", func(b *thread) {
+		h, findings := convertSpoilt(t, w, 5, "restricted", func(b *thread) {
 			b.Teams = slices.Clone(c.teams)
-			b.PlainEnd = c.plain
 			b.Editors = []string{"zoe"}
+			c.spoil(b)
 			was = b.Head
 		})
 		if !slices.Equal(h.Teams, c.want) || h.OpenTo("zoe", nil) != (c.want[0] == 0) {

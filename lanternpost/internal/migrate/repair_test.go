@@ -81,19 +81,21 @@ func TestOnlyAReplyThatWasSurelyNotShownStaysUnseen(t *testing.T) {
 	}
 }
 
+// dropWraps leaves one audience entry, which the source cannot open.
+func dropWraps(b *thread) {
+	body := b.audiences()[0]
+	page := conversation.Page{Runs: []conversation.Run{{Texts: [][]byte{append([]byte{0}, body[1+body[0]:]...)}}}}
+	b.Put(conversation.IDTable+"audiences", wire.AppendBlob(wire.AppendUints(nil, 1), page.Encode()))
+}
+
 func TestWhatCannotBePutRightIsNamed(t *testing.T) {
 	t.Parallel()
-	dropWrap := func(b *thread) {
-		body := b.audiences()[0]
-		page := conversation.Page{Runs: []conversation.Run{{Texts: [][]byte{append([]byte{0}, body[1+body[0]:]...)}}}}
-		b.Put(conversation.IDTable+"audiences", wire.AppendBlob(wire.AppendUints(nil, 1), page.Encode()))
-	}
 	for _, c := range []struct {
 		commit, source, said string
 		level                int
 		spoil                func(*thread)
 	}{
-		{fixture.Level5Sealed, "restricted", "set the readers again", 5, dropWrap},
+		{fixture.Level5Sealed, "restricted", "set the readers again", 5, dropWraps},
 		{fixture.Level5Sealed, "restricted", "puts the team back", 5, func(b *thread) { b.Teams = []uint16{1} }},
 		{fixture.Level4, "withheld", "count the earlier replies", 4, func(*thread) {}},
 		{fixture.Level4, "long", "changes its ID", 4, func(*thread) {}},
