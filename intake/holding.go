@@ -27,6 +27,7 @@ type holding struct {
 	heldSince time.Time         // when it last went from no memory to some; zero while it has none
 	taken     int64             // as of the last pass; see stream.Demand
 	borrowing bool              // it holds or wants a grant, or may have been offered one
+	admitted  *stream.Stream    // that has replies in flight: see Admit
 }
 
 func holder(a *pressure.Account) *resident { return a.Session.(*resident) }

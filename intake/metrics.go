@@ -14,7 +14,7 @@ import (
 
 // metrics are the node's totals. They say nothing of any one session.
 type metrics struct {
-	openings, refusals, demands, deferred, displaced, replies atomic.Int64
+	openings, refusals, demands, deferred, displaced, replies, pushedBack atomic.Int64
 }
 
 func (n *Node) register(r prometheus.Registerer) {
@@ -50,6 +50,9 @@ func (n *Node) register(r prometheus.Registerer) {
 	counter("demands_total", "Hellos sent back for a proof of work.", &m.demands)
 	counter("deferred_total", "Hellos, and strangers' packets, dropped unread under strain, which their sources send again.", &m.deferred)
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
+	counter("pushed_back_total", "Writes refused, with a time to retry, because replies were queueing.", &m.pushedBack)
+	gauge("replies_in_flight", "Admitted replies that are not yet acknowledged, in packets.", func() int64 { return n.state().RepliesInFlight })
+	gauge("replies_budget", "The most of those, while replies are queueing; otherwise 0.", func() int64 { return n.state().RepliesBudget })
 
 	gauge("waiting", "Sessions' passes, and calls, that wait for processor time.", n.turnstiles.waiting)
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))

@@ -58,8 +58,9 @@ type account struct {
 
 // A reply is the desk's answer to one request.
 type reply struct {
-	status int
-	body   []byte
+	status     int
+	body       []byte
+	retryAfter time.Duration // that a busy desk asks for
 }
 
 func (r reply) Error() string {
@@ -121,7 +122,9 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 	defer response.Body.Close()
 	r := reply{status: response.StatusCode}
 	r.body, err = io.ReadAll(response.Body)
-	if err == nil && r.status >= http.StatusInternalServerError {
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	r.retryAfter = time.Duration(seconds) * time.Second
+	if err == nil && r.status >= http.StatusInternalServerError && r.retryAfter == 0 {
 		err = r
 	}
 	return r, err

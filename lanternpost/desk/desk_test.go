@@ -42,8 +42,10 @@ type office struct {
 	clock atomic.Int64
 }
 
-func open(t *testing.T) *office {
-	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{}), t: t}
+func open(t *testing.T) *office { return openIn(t, rig.Start(t, 1, 0, newsroom.Config{})) }
+
+func openIn(t *testing.T, r *rig.Rig) *office {
+	o := &office{Rig: r, t: t}
 	o.clock.Store(time.Now().Add(time.Hour).UnixNano())
 	for i := range o.desks {
 		d := New(o.Rooms[0], Config{Key: Key{1}, Keep: 30 * 24 * time.Hour, Log: slog.New(slog.DiscardHandler)})

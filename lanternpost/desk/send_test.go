@@ -1,16 +1,21 @@
 package desk
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -170,5 +175,60 @@ func testAScriptMarksAsReadOnlyWhatItWasGiven(t *testing.T) {
 	for length, unread := range []string{"2", "1", "1", "0"} {
 		ada.want(204, "PATCH", path, map[string]any{"read": true, "length": length})
 		ada.want(200, "GET", path, nil, `"unread":`+unread)
+	}
+}
+
+func TestAFloodOfRepliesIsToldWhenToRetry(t *testing.T) {
+	virtual.Test(t, testAFloodOfRepliesIsToldWhenToRetry)
+}
+
+func testAFloodOfRepliesIsToldWhenToRetry(t *testing.T) {
+	var queue atomic.Int64
+	o := openIn(t, rig.StartWithQueues(t, func() time.Duration { return time.Duration(queue.Load()) }, newsroom.Config{}))
+	c := o.program("ada", false)
+	pathOf := func(s *rig.Source) string { return "/api/conversations/" + s.ID.String() + "/messages" }
+	light := o.Begin()
+	var heavy []*rig.Source
+	for range 12 {
+		heavy = append(heavy, o.Begin())
+	}
+	queue.Store(int64(time.Second))
+	var floods sync.WaitGroup
+	flooding, stop := context.WithCancel(t.Context())
+	defer floods.Wait()
+	defer stop()
+	for _, s := range heavy[1:] {
+		floods.Go(func() {
+			for ; flooding.Err() == nil; time.Sleep(200 * time.Millisecond) {
+				o.Rooms[0].Send(flooding, s.ID, newsroom.Message{Text: []byte("more")})
+			}
+		})
+	}
+
+	taken := 0
+	next := func() map[string]string { return map[string]string{"id": fmt.Sprint(taken), "text": "more"} }
+	for ; ; taken++ {
+		if status, _ := c.do("POST", pathOf(heavy[0]), next()); status == 503 {
+			break
+		} else if status != 200 || taken > 200 {
+			t.Fatalf("reply %d got %d", taken, status)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	if seconds, _ := strconv.Atoi(c.header.Get("Retry-After")); seconds < 1 || seconds > 10 {
+		t.Errorf("it is to retry after %q", c.header.Get("Retry-After"))
+	}
+	if history := must.Get(o.Rooms[0].History(t.Context(), heavy[0].ID))(t); len(history) != taken {
+		t.Errorf("the conversation has %d entries, where %d were taken", len(history), taken)
+	}
+	c.want(200, "POST", pathOf(light), next())
+	c.want(200, "POST", pathOf(heavy[0]), map[string]any{"id": "note", "text": "a note", "note": true})
+
+	stop()
+	queue.Store(0)
+	time.Sleep(15 * time.Second)
+	for range 20 {
+		c.want(200, "POST", pathOf(heavy[0]), next(), fmt.Sprint(taken+1))
+		taken++
 	}
 }

@@ -3,6 +3,7 @@ package filing
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 const (
@@ -15,6 +16,13 @@ const (
 	MaxEditors = 16
 	MaxLabels  = 12
 )
+
+// Busy refuses a reply for now, because others are queueing. Nothing was saved.
+type Busy struct{ RetryAfter time.Duration }
+
+func (b Busy) Error() string {
+	return fmt.Sprintf("the newsroom has more replies than it can deliver: send this again in %v", b.RetryAfter.Round(time.Second))
+}
 
 // The newsroom's refusals. Test for them with [errors.Is].
 var (

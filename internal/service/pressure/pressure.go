@@ -15,6 +15,7 @@
 //	room.go      how much each session may add
 //	grants.go    how uploads share memory
 //	strain.go    what gives way when commits are slow
+//	replies.go   how many replies may be in flight
 package pressure
 
 import (
@@ -77,10 +78,11 @@ type Account struct {
 // A Measurement is the node's spool, which has all the cell's sessions in it.
 type Measurement struct {
 	Keys       int64
-	Spool, Cap int64   // in bytes
-	Full       bool    // the spool is at its cap, or the disk is nearly full
-	DiskSpare  int64   // what the disk can take before sources must add nothing
-	Share      float64 // of the cell's sessions that fall to this node
+	Spool, Cap int64         // in bytes
+	Full       bool          // the spool is at its cap, or the disk is nearly full
+	DiskSpare  int64         // what the disk can take before sources must add nothing
+	Sync       time.Duration // what its disk takes
+	Share      float64       // of the cell's sessions that fall to this node
 }
 
 // A Machine is the pressure on one node.
@@ -102,11 +104,16 @@ type Machine struct {
 	ration purse // of room, for strangers
 	strain strain
 	grants grants
+
+	replies replies
 }
 
 // New returns a Machine that is to be told of a [Measurement] at once, and then a few times a second.
 func New(cfg Config) *Machine {
-	return &Machine{cfg: cfg, accounts: map[*Account]bool{}, strain: strain{pace: mostPace, quickest: time.Hour}}
+	return &Machine{
+		cfg: cfg, accounts: map[*Account]bool{}, strain: strain{pace: mostPace, quickest: time.Hour},
+		replies: replies{writers: map[*Account]*writer{}, cohorts: []*cohort{{}}},
+	}
 }
 
 func (m *Machine) stretch(timeout time.Duration) time.Duration {
@@ -122,6 +129,7 @@ func (m *Machine) Measure(now time.Time, measured Measurement) {
 	m.measuredAt = now
 	m.ration.refill(elapsed, rationDepth, m.roomRate()*measured.Share, measured.Full || m.indexIsShort())
 	m.strain.refill(elapsed)
+	m.replies.measure(now, elapsed, m.stretch(dueAfter)+dueSyncs*measured.Sync)
 	m.grants.pool = m.strain.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
 	m.grants.serve(nil)
 	m.watchOpenings(now)
@@ -184,6 +192,8 @@ type State struct {
 	Brimming   bool // nobody may add anything
 	Strained   bool
 	Overloaded bool
+
+	RepliesInFlight, RepliesBudget int64 // in packets; the budget is zero while there is none
 }
 
 // State returns how things stand.
@@ -196,5 +206,6 @@ func (m *Machine) State(now time.Time) State {
 		Granted: m.grants.drawn, HeldBack: m.grants.heldBack,
 		Rationed: m.ration.short, IndexShort: m.indexIsShort(), Closed: m.strangersRoom() <= 0, Brimming: m.brimming(),
 		Strained: m.strain.strained, Overloaded: m.strain.overloaded,
+		RepliesInFlight: int64(m.replies.inFlight), RepliesBudget: int64(m.replies.budget),
 	}
 }

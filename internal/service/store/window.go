@@ -167,6 +167,9 @@ func (w *window) settle(a answer) error {
 	return nil
 }
 
+// SyncTime returns how long this node's disk has lately needed to sync the log.
+func (s *Store) SyncTime() time.Duration { return s.replica.SyncTime() }
+
 // applying reports that a majority has saved writes which this node has yet to apply. A large group may be one, and take long.
 func (s *Store) applying() bool {
 	committed, applied := s.replica.LogIndexes()

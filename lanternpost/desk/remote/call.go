@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/desk/screens"
 )
 
@@ -62,21 +64,25 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 	if err != nil {
 		return value, nil, errRequest
 	}
+	body := func() io.Reader {
+		if s, _ := any(q).(screens.Submission); s.Content != nil {
+			return io.MultiReader(bytes.NewReader(request), s.Content())
+		}
+		return bytes.NewReader(request)
+	}
 	var unknown error // a desk may have served the call, so no later refusal is the whole truth
 	first := c.current.Load()
 	count := int64(len(c.desks))
 	for i := range count {
 		desk := (first + i) % count
-		var body io.Reader = bytes.NewReader(request)
-		if s, _ := any(q).(screens.Submission); s.Content != nil {
-			body = io.MultiReader(body, s.Content())
-		}
-		value, rest, err = m.ask(ctx, c, c.desks[desk], body)
+		value, rest, err = m.askPatiently(ctx, c, c.desks[desk], body)
 		problem, answered := errors.AsType[screens.Problem](err)
 		otherRelease := answered && problem.Status == http.StatusNotImplemented // it has done nothing, and the next may know the call
 		switch {
 		case err == nil:
 			return value, rest, nil
+		case screens.RetryAfter(err) > 0: // any desk would ask the same owner
+			return value, nil, cmp.Or(unknown, err)
 		case answered && problem.Status != http.StatusServiceUnavailable && unknown != nil && (m.name == submit.name || m.name == attach.name || m.name == changeSigned.name):
 			return value, nil, unknown
 		case answered && problem.Status != http.StatusServiceUnavailable && !otherRelease:
@@ -113,6 +119,21 @@ type tail struct {
 func (t tail) Close() error {
 	t.close()
 	return nil
+}
+
+// askPatiently asks again when a busy desk says, for as long as the answer could come within the method's limit.
+func (m method[Q, A]) askPatiently(ctx context.Context, c *Client, desk string, body func() io.Reader) (A, io.ReadCloser, error) {
+	waiting, cancel := context.WithTimeout(ctx, m.limit)
+	defer cancel()
+	until, _ := waiting.Deadline()
+	for {
+		value, rest, err := m.ask(ctx, c, desk, body())
+		after := screens.RetryAfter(err)
+		if after == 0 || time.Until(until) < after+slack {
+			return value, rest, err
+		}
+		when.Sleep(waiting, after)
+	}
 }
 
 // ask makes one request of one desk.
@@ -178,6 +199,9 @@ func readAnswer[A any](body io.Reader) (value A, rest io.Reader, err error) {
 
 // attributed marks a desk's own words as such, so that it cannot give orders in the program's voice.
 func attributed(p screens.Problem) screens.Problem {
+	if screens.RetryAfter(p) > 0 {
+		return p
+	}
 	switch p {
 	case screens.ErrNoPage, screens.ErrNotAdmin, screens.ErrChanged, screens.ErrSignedOut, screens.ErrNoNews, screens.ErrArchive, screens.ErrIDTaken, screens.ErrTooSoon:
 		return p

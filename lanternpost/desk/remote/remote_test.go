@@ -7,8 +7,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
 )
@@ -49,6 +52,32 @@ func TestACallGoesToAnotherDeskOnlyIfThatIsSafe(t *testing.T) {
 			t.Errorf("%+v: a message gave %v, and a change %v", c, submitted, changed)
 		}
 	}
+}
+
+func TestABusyDeskIsAskedAgainWhenItSays(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		freeAt := time.Now().Add(5 * time.Second)
+		var asked atomic.Int64
+		desk := virtual.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			asked.Add(1)
+			if time.Now().Before(freeAt) {
+				reply(w, []int(nil), screens.Explain(filing.Busy{RetryAfter: 3 * time.Second}, nil))
+			} else {
+				reply(w, []int{7}, nil)
+			}
+		}))
+		defer desk.Close()
+		c := NewClient(http.DefaultTransport, []string{desk.URL, desk.URL})
+		if positions, err := c.Submit(t.Context(), screens.Submission{}); err != nil || len(positions) != 1 || asked.Load() != 3 {
+			t.Errorf("it gave %v, %v, after %d tries", positions, err, asked.Load())
+		}
+
+		began := time.Now()
+		freeAt = began.Add(time.Hour)
+		if _, err := c.Submit(t.Context(), screens.Submission{}); screens.RetryAfter(err) != 3*time.Second || time.Since(began) > screens.Patience {
+			t.Errorf("a desk that stays busy gave %v, after %v", err, time.Since(began))
+		}
+	})
 }
 
 func TestADeskCannotSpeakForTheProgram(t *testing.T) {

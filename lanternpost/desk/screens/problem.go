@@ -3,9 +3,11 @@ package screens
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
@@ -32,6 +34,23 @@ const StatusUntold = http.StatusAccepted
 func Untold(err error) bool {
 	p, _ := errors.AsType[Problem](err)
 	return p.Status == StatusUntold
+}
+
+const busyWords = "The newsroom has more replies than it can deliver just now. Send this one again in %d s."
+
+func busy(seconds int) Problem {
+	return Problem{http.StatusServiceUnavailable, fmt.Sprintf(busyWords, seconds)}
+}
+
+// RetryAfter returns how long to wait, if an error is the problem of a [filing.Busy] newsroom, and otherwise zero.
+func RetryAfter(err error) time.Duration {
+	p, _ := errors.AsType[Problem](err)
+	var seconds uint8
+	fmt.Sscanf(p.Text, busyWords, &seconds)
+	if p != busy(int(seconds)) {
+		return 0
+	}
+	return time.Duration(seconds) * time.Second
 }
 
 // The problems that both the screens and a [Store] know.
@@ -76,6 +95,9 @@ func Explain(err error, log *slog.Logger) Problem {
 	}
 	if errors.Is(err, lanternpost.ErrAttachmentSize) {
 		return ErrFileSize
+	}
+	if b, ok := errors.AsType[filing.Busy](err); ok {
+		return busy(int(b.RetryAfter.Round(time.Second) / time.Second))
 	}
 	if silent, ok := errors.AsType[Silence](err); ok {
 		return Problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}

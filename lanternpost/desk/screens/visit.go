@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -195,6 +196,9 @@ func (s *Screens) fail(v *visit, err error) {
 	p := s.explain(err)
 	if p == ErrSignedOut && v.r.URL.Path == "/logout" { // it has run out, or only another cell knows it
 		v.clearBrowser()
+	}
+	if after := RetryAfter(p); after > 0 {
+		v.w.Header().Set("Retry-After", fmt.Sprint(after.Seconds()))
 	}
 	switch {
 	case v.api():

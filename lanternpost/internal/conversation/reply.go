@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"cmp"
+	"time"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
@@ -98,8 +99,9 @@ type Submission struct {
 
 // Submitted is the answer to a Submission: the positions of the messages that were taken, and why the next was not.
 type Submitted struct {
-	Refusal   string
-	Positions []int
+	Refusal    string
+	Positions  []int
+	RetryAfter time.Duration // unless it is zero, none was taken: see [filing.Busy]
 }
 
 func (sub *Submission) fields(c *codec) {
@@ -127,6 +129,7 @@ func (sub *Submission) fields(c *codec) {
 
 func (a *Submitted) fields(c *codec) {
 	c.text(&a.Refusal)
+	numbers(c, &a.RetryAfter)
 	list(c, &a.Positions, func(position *int) { numbers(c, position) })
 }
 
