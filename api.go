@@ -33,8 +33,9 @@ type (
 
 // The values of those types, and their limits.
 const (
-	Shards    = api.Shards
-	MaxRecord = api.MaxRecord
+	Shards     = api.Shards
+	MaxRecord  = api.MaxRecord
+	BulkWindow = api.BulkWindow
 
 	Interactive = api.Interactive
 	Bulk        = api.Bulk

@@ -47,6 +47,9 @@ func (id SessionID) Shard() Shard { return Shard(session.ID(id).Shard()) }
 // and is never used again.
 type StreamID uint32
 
+// BulkWindow is the most bytes of a bulk stream that can be on their way.
+const BulkWindow = limits.BulkWindow
+
 // A Class says how a stream shares the session's packets.
 type Class uint8
 

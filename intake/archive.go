@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/wick/internal/service/store/folder"
+
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/archiver"
 )
@@ -67,3 +69,6 @@ func (n *Node) explainRefusal(err error) error {
 	}
 	return err
 }
+
+// FolderArchive returns an archive in a local directory, as [Config.ArchiveDirs] has.
+func FolderArchive(dir string) Archive { return folder.Log(dir) }

@@ -2,12 +2,18 @@ package intake
 
 import (
 	"slices"
+	"time"
+
+	"example.org/wick/internal/service/limits"
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/replica"
 )
+
+// DiskReserve is the room that a node keeps free on its disk. Sources are slowed at twice as much.
+const DiskReserve = limits.DiskReserve
 
 // CheckStart fails if [Listen] would refuse the node's network file, its addresses or its spool. Otherwise it says what
 // the spool is. It changes nothing, and the node may be running. See [CheckKey] for the rest.
@@ -37,3 +43,7 @@ func CheckStart(cfg Config, addresses ...string) (string, error) {
 	}
 	return "this release and this key can open its spool", nil
 }
+
+// RequireCellList fails if sources could reach the service on the node's keys, and those have no list of its cells.
+// It is for a service that must be sure of having asked every cell.
+func RequireCellList(cfg Config) error { return keyfile.RequireList(cfg.Key, time.Now()) }

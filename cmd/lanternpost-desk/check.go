@@ -19,7 +19,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/certfile"
-	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/remind"
 )
@@ -58,7 +57,7 @@ func (c checkCmd) Run(ctx context.Context) error {
 		return "it and the intake's can be read", cfg.checkHosts()
 	})
 	list.try("keys", func(context.Context) (string, error) {
-		if err := keyfile.RequireList(cfg.node.Key, time.Now()); err != nil {
+		if err := intake.RequireCellList(cfg.node); err != nil {
 			return "", err
 		}
 		return intake.CheckKey(cfg.node)

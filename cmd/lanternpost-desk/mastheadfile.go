@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/base/settings"
-	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -68,22 +68,16 @@ type past struct {
 	sealing *lanternpost.Sealing
 }
 
-// pastOf also reads the nodes' file, since the root's may be an old copy.
 func pastOf(rootFile string, nodesFiles []string) (past, error) {
-	root, err := keyfile.LoadRoot(rootFile)
+	card, served, err := intake.SignedSoFar(rootFile, nodesFiles...)
 	if err != nil {
 		return past{}, err
 	}
-	for _, path := range nodesFiles {
-		if nodes, err := keyfile.Load(path); err == nil {
-			root.CatchUp(nodes) // if this fails, so does the signing
-		}
-	}
-	last, err := lanternpost.ParseMasthead(root.Charter.Card)
+	last, err := lanternpost.ParseMasthead(card)
 	if errors.Is(err, wick.ErrNewer) {
 		return past{}, err
 	}
-	return past{len(root.Nodes()) > 0 || !root.Charter.Cells.IsList(), len(root.Charter.Card) > 0, last.Sealing}, nil
+	return past{served, len(card) > 0, last.Sealing}, nil
 }
 
 // sealing returns what the root is to sign about messages, which is nothing if they are not to be sealed.

@@ -5,19 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/command/backupfile"
-	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/network/charter"
-	"example.org/wick/internal/service/cells"
-	"example.org/wick/internal/service/keyfile"
-	"example.org/wick/internal/service/peer"
-	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/internal/command/everycell"
 	"example.org/wick/lanternpost/archive"
-	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -61,57 +53,23 @@ func (c sweepCmd) Run(ctx context.Context) error {
 // awaitArchived fails unless every cell's log has all that the cell has saved. A restore could otherwise need a part that the
 // cell has dropped. A cluster that has been replaced fails too, since it knows nothing of what its successor has added.
 func awaitArchived(ctx context.Context, cfg config) error {
-	for _, cell := range cells.Load(cfg.node.Dir).With(cells.Cell{Number: uint8(cfg.node.Cell)}) {
-		if cell.Emptied {
-			continue
+	err := everycell.Ask(ctx, cfg.node, string(newsroom.ArchivedMethod), archivedPatience, func(archived bool) error {
+		if !archived {
+			return newsroom.ErrUnconfirmed
 		}
-		if err := askArchived(ctx, cfg, cell); err != nil {
-			return fmt.Errorf("nothing is removed, because of cell %d: %w", cell.Number, err)
-		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("nothing is removed, because of %w", err)
 	}
 	return nil
-}
-
-func askArchived(ctx context.Context, cfg config, cell cells.Cell) error {
-	spool, err := spoolconfig.OfCell(cfg.node, cell)
-	if err != nil {
-		return err
-	}
-	client, err := replica.NewClient(spool)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, archivedPatience)
-	defer cancel()
-	nodes := peer.NewRemote(client).Any(append([]string{spool.Address}, spool.Peers...))
-	archived, err := peer.Method[fanout.None, bool](newsroom.ArchivedMethod).Ask(ctx, nodes, fanout.None{})
-	if err == nil && !archived {
-		return newsroom.ErrUnconfirmed
-	}
-	return err
 }
 
 // checkAllSaved fails unless a spool's backup has every cell that this desk or the archive knows of, and no other:
 // the log of that would not have been checked.
 func checkAllSaved(cfg config, spool string, listed map[string]bool) error {
-	keys, err := keyfile.Load(cfg.node.Key)
-	if err != nil {
-		return err
-	}
-	list := cells.Load(cfg.node.Dir).With(cells.Cell{Number: uint8(cfg.node.Cell)})
-	inBackup := backupfile.Cells(cfg.node, spool)
-	for number, standing := range keys.Charter.Cells {
-		cell, known := list.Find(uint8(number))
-		saved := slices.Contains(inBackup, wick.Cell(number))
-		hasParts := standing != charter.Retired && archive.UsedBy(listed, wick.Cell(number))
-		switch {
-		case saved && !known:
-			return fmt.Errorf("nothing is removed, since this desk has not heard of cell %d: see `wick cluster status`", number)
-		case !saved && !cell.Emptied && (known || hasParts):
-			return fmt.Errorf("nothing is removed, since cell %d has not said what it needs: start it, or if it is gone for good, "+
-				"retire it with `wick key cells`, give this desk the new key file, and take the cell off the roster", number)
-		}
+	if err := everycell.CheckSaved(cfg.node, spool, func(cell wick.Cell) bool { return archive.UsedBy(listed, cell) }); err != nil {
+		return fmt.Errorf("nothing is removed, since %w", err)
 	}
 	return nil
 }

@@ -12,8 +12,8 @@ import (
 	"strconv"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/drafts"
 	"example.org/wick/internal/base/durable"
-	"example.org/wick/internal/service/store/folder"
 )
 
 // A Folder is an archive in a local directory, for a newsroom of one node.
@@ -30,7 +30,7 @@ func (f Folder) String() string { return string(f) }
 // Put implements Archive.
 func (f Folder) Put(_ context.Context, name string, n int, part []byte) error {
 	dir := f.dir(name)
-	if err := folder.Write(string(f), filepath.Join(dir, strconv.Itoa(n)), withSum(part)); err != nil {
+	if err := drafts.Write(string(f), filepath.Join(dir, strconv.Itoa(n)), withSum(part)); err != nil {
 		return err
 	}
 	// This part, or an earlier try, may have made the directories too.
@@ -38,7 +38,7 @@ func (f Folder) Put(_ context.Context, name string, n int, part []byte) error {
 }
 
 // Logs implements Archive.
-func (f Folder) Logs() []intake.Archive { return []intake.Archive{folder.Log(f)} }
+func (f Folder) Logs() []intake.Archive { return []intake.Archive{intake.FolderArchive(string(f))} }
 
 // Get implements Archive.
 func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
@@ -47,7 +47,7 @@ func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
 
 // Delete implements Archive. A node's probe calls it every minute, so no draft stays for long.
 func (f Folder) Delete(_ context.Context, name string) error {
-	return errors.Join(durable.RemoveAll(f.dir(name)), folder.RemoveDrafts(string(f)))
+	return errors.Join(durable.RemoveAll(f.dir(name)), drafts.Remove(string(f)))
 }
 
 // Numbers implements Archive.

@@ -1,7 +1,6 @@
 package convert
 
 import (
-	"archive/zip"
 	"bytes"
 	"context"
 	"crypto/sha256"
@@ -14,12 +13,9 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/wick"
 	"example.org/wick/internal/base/durable"
-	"example.org/wick/internal/service/cells"
-	"example.org/wick/internal/service/rewrite"
-	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/archive"
+	"example.org/wick/rewrite"
 )
 
 // partialSuffix names the copy until it is whole.
@@ -73,18 +69,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 
 // convertFile takes the backup of one cell, or the zip file of several.
 func (n *node) convertFile(ctx context.Context, from, to string) error {
-	in, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
 	return create(to, func(out io.Writer) error {
-		several, err := zip.OpenReader(from)
-		if err != nil {
-			return n.convertCell(ctx, n.intake.Cell, in, out)
-		}
-		defer several.Close()
-		return n.convertCells(ctx, &several.Reader, zip.NewWriter(out))
+		return rewrite.Backup(n.intake, from, out, func(w *rewrite.Rewrite) error { return n.convert(ctx, w) })
 	})
 }
 
@@ -94,55 +80,6 @@ func create(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(write(out), out.Sync(), out.Close())
-}
-
-func (n *node) convertCell(ctx context.Context, cell wick.Cell, in io.Reader, out io.Writer) error {
-	cfg, err := n.spoolOf(cell)
-	if err != nil {
-		return err
-	}
-	spool := rewrite.NewMemory()
-	image, err := replica.ReadBackupImage(cfg, in, spool.Put)
-	if err != nil {
-		return err
-	}
-	if err := n.convert(ctx, image, spool); err != nil {
-		return err
-	}
-	return image.WriteBackup(out, spool.All())
-}
-
-func (n *node) convertCells(ctx context.Context, in *zip.Reader, out *zip.Writer) error {
-	list, err := cells.ListIn(in)
-	if err != nil {
-		return fmt.Errorf("its list of cells is damaged: %w", err)
-	}
-	n.memos.Cells = len(list)
-	for _, cell := range list {
-		if err := n.convertPart(ctx, cell.Number, in, out); err != nil {
-			return fmt.Errorf("cell %d: %w", cell.Number, err)
-		}
-	}
-	for _, file := range in.File {
-		if file.Name == cells.ListName {
-			err = out.Copy(file)
-		}
-	}
-	return errors.Join(err, out.Close())
-}
-
-func (n *node) convertPart(ctx context.Context, cell uint8, in *zip.Reader, out *zip.Writer) error {
-	name := fmt.Sprintf(cells.BackupName, cell)
-	part, err := in.Open(name)
-	if err != nil {
-		return err
-	}
-	defer part.Close()
-	converted, err := out.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // it is encrypted, and would not shrink
-	if err != nil {
-		return err
-	}
-	return n.convertCell(ctx, wick.Cell(cell), part, converted)
 }
 
 // convertFolder takes a newsroom's backup.

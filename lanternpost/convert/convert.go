@@ -12,13 +12,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"time"
 
-	"example.org/wick/internal/service/rewrite"
-	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/migrate"
+	"example.org/wick/rewrite"
 )
 
 // Commands is the command line, for package kong.
@@ -28,8 +25,7 @@ type Commands struct {
 }
 
 // convert brings one cell, which has been read into memory, to the present level.
-func (n *node) convert(ctx context.Context, image *replica.Image, spool *rewrite.Memory) error {
-	w := &rewrite.Rewrite{Spool: spool, From: image.Level, Era: image.Era, Now: time.Now(), Revocations: n.revocations}
+func (n *node) convert(ctx context.Context, w *rewrite.Rewrite) error {
 	var steps []rewrite.Step
 	if n.desk != nil {
 		archive, err := n.archive(w.From)
@@ -39,6 +35,7 @@ func (n *node) convert(ctx context.Context, image *replica.Image, spool *rewrite
 		if err := n.findMemos(); err != nil {
 			return err
 		}
+		n.memos.Cells = w.Cells
 		w.PackTables = conversation.PackTables
 		steps = migrate.Steps(ctx, archive, n.memos)
 	} else if migrate.IsNewsroom(w) {
@@ -60,30 +57,15 @@ func (c *spoolCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cfg, err := n.spoolOf(n.intake.Cell)
+	done, err := rewrite.Disk(n.intake, func(w *rewrite.Rewrite) error { return n.convert(ctx, w) })
 	if err != nil {
 		return err
 	}
-	cfg.Log = slog.New(slog.DiscardHandler)
-	spool := rewrite.NewMemory()
-	image, err := replica.ReadDiskImage(cfg, spool.Put)
-	switch {
-	case errors.Is(err, replica.ErrConverted):
-		fmt.Printf("The spool in %s is of level %d already.\n", cfg.Dir, replica.SpoolFormat.Newest)
+	if done.From == rewrite.Level {
+		fmt.Printf("The spool in %s is of level %d already.\n", n.intake.Dir, rewrite.Level)
 		return nil
-	case errors.Is(err, replica.ErrNoCluster):
-		return fmt.Errorf("%s has no spool: check that its disk is mounted, and that the node's dir is right. A node that has lost its disk needs no conversion", cfg.Dir)
-	case err != nil:
-		return err
 	}
-	defer image.Close()
-	if err := n.convert(ctx, image, spool); err != nil {
-		return fmt.Errorf("%s is left as it was: %w", cfg.Dir, err)
-	}
-	if err := image.ReplaceDisk(spool.All()); err != nil {
-		return err
-	}
-	fmt.Printf("Converted the spool in %s from level %d to %d. Start the nodes once all are converted.\n", cfg.Dir, image.Level, replica.SpoolFormat.Newest)
-	fmt.Printf("The original is in %s. Once you know that nothing is missing, add .erase to that name.\n", image.Original)
+	fmt.Printf("Converted the spool in %s from level %d to %d. Start the nodes once all are converted.\n", n.intake.Dir, done.From, rewrite.Level)
+	fmt.Printf("The original is in %s. Once you know that nothing is missing, add .erase to that name.\n", done.Original)
 	return nil
 }

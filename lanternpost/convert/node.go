@@ -11,12 +11,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/settings"
-	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/service/keyfile"
-	"example.org/wick/internal/service/store"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/migrate"
 )
@@ -30,10 +26,9 @@ type nodeArgs struct {
 // A node is the one whose key and settings a conversion goes by.
 type node struct {
 	nodeArgs
-	intake      intake.Config
-	revocations int
-	desk        *deskFile // nil unless it is a newsroom's
-	memos       *migrate.Memos
+	intake intake.Config
+	desk   *deskFile // nil unless it is a newsroom's
+	memos  *migrate.Memos
 }
 
 // deskFile is as much of a desk's file as a conversion needs.
@@ -73,20 +68,8 @@ func (a nodeArgs) load() (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := keyfile.Load(n.intake.Key)
-	if err != nil {
-		return nil, err
-	}
-	n.revocations = int(keys.Charter.Revocations)
-	n.memos = &migrate.Memos{Cells: 1}
+	n.memos = new(migrate.Memos)
 	return n, nil
-}
-
-// spoolOf returns the node's own store, with any cell's key.
-func (n *node) spoolOf(cell wick.Cell) (store.Config, error) {
-	cfg := n.intake
-	cfg.Cell = cell
-	return spoolconfig.Of(cfg)
 }
 
 // archive returns nil if the newsroom has none. It is opened only for level 1.

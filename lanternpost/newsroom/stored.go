@@ -14,7 +14,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/service/cells"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
@@ -90,7 +89,7 @@ func (n *Newsroom) SealStored(ctx context.Context) (all Stored, err error) {
 		}
 	}
 	if len(lost) > 0 {
-		return all, fmt.Errorf("cell %d: %w", lost[0], cells.ErrLost)
+		return all, fmt.Errorf("cell %d: %w", lost[0], intake.ErrCellLost)
 	}
 	return all, nil
 }

@@ -11,7 +11,7 @@ import (
 
 // Resources are what sources can share. A source has its own of whatever is nil.
 type Resources struct {
-	Timers    *when.Queue
+	Timers    when.Timers
 	Envelopes *port.Envelopes
 	// NoBallast has a reader skip the work that only makes it as slow as a source. Its gateways could tell by the timing.
 	NoBallast bool

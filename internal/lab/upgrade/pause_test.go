@@ -28,9 +28,9 @@ import (
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/yesterday"
-	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/rewrite"
 )
 
 var (

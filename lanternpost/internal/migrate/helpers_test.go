@@ -15,11 +15,11 @@ import (
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/cells"
-	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/rewrite"
 )
 
 var commits = map[int]string{1: fixture.Level1, 2: fixture.Level2, 3: fixture.Level3, 4: fixture.Level4, 5: fixture.Level5, 6: fixture.Level6}

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/fixture"
-	"example.org/wick/internal/service/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/rewrite"
 )
 
 // checkNarrowed fails unless a note and the findings both tell of a change, or neither does and there was none.

@@ -1,3 +1,4 @@
+// Package folder keeps the cells' logs in a local directory.
 package folder
 
 import (
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.org/wick/internal/base/drafts"
 	"example.org/wick/internal/base/durable"
 )
 
@@ -29,7 +31,7 @@ func (l Log) path(name string) string {
 
 // Put implements the interface.
 func (l Log) Put(_ context.Context, name string, body []byte) error {
-	return Write(string(l), l.path(name), body)
+	return drafts.Write(string(l), l.path(name), body)
 }
 
 // Get implements the interface.
@@ -62,14 +64,14 @@ func (l Log) List(ctx context.Context, folder, after string) ([]string, error) {
 func (l Log) read(folder, after string) (names []string, err error) {
 	groups, err := os.ReadDir(filepath.Join(string(l), folder))
 	if err != nil {
-		return nil, unlessMissing(err)
+		return nil, drafts.UnlessMissing(err)
 	}
 	for _, group := range groups {
 		if !group.IsDir() || folder+group.Name() < groupOf(after) {
 			continue
 		}
 		files, err := os.ReadDir(filepath.Join(string(l), folder, group.Name()))
-		if err := unlessMissing(err); err != nil {
+		if err := drafts.UnlessMissing(err); err != nil {
 			return nil, err
 		}
 		for _, file := range files {
@@ -85,9 +87,9 @@ func (l Log) read(folder, after string) (names []string, err error) {
 func (l Log) Delete(_ context.Context, name string) error {
 	err := durable.Remove(l.path(name))
 	if durable.RemoveEmpty(filepath.Dir(l.path(name))) == nil { // the last of its group
-		return errors.Join(unlessMissing(err), RemoveDrafts(string(l)))
+		return errors.Join(drafts.UnlessMissing(err), drafts.Remove(string(l)))
 	}
-	return unlessMissing(err)
+	return drafts.UnlessMissing(err)
 }
 
 // Local implements the interface.

@@ -1,6 +1,7 @@
 // Package rewrite converts a whole cell from an earlier level of the spool. Only the converter links it. It works on a
 // copy in memory, of which nothing is saved until all is done, so a step need not allow for a crash.
 //
+//	files.go       a node's disk, or a backup, read and written again
 //	conversion.go  the order of the steps
 //	level7.go      the transport's own steps to level 7
 //	rewrite.go     what a step can read and change
@@ -37,6 +38,8 @@ type Rewrite struct {
 	Now         time.Time
 	// Era is the cluster's. It is zero for a backup, whose restore will begin another.
 	Era uint64
+	// Cells is how many are converted together, as those of one backup are.
+	Cells int
 	// PackTables are those that a session in a vault may gain, and stay there.
 	PackTables []string
 	// Findings say what the steps could not put right, each in a sentence for the operator.

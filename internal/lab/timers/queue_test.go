@@ -1,4 +1,4 @@
-package when
+package timers
 
 import (
 	"math/rand/v2"
@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.org/wick/internal/base/when"
 )
 
 func TestQueuedTimersFireOnceAndOnTime(t *testing.T) {
@@ -20,7 +22,7 @@ func TestQueuedTimersFireOnceAndOnTime(t *testing.T) {
 		})
 		var mu sync.Mutex
 		due := make([]time.Time, 50) // zero unless set
-		timers := make([]Timer, len(due))
+		timers := make([]when.Timer, len(due))
 		for i := range timers {
 			timers[i] = q.AfterFunc(time.Hour, func() {
 				mu.Lock()
@@ -46,7 +48,7 @@ func TestQueuedTimersFireOnceAndOnTime(t *testing.T) {
 			} else {
 				due[i] = time.Now().Add(d)
 				if d >= distant {
-					due[i] = OnBeat(due[i], beat)
+					due[i] = when.OnBeat(due[i], beat)
 				}
 				wasSet = timers[i].Reset(d)
 			}

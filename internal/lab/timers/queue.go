@@ -1,4 +1,5 @@
-package when
+// Package timers has those of a crowd of sources in one process.
+package timers
 
 import (
 	"container/heap"
@@ -6,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"example.org/wick/internal/base/when"
 )
 
 // idleWorkers are kept between timers, so that their stacks need not grow again.
@@ -14,7 +17,7 @@ const idleWorkers = 4
 // A Queue has the timers of thousands of sessions. They fire in the order of their times, and never early.
 //
 // Distant timers wait for a common beat, since to wake the process, with a cold cache, costs more than a timer's work does.
-// If the process cannot keep up, timers queue like its other work, as those of [AfterFunc] do.
+// If the process cannot keep up, timers queue like its other work, as those of [when.AfterFunc] do.
 type Queue struct {
 	beat    time.Duration
 	distant time.Duration
@@ -95,7 +98,7 @@ func (q *Queue) serve(f func()) {
 }
 
 // AfterFunc is [AfterFunc] in this Queue.
-func (q *Queue) AfterFunc(d time.Duration, f func()) Timer {
+func (q *Queue) AfterFunc(d time.Duration, f func()) when.Timer {
 	t := &queued{queue: q, f: f, place: notQueued}
 	t.Reset(d)
 	return t
@@ -118,7 +121,7 @@ func (t *queued) Reset(d time.Duration) (wasSet bool) {
 	wasSet = t.remove()
 	t.at = time.Now().Add(d)
 	if d >= q.distant {
-		t.at = OnBeat(t.at, q.beat)
+		t.at = when.OnBeat(t.at, q.beat)
 	}
 	heap.Push(&q.timers, t)
 	if t.place == 0 && len(q.sooner) == 0 {

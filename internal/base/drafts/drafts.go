@@ -1,5 +1,5 @@
-// Package folder keeps an archive's objects in a local directory. It promises that each is stored whole or not at all.
-package folder
+// Package drafts writes an archive's objects into a local directory. It promises that each is stored whole or not at all.
+package drafts
 
 import (
 	"errors"
@@ -19,7 +19,7 @@ const (
 	abandonedAfter = time.Minute
 )
 
-// Write stores a file somewhere under top. Until it is whole it is at the top, where RemoveDrafts looks.
+// Write stores a file somewhere under top. Until it is whole it is at the top, where Remove looks.
 func Write(top, path string, body []byte) error {
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -32,19 +32,20 @@ func Write(top, path string, body []byte) error {
 	return durable.Replace(path, draft, err)
 }
 
-// RemoveDrafts removes what a program was writing when it was killed. To remove one that is in use only fails that write.
-func RemoveDrafts(top string) error {
+// Remove removes what a program was writing when it was killed. To remove one that is in use only fails that write.
+func Remove(top string) error {
 	files, err := os.ReadDir(top)
 	for _, file := range files {
 		var began int64
 		if _, other := fmt.Sscanf(file.Name(), draftLayout, &began); other == nil && time.Since(time.Unix(began, 0)).Abs() > abandonedAfter {
-			err = errors.Join(err, unlessMissing(durable.Remove(filepath.Join(top, file.Name()))))
+			err = errors.Join(err, UnlessMissing(durable.Remove(filepath.Join(top, file.Name()))))
 		}
 	}
-	return unlessMissing(err)
+	return UnlessMissing(err)
 }
 
-func unlessMissing(err error) error {
+// UnlessMissing returns err, unless it says that a file is not there.
+func UnlessMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
