@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/deploy"
 	"example.org/wick/internal/command/netplan"
@@ -140,7 +140,7 @@ func showKeys(path string) error {
 	} else {
 		fmt.Printf("%s is for the intake nodes, and does not hold the root key.\n", path)
 	}
-	fmt.Printf("address      %s\n", wick.Address(keys.Charter.Address))
+	fmt.Printf("address      %s\n", api.Address(keys.Charter.Address))
 	fmt.Printf("revocations  %d\n", keys.Charter.Revocations)
 	showCells(keys.Charter.Cells)
 	if keys.Charter.CardSerial > 0 {
