@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
@@ -32,7 +32,7 @@ type holding struct {
 
 func holder(a *pressure.Account) *resident { return a.Session.(*resident) }
 
-func residentOf(tx *wick.Tx) *resident { return (*driver.Tx)(tx).Session().End().(*resident) }
+func residentOf(tx *api.Tx) *resident { return (*driver.Tx)(tx).Session().End().(*resident) }
 
 // Wake has the session collect a grant.
 func (r *resident) Wake() { r.driver.Kick() }
@@ -161,7 +161,7 @@ func (r *resident) freeMemory(now time.Time) time.Time {
 
 // readState is the streams' [stream.Disk].
 // disk returns where a session's parked bytes are read from.
-func (sh *shard) disk(id wick.SessionID) stream.Disk {
+func (sh *shard) disk(id api.SessionID) stream.Disk {
 	return func(key string) ([]byte, error) {
 		e, err := sh.Get(statePrefix(id) + key)
 		return e.Value, err

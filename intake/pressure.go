@@ -6,7 +6,7 @@ package intake
 import (
 	"time"
 
-	"example.org/wick"
+	"example.org/wick/api"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/service/pressure"
@@ -40,7 +40,7 @@ const (
 
 // SetStanding is for a [Config.Handle]. The standing is not saved, so set it in every step. It
 // takes effect at once, even if the step then fails.
-func SetStanding(tx *wick.Tx, standing Standing) {
+func SetStanding(tx *api.Tx, standing Standing) {
 	residentOf(tx).setStanding((*driver.Tx)(tx), pressure.Standing(min(standing, Unwanted)))
 }
 
