@@ -82,3 +82,53 @@ If `lag_max_s` is more than a fraction of a second, the sources were short of pr
 
 **Readers** have processes of their own, at niceness 19, so a host that is short of CPU slows them first. Their `lag_max_s` shows that, and `packets.forward` what it spared the network. None begins to open while its process is 250 ms behind.
 But for the controls, they also skip their [ballast](../docs/sessions.md), which changes no packet.
+
+## The schedule, and the report's figures
+
+The schedule never waits for the system. A session that is still opening when the warm-up ends leaves its share of the traffic to the others until it has opened.
+One that churn brings gets traffic after seven mean round trips. One is chosen to close only after ten with no message, and stays until all has arrived.
+
+| key | meaning |
+| --- | --- |
+| `reply_wait_s` | From when an editor's message was scheduled, or its source came back if that was away, to its `recv`. One that never arrived waited for ever, even if its session failed. Also `p999`; `worst_10s_p99`, of the worst ten seconds; and `busiest_p99`, of the ten busiest sessions |
+| `source_wait_s`, `desk_wait_s` | the same for sources' chat; and until the desk said that an editor's message is saved |
+| `open_s` | from `dial` to `open`, for the sessions that churn brings and that were not refused |
+| `resume_s` | for editors' messages held up while a layer had no working relay, from its recovery; no `p50` |
+| `sources` | `reply_wait_s` and `source_wait_s` of [the `control` sources, and of the `shared` rest](../docs/lab.md); `lag_max_s`, the longest that one of the rest waited for a processor. Only that takes a limit |
+| `slowest` | the twenty slowest replies, with their rounds, and each wait in the parts that `internal/lab/report/slowest.go` defines |
+| `reply_phases_s` | each phase of `internal/lab/report/phases.go`: `p50`, `p90`, `p99`, `mean`, and `slowest`, its mean in the slowest 1% of replies |
+| `threads` | by role, in cores: `computing`, in the `kernel`, and `runnable`, which waited for one |
+| `strain` | `limit` is `host` if a machine was 95% busy or 5% stolen for three seconds, or else `lab` if sources or editors fell half a second behind, or else `none`; with those figures |
+| `undelivered`# | messages and documents that did not arrive, or were never sent |
+| `upload_kib_s`, `download_kib_s` | `p50`, `p10` and `count`#, for documents of 100 KB and more |
+| `sessions`# | `peak`, `refused`, `failed`; `late`, still opening when the warm-up ended; `unopened`, still so when the drain did |
+| `starved_share` | of editors' messages, those that waited for a block |
+| `blocks` | `issued`#, `spent`#, `held_max`; `per_message`, spent on `data` after the warm-up, for each editor's message; `reopened`#, which opened a second reply |
+| `credential_bytes_max` | the most memory that one source held for opening replies |
+| `live_keys_dropped`# | replies that reached their source on a live block, and could not be opened. A block is live until it is opened, its keys expire, its source restarts, or 60 s after that learns that it is gone |
+| `readers`# | `at_start`, when the warm-up ends; `peak`; `ended`, which were refused, failed or made way; and `lag_max_s`, as for sources, which does not scale |
+| `packets`# | `forward` (all that sources and readers sent), `cover` (part of those), `reply`, `dropped_by_fault`, `dropped_by_overload` |
+| `measured` | over every copy of every reply: `loss_one_way`; `one_way_s`; `reply_hold_s`, a third of that less the links' delays; `asked_hold_s`, the mean hold that blocks asked of one relay; `early_share`, which came sooner than their holds allow; and `queue_s`, the mean transit beyond holds and links |
+| `cores`, `rss_mib_max` | CPU, and the largest process, for `relay`, `gateway`, `authority`, `intake` and `source`; `network` is the first four |
+| `intake_disk_mb_s` | what the busiest disk under an intake node took, from all processes |
+| `sources_moved` | whether any host had [`WICK_LAB_SOURCES`](../docs/lab.md) set, so that the run is not the scenario as written |
+| `crashes` | processes that failed with no fault to explain it |
+| `clock_error_s` | the furthest that a host's clock was from the editors'; nothing is corrected |
+| `expect`, `violations` | which limits were met, and which promises broken |
+
+## The checker
+
+It reads only the record. Its tests plant every break below.
+
+| promise | broken when |
+| --- | --- |
+| 1 | replaying `stocked`, `spent` and `discarded` since a node's takeover or restart gives more blocks than the capacity, or the intake itself counts more |
+| 2 | a block is `spent` twice, by any nodes, or `opened` twice |
+| 3 | a message arrives or is kept twice, changed, unsent, out of order or past a gap |
+| 4 | a message is `acked` or `recv`, and not `kept` |
+| 5 | after a standstill, a waiting stream delivers nothing within ten round trips, each lengthened by its chance of being lost: 70 s at a `loss` of 0.10. An open failure, a source that is away, another standstill or the run's end excuses it |
+| 6 | the intake has a connection with a source, a gateway or the middle layer |
+
+A *standstill* is a time with no working relay in some layer, no gateway, or no majority of the session's cell. Round trips count as at least three seconds here.
+
+SIGKILL does not empty the kernel's cache, so a missing `fsync` needs a power cut to show. Of promise 6, a record shows only whom the intake spoke to, and not what it could infer.

@@ -118,3 +118,146 @@ A source pings a link that has been silent for 15 s along with its next packet, 
 
 While packets follow each other closely, a source that is not padded adds a numbered ping every 100 ms. How late the echoes are is its uplink's queue.
 If one link brings nothing for 2 s and the other does not stall too, packets go by the other until it does.
+| what | limit | beyond it |
+| --- | --- | --- |
+| backlog, after the kernel's buffer | 256 packets to a node, 16 replies to a source | dropped; a pull is not answered while there is any |
+| packets that wait for a link to a node | 32, for 5 s | dropped |
+| unacknowledged data on a link | 10 s | the link is closed |
+| packets from one source | a quarter more than the network's top rate | dropped; after 2,000 drops the link is closed |
+| pings, pulls and stubs | 1 a second, or 5 on a padded link; a numbered ping for each packet | the same |
+
+Many honest sources may share one address, behind Tor or a NAT. So no address is limited while there is enough to go round,
+and when there is not, the greediest gives way. An IPv6 /56 counts as one address.
+
+| what is short | who gets it |
+| --- | --- |
+| the loop's time | Nodes' links come first. Sources then get at most 2 ms, in which addresses take turns. |
+| processors for handshakes | Addresses take turns, and those that are begun come first. |
+| places for links | A newcomer takes that of a link from an address that has more than its own. |
+
+An honest source that shares the attacker's address shares its wait, and an attacker with many addresses gets as many shares.
+None of this helps once the wire itself is full.
+
+## Who reads a sealed conversation
+
+Version 1 has no links. An editor with no bit is **former**, for good. The **personnel** is the byte 1 and then JSON, which only desks and editors get. It has every editor there has been, and every key that each team has had, with the members of its latest. It also has the teams of each account whose key is removed.
+A new enrolment key passes over 64 team numbers, which a lost list may have used.
+
+A replaced recovery key is listed as a former editor, and so is `H("former recovery", its fingerprint)`. A full list drops the oldest former editors, first those who have left, and a full card its oldest links.
+A source then takes any unknown signer for a former editor, since only editors have been given the key that it opens by.
+
+A source has the view before it can send a packet. So the list costs no round trip, and a desk cannot show one source a list of its own.
+
+1. Authorities never go back to an earlier list, and nor does a folder.
+2. A list expires after 30 days, by the view's epoch and by nobody's clock. One that claims over 31 is not in date.
+3. **Nothing is sealed, or sent plain, by the folder's word alone.** A source's text waits until this run has a view with the service's charter, and is not sealed while there is no gateway. A device that has seen `sealing` never sends a plain entry again.
+4. With no list in date, a source waits a minute, and then seals to the recovery key alone. It does so at once if its team, or all who are named, have gone. It is told that an answer may be slow.
+5. Under an expired list every editor counts as former, and editors' programs write nothing. A source is told that a new reply cannot be checked yet.
+
+The folder has the source's own entries as they were written. Each is sealed as it is handed to a session, and afresh for each later session.
+
+**A source saves and acknowledges bytes, and opens them afterwards,** outside the session's work. Otherwise a desk could time the source's machine, and tell a page from the program.
+A second write saves the text and the verdict. An entry with a bad verdict keeps its bytes, and is judged again when the list or the audience changes.
+- **Membership belongs to an account.** While an account has no key, it is in no team but team 0, and only at the desks. Its next key gets its teams back. A team that has no key is not in the list.
+- **A conversation that admits no editor is stranded.** An editor whose key is removed does not count. Administrators are told how many there are, and can hand them to an heir, who must be in the team if that has a member. The heir gets the keys from the safe.
+- **No editor's entry lets another team in.** An heir outside the team holds the conversation in team 0, restricted to them. That ends if the source still seals to the team, and it has a member.
+- **A program signs no audience for a team that it has had to guess,** or in the place of an audience that it cannot open. If all that the source sent is deleted, it takes the desk's word, which can only narrow the readers.
+  The safe does the same, and signs none that a source with a key could not open. A program files the safe's only if it holds, and no other has come since the request.
+
+The first message or document that the newsroom has from the source fixes the **team**. A device that returns without having seen that entry takes the team from the history, and seals nothing before that is opened.
+If the history does not say, it asks, unless the list has no team but 0. If the person had chosen a team and the conversation has other readers, what waits is held back, and they must name those readers to go on.
+A desk names the conversation's teams, unless every editor has it, and the device refuses any other answer. Editors' programs follow a later entry's team, unless that is 0. Otherwise only recovery can change the team, by an `audience` entry.
+
+A conversation's **audience** is its team's members, until an `audience` entry names some of their accounts. A named key stands for its account: the list's links lead to the present key, which counts while it is in that team. So a new laptop changes no audience.
+A restriction binds only the team that it was set for, so desks take no note or `audience` entry before the team is fixed.
+An `audience` entry, the shares that open all earlier entries, and the desk's own list are one commit.
+
+| the audience is | an entry's recipients are |
+| --- | --- |
+| a team | the team's key in the list |
+| named | recovery, and then each member's own key |
+
+So a removal or a new laptop changes the key of every conversation as soon as the view has it, with no write to any. An `audience` entry or an introduction is always sealed to the team's key, so that a later reader can follow each change.
+A device that resumes a restricted conversation seals nothing until it has heard what was waiting.
+
+An `audience` entry replaces the standing one if both of these hold, and otherwise does nothing.
+
+- Its serial is higher. Unless recovery has signed it, that is by 64 at most, so no editor can take the last serial.
+- Its signer is recovery, or a key that the standing audience names, or a later key of that account. If that names nobody, any editor will do. The signer may be former, since whoever hands a conversation over often leaves before its source has heard. But a key no longer counts once a later one of its account has replied.
+  A replaced recovery key counts, for a serial under 2³¹, only if a verified entry shows that audience to be missing, or if no key that is named, or has replied since, is still in the team.
+  Otherwise that audience may or may not be a thief's, so a source seals only to recovery and to those whom both audiences name.
+
+| both ends are told if | because |
+| --- | --- |
+| a verified entry has a higher serial than the audience, or the same with another digest | a change is missing. An editor must set the audience again before writing. |
+| the signer had left, and let someone in | a desk with that editor's key could have done so. |
+| (editors only) an entry has a recipient outside the restriction | its writer had not learnt of that. |
+
+**Pinning.** An editors' program takes the anchor from the first entry that it verifies in a conversation, and keeps it. A desk can show a new laptop a source of its own under a known ID, so editors know a source by its fingerprint.
+Nothing that a desk says resets that program's pin, team or audience.
+
+**Copies.** A desk can copy a conversation under another ID, with an `audience` entry by someone who is shut out. So once a source has had an audience, a program writes under another ID only if that has the very same audience, or its editor has set one there.
+
+**Sharing.** An entry was **meant for** those to whom it is sealed or shared, the audience whose digest it has, and each later audience whose signer had it. So an audience that a shut-out editor has signed gains nothing.
+Each editor's program shares with a present reader, and with nobody else, whatever was meant for them and is closed to them. A key that only the list's links tie to such an account must first have had its code typed there, since a thief of the enrolment key can make links.
+The safe gives the editor who asks what was meant for their account. It signs no audience unless it is told to hand over, and then names that editor alone.
+
+**Beginning again.** A device forgets its team and audience when another conversation takes the place of its own. Whoever wrote to a team must choose again.
+
+- **The safe can read every conversation.** So can the enrolling administrator, who draws each team's seed. A source who is offered a choice is told of both.
+- **There is no forward secrecy.** A codename opens its conversation, but for notes and for what a choice has erased. An editor's keys open all that the editor could read. A quantum computer would open the texts on a disk.
+- **A restriction holds for a source's entries once its device has the `audience` entry.** A desk that has the keys of a shut-out member can keep that back, or use those of someone who was named to undo it. Editors are then told, on each entry.
+- A desk can end a restriction for a source's later entries by saying that the conversation is gone. The source is shown that, and who reads now.
+- A program that has never seen a conversation's true audience believes one that a shut-out editor has signed. Its page names those readers, above the box for a reply.
+- The safe remembers nothing, so `--hand-over` goes by the history that it is shown. It prints the name of each conversation that it hands over.
+- A card has room for the links of about 50 editors who have each replaced a key. An account whose named key has lost its link must be named again.
+- A removed editor's keys open what was handed to a session before the view had the removal. A desk that holds back a new list gains up to 30 days, if nobody acts.
+- A withheld history does not hold against a desk that was hostile before, or an earlier backup, together with the codename.
+- A desk can hold back an answer until the source has asked something else. The two look as if they were written at once, and nothing is said.
+- A desk can replay, in a conversation, entries from an earlier one of the same codename. Their parents show as missing, unless it replays those too.
+- In a converted newsroom, a desk can pose as a source from before, and can show a new device a plain history, which is marked as such.
+- A desk can fill an editor's disk or memory with conversations of its own, or otherwise stop the program.
+- Anyone can count the editors in the list. A source that changes its program can tell which fingerprint signed a reply.
+- A source's entry shows which team key it has, and the desk chooses when a new one is published. Gateways publish in the same pulse, so this adds nothing to what a cell's era shows.
+
+## The tip line's exchanges
+
+**A return** asks about the messages and documents that the device has, and names its 32 newest replies, whose receipts a restore may have lost. It gets the whole history, with a `gap` where something is left out, and a `state` for each asked ID that the newsroom has.
+One with neither is absent. Older entries' IDs get no state, since that would let whoever has the codename test guesses. The source writes nothing more until the welcome, and the history's replies count as saved only once that does.
+Notes, editors' names and documents' bytes are never sent. The device shows the entries in the history's order.
+
+A tag that is neither the one it was told last time, nor its own last session's, tells a device that another has done that since. It then *holds* whatever waits on it and may be the same, until the person sends that again.
+Anything of that kind may be the same if the history is withheld or has a gap, and a deleted document may be any file.
+
+The old session is failed, once all that it had acknowledged is filed. But a return that its source has given up may arrive late. So if the old session is open, the new one must first save a `probe`.
+When a session ends, the newsroom keeps every byte that it has acknowledged, and a document that is not whole is *paused*. A return is told its offset, and offers the same entry again from there.
+A stale restore sets that offset back to zero, since the parts may have been deleted since. A paused document is deleted if another entry is sent in its place.
+
+**An attachment** is a reply that offers a file, and all that holds of replies holds of it. Its bytes are in every archive, as a document's parts, before it is filed, and deleting it is deleting a document.
+The source asks for them only once the person has agreed: it opens a bulk stream with a `state`, whose offset is what it has already. The newsroom answers with the rest, or resets the stream. It gives no other entry's bytes, and a source fails a session that sends more than was offered.
+
+**Cancelling** resets the upload's stream, if it has one, and sends `cancel`. The newsroom deletes what it has, unless that has arrived whole, and answers with a `state`. Any device can cancel a document that has failed, and all of them then stop missing it.
+
+**A choice** holds once it is acknowledged. It is sent back once the archives' logs have it: from then on no restore undoes it.
+
+- Where the history is withheld, a return gets only the replies that were not seen saved, with no numbers, and the states that it asked for.
+- A voided conversation keeps its ID, and loses its codename and whatever documents were cut off. No reply is sent any more, and those after the one that the choice names show as not seen.
+
+**Deleting** a conversation fails its session. A return then gets `unknown`, and a beginning gets another ID. A source believes an `unknown` only in the run that asked, since a restore may undo it. For the same reason `unknown` alone confirms no voiding: the source returns once more to have that recorded.
+
+## Cells
+
+A conversation stays in the [cell](../docs/services.md) and the shard where it began. A source tries the cells in an order that follows from `key("cells")`, and opens in the shard of its lookup key. So a new device usually comes straight to the right one.
+
+**A return** to a cell that lacks the conversation has that ask all the others, and answer `elsewhere`. The source then returns there, even if that cell is closed. The answer is `unknown` only
+once every cell of [the charter's list](../docs/keys.md) has said so, and until then the source waits. After 40 s in a cell that it was not sent to, it tries the next, and so finds its own even while the cells are cut apart.
+
+**A beginning** under a codename that has just been drawn (`Config.Fresh`) waits for no cell that is down. Under any other, the cell first *searches*, as for a return: it waits for every cell, and answers `elsewhere` if one has the codename.
+Two beginnings under one codename can miss each other only if they come to two cells at the same moment.
+
+## After a restore
+
+Each conversation notes the day and its length, which editors see. Its source gets `restored`, in the open session and before every later welcome, and learns by asking what it must send again.
+[restore.md](../docs/restore.md) says what is never lost, and what a stale restore withholds.
+
+A restore may bring back a deleted conversation whose source has begun again in another cell. So the cell shows its lookup keys to every other, once, and the earlier of two loses the codename. Returns to what came back wait for that. Editors do not.
