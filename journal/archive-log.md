@@ -152,7 +152,7 @@ a listing that does not reach back; damage that is ignored; no check at the star
 **Recovering**
 
 16. List every archive, call `Next`, do the step, and repeat. Build the spool aside. A part that one archive cannot give is sought in the other. A timeout is no reason to call it unreadable.
-17. Let at least three beats pass between the first listings and the second. Leave an archive out only when the operator says so.
+17. Let [a lease be outwaited](one-cluster-confirms.md) between the first listings and the second. Leave an archive out only when the operator says so.
 18. The restored spool takes `Recovery.History` and the claim's name, and is a new cluster, with no reply blocks. It serves once its first beat is confirmed. A rehearsal gets no writer, and an archive that it can only read.
 19. If `Stale`, take the safe side: suspend accounts, and withhold histories.
 20. With the first server that writes it, the format of a part takes its row in [upgrades.md](../docs/upgrades.md).

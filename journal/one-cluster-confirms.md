@@ -23,6 +23,9 @@ Chat does not wait for the log, so a cell that was replaced went on confirming u
 **The model** is `model/lease_test.go`, in half seconds, with the real rule. It was written before the server. A cell may stand still at any moment, for any time. With the network's word withheld, three such stalls break nothing (591,155 states at most), and nor does one with it.
 *A wrong guess:* we expected the first model to show that a cell which stalls again and again can outlive the wait. It did not, since its cell could not stall between seeing a beat and putting it. With that step it does, and the test keeps the story. Such a cell cannot be told from one whose archives are slow.
 
+**On the real programs,** with [the fence's rig](attacking-the-fence.md), once each. Three desks that were replaced with `--force` lost no confirmed reply or message, against 15 before.
+Three that were paused lost 9, all from the second before the pause, and none after they woke. Three that were cut off from both archives were found to be running, and the restore was refused.
+
 **What is left.** A cell that reaches neither the archives nor `restore`'s machine, but hears most authorities, holds its lease until the view shows a successor. No message can tell either side of the other (limit 3), and it is the very state in which chat must go on.
 
 ## A lone node's own log (K6, 119)
@@ -32,6 +35,7 @@ A lone node with no archive keeps its log in `member/archive`, and confirms a wr
 - **Beside the spool's folder** lost. The parent may not be writable, a spool that is made anew would be refused for good, and restoring a backup would need the root and `--go-back`. Each breaks the manual of 5bf3af76. It would have shown a folder that was put back, though not a disk.
 - **Refusing to start with no archive** breaks every such program.
 - A busy node's segments would fill the disk in the 20 minutes between snapshots. So a local archive gets one whenever its segments reach twice the spool, and 64 MiB.
+- We saw no cost. With holds of 5 ms and a real disk, twice each by turns, the median echo took 169 and 170 ms without it, and 119 and 178 with it. 3 MB took 12.8 and 11.8 s, against 10.7 and 10.5. The machine was busy, and a slow disk was not tried.
 - A cell of several gets no log. Its peers mend a bad bit.
 
 ## The root stays with the operator (2109)
@@ -59,3 +63,5 @@ The records were read, and the seeds not run again to explain them.
 | 71904 | One search took 1.7 s, under any limit, and named the other cell as silent. That cell answered searches before, during and after. | One slow question silenced the cell for all. A question now waits while the cell answers probes, and one that is stuck silences no other. |
 | 71903 | At 745 s it was still in a storm of 170 s. One restart of an editor's program took up to 61 s, and the median read took the client's whole 4 s for minutes. | Too few processors for the sealed shape. It is no verdict on the product. |
 | 71952 | Its record was not kept. Its summary has 17 replies, where the judge wants 20. | Likewise, by the other runs' 132 and 137. That is not shown. |
+
+After those mends 71901 and 71904 were run once each, on three cores, and every promise held. Timing is no part of a seed, so the tests of `fanout` and of the desk's search are the better evidence.

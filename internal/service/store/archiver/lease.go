@@ -107,11 +107,14 @@ func (r *run) handOver() {
 		return
 	}
 	var storing sync.WaitGroup
+	r.mu.Lock()
 	for _, l := range r.lanes {
 		if segment, due := l.writer.LastSegment(last.History, last.Time, r.tail.oldest); due {
-			storing.Go(func() { l.store(ctx, segment, r.latest, 0, each(r.tail.since(segment.From))) })
+			changes := each(r.tail.since(segment.From))
+			storing.Go(func() { l.store(ctx, segment, beat{record: last}, 0, changes) })
 		}
 	}
+	r.mu.Unlock()
 	storing.Wait()
 }
 
