@@ -1,10 +1,8 @@
 package lanternpost
 
 import (
-	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -15,22 +13,11 @@ import (
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/sealing"
 )
 
 // The settings of a folder that is still to be converted hold these.
 func TestGoldenRecords(t *testing.T) {
 	golden.Record[Entry](t, "entry", device.Format)
-}
-
-func TestGoldenMasthead(t *testing.T) {
-	m := Masthead{Name: "The Courier", Words: map[string]string{"en": "Write to us."}, Recipients: []string{hardwareKey(t)}}
-	m.Sealing = &Sealing{Recovery: sealing.Seed{1}.Keys().Identity(), Converted: time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC), Documents: map[uint16][]string{2: m.Recipients}}
-	for _, sample := range golden.Samples(t, "masthead", mastheadFormat, func() []byte { return must.Get(m.Marshal())(t) }) {
-		if got := must.Get(ParseMasthead(sample))(t); got.Name != m.Name || !maps.Equal(got.Words, m.Words) {
-			t.Errorf("the masthead is %+v", got)
-		}
-	}
 }
 
 func TestAFrameFromALaterReleaseEndsNothing(t *testing.T) {

@@ -98,7 +98,7 @@ func TestNoDocumentGoesUnderAMastheadThatCannotBeRead(t *testing.T) {
 
 func testNoDocumentGoesUnderAMastheadThatCannotBeRead(t *testing.T) {
 	service := testservice.New(t, testnet.Options{}, intake.Config{})
-	must.Succeed(t, intake.SignCard(service.Configs[0].Key, []byte{byte(mastheadFormat.Newest + 1)}))
+	must.Succeed(t, intake.SignCard(service.Configs[0].Key, []byte{byte(format.MastheadFormat.Newest + 1)}))
 	service.Start()
 	ctx := testservice.Context(t)
 	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)

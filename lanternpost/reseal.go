@@ -19,7 +19,7 @@ import (
 	"example.org/wick/lanternpost/internal/format"
 )
 
-func (m Masthead) recipientsDigest() device.Hash {
+func recipientsDigest(m Masthead) device.Hash {
 	return sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(m.Recipients)), " ")))
 }
 
@@ -40,9 +40,9 @@ func (t keyTap) WrapWithLabels(fileKey []byte) ([]*age.Stanza, []string, error) 
 
 // stashSealed writes r to the outbox, sealed to a masthead's recipients if it has any. The document has no name yet.
 func (c *Conversation) stashSealed(ctx context.Context, keys Masthead, r io.Reader) (doc device.Document, stashed device.Copy, err error) {
-	stashed = device.Copy{File: rand.Text(), Key: format.NewDocumentKey(), Sealing: device.CopySealing{Recipients: keys.recipientsDigest()}}
+	stashed = device.Copy{File: rand.Text(), Key: format.NewDocumentKey(), Sealing: device.CopySealing{Recipients: recipientsDigest(keys)}}
 	original := sha256.New()
-	recipients, err := keys.recipients()
+	recipients, err := keys.AgeRecipients()
 	if err == nil && keys.Seals() {
 		recipients[0] = keyTap{recipients[0], &stashed.Sealing.FileKey}
 		r, err = age.EncryptReader(io.TeeReader(r, original), recipients...)
@@ -66,7 +66,7 @@ func (c *Conversation) stashSealed(ctx context.Context, keys Masthead, r io.Read
 func (s *step) resealIfStale(u device.Upload) bool {
 	keys := readCard(s.c.address, s.tx.Card()).masthead.ForTeam(s.Team())
 	sealedTo := u.Copy.Sealing.Recipients
-	if u.From > 0 || sealedTo == (device.Hash{}) || !keys.Seals() || sealedTo == keys.recipientsDigest() {
+	if u.From > 0 || sealedTo == (device.Hash{}) || !keys.Seals() || sealedTo == recipientsDigest(keys) {
 		return false
 	}
 	c := s.c

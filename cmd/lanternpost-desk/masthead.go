@@ -7,7 +7,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 type mastheadCmd struct {
@@ -43,7 +43,7 @@ func (c mastheadCmd) Run() error {
 	return nil
 }
 
-func (c mastheadCmd) load(p past) (m lanternpost.Masthead, enrolment [32]byte, err error) {
+func (c mastheadCmd) load(p past) (m tipline.Masthead, enrolment [32]byte, err error) {
 	file, err := loadMasthead(c.Masthead)
 	if err != nil {
 		return m, enrolment, err
@@ -53,7 +53,7 @@ func (c mastheadCmd) load(p past) (m lanternpost.Masthead, enrolment [32]byte, e
 	return m, enrolment, err
 }
 
-func (c mastheadCmd) report(m lanternpost.Masthead) {
+func (c mastheadCmd) report(m tipline.Masthead) {
 	if m.Seals() {
 		fmt.Printf("Signed. New documents will be sealed to the keys in %s. Keep those off the servers, and keep a spare.\n", c.Masthead)
 	} else {
@@ -71,7 +71,7 @@ func (c mastheadCmd) report(m lanternpost.Masthead) {
 	if strings.TrimSpace(m.Name) == "" {
 		fmt.Println(`Warning: it has no name, so sources will not see whose line this is. Add name = "…", and sign it again.`)
 	}
-	if (lanternpost.Masthead{Recipients: m.Recipients}).NeedsNewPrograms() {
+	if (tipline.Masthead{Recipients: m.Recipients}).NeedsNewPrograms() {
 		fmt.Println("Warning: it has post-quantum or hardware keys. A source whose program is too old for those cannot send documents, and is told to get a newer one.")
 	}
 	if c.Nodes == "" {

@@ -12,8 +12,8 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/settings"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const howToSeal = "add enrolment = \"…\" from `lanternpost-editor enrolment-key`, and recovery = \"…\" from `lanternpost-editor recovery-key FILE`"
@@ -56,8 +56,8 @@ func loadMasthead(path string) (file mastheadFile, err error) {
 }
 
 // unsealed returns all of the masthead but its Sealing.
-func (f mastheadFile) unsealed() lanternpost.Masthead {
-	return lanternpost.Masthead{Name: f.Name, Words: f.Words, Recipients: f.Recipients}
+func (f mastheadFile) unsealed() tipline.Masthead {
+	return tipline.Masthead{Name: f.Name, Words: f.Words, Recipients: f.Recipients}
 }
 
 // A past is what a root has signed so far.
@@ -65,7 +65,7 @@ type past struct {
 	// served says that desks may have run: the root has certified some, or is from before it listed cells.
 	served  bool
 	signed  bool // a masthead
-	sealing *lanternpost.Sealing
+	sealing *tipline.Sealing
 }
 
 func pastOf(rootFile string, nodesFiles []string) (past, error) {
@@ -73,7 +73,7 @@ func pastOf(rootFile string, nodesFiles []string) (past, error) {
 	if err != nil {
 		return past{}, err
 	}
-	last, err := lanternpost.ParseMasthead(card)
+	last, err := tipline.ParseMasthead(card)
 	if errors.Is(err, wick.ErrNewer) {
 		return past{}, err
 	}
@@ -81,7 +81,7 @@ func pastOf(rootFile string, nodesFiles []string) (past, error) {
 }
 
 // sealing returns what the root is to sign about messages, which is nothing if they are not to be sealed.
-func (f mastheadFile) sealing(p past, now time.Time) (s *lanternpost.Sealing, enrolment [32]byte, err error) {
+func (f mastheadFile) sealing(p past, now time.Time) (s *tipline.Sealing, enrolment [32]byte, err error) {
 	keyed := f.Enrolment != nil || f.Recovery != nil
 	switch {
 	case keyed && f.UnsealedMessages:
@@ -97,7 +97,7 @@ func (f mastheadFile) sealing(p past, now time.Time) (s *lanternpost.Sealing, en
 	if err != nil || len(key) != len(enrolment) || [32]byte(key) == enrolment {
 		return nil, enrolment, errors.New("enrolment must be the 64 characters that `lanternpost-editor enrolment-key` prints")
 	}
-	s = &lanternpost.Sealing{Converted: f.converted(p, now)}
+	s = &tipline.Sealing{Converted: f.converted(p, now)}
 	if s.Recovery.UnmarshalText([]byte(trimmed(f.Recovery))) != nil {
 		return nil, enrolment, errors.New("recovery must be the line that `lanternpost-editor recovery-key FILE` prints, and never what is in that file")
 	}

@@ -9,9 +9,9 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Keeper says which shared entries have keys from [Client.Keep].
@@ -73,7 +73,7 @@ func documentHolding(record []byte) (holding, error) {
 		part, err := d.Parts.Open(startOf(number), sealed)
 		return err == nil && conversation.PartNumber(startOf(number), len(part)) == number
 	}}
-	if d.Parts.Archived && d.Document.Verdict != lanternpost.Damaged {
+	if d.Parts.Archived && d.Document.Verdict != tipline.Damaged {
 		for from := int64(0); from < d.Document.Saved; from += int64(d.ArchivedSize(from)) {
 			h.numbers = append(h.numbers, conversation.PartNumber(from, d.ArchivedSize(from)))
 		}

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -32,12 +32,12 @@ const (
 
 // An event is one line of the audit log. It never holds a message or a note.
 type event struct {
-	Time          time.Time        `json:"time"`
-	Editor        string           `json:"editor,omitempty"`
-	From          string           `json:"from,omitempty"` // the editor's address
-	Action        string           `json:"action"`
-	Detail        string           `json:"detail,omitempty"`
-	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+	Time          time.Time    `json:"time"`
+	Editor        string       `json:"editor,omitempty"`
+	From          string       `json:"from,omitempty"` // the editor's address
+	Action        string       `json:"action"`
+	Detail        string       `json:"detail,omitempty"`
+	Conversations []tipline.ID `json:"conversations,omitempty"`
 	result
 	// Paged says that it is one page of a search that has others.
 	Paged bool `json:"paged,omitempty"`
@@ -54,7 +54,7 @@ type event struct {
 	key string // of its line, once that is read
 }
 
-func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
+func (v *visit) event(action, detail string, ids ...tipline.ID) event {
 	return event{Editor: v.editor.ID(), From: v.caller.From, Action: action, Detail: detail, Conversations: ids}
 }
 
@@ -81,7 +81,7 @@ func (d *Desk) recordFailure(v *visit, editor string) error {
 
 type reading struct {
 	editor string
-	id     lanternpost.ID
+	id     tipline.ID
 }
 
 const auditPrefix = "audit/"

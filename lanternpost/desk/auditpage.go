@@ -5,12 +5,12 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/tipline"
 )
 
 func (e event) matches(f screens.AuditQuery) bool {
-	named := func(id lanternpost.ID) bool { return id.String() == f.Conversation }
+	named := func(id tipline.ID) bool { return id.String() == f.Conversation }
 	return e.Action == actionGap || strings.Contains(e.Action, f.Action) &&
 		(f.Editor == "" || f.Editor == screens.NameOf(e.Editor)) &&
 		(f.Outcome == "" || f.Outcome == e.Outcome) &&

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/tipline"
 )
 
 func (d *Desk) keepSweeping(ctx context.Context) error {
@@ -160,7 +160,7 @@ func (d *Desk) expireConversations(ctx context.Context, today time.Time) error {
 }
 
 // expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.
-func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Time) error {
+func (d *Desk) expire(ctx context.Context, id tipline.ID, idleSince time.Time) error {
 	if err := d.room.Expire(ctx, id, idleSince); errors.Is(err, newsroom.ErrNotFound) {
 		return nil // another node got there first
 	} else if err != nil {
@@ -169,7 +169,7 @@ func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Tim
 	if kept, err := d.room.Holds(ctx, id); kept || err != nil {
 		return err
 	}
-	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
+	return d.audit(ctx, event{Action: "expired", Conversations: []tipline.ID{id}})
 }
 
 func (d *Desk) expireStaff(ctx context.Context, prefix string, past time.Time) error {

@@ -14,8 +14,8 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // outcomeMark ends the key of a copy.
@@ -26,8 +26,8 @@ type result struct {
 	Outcome string `json:"outcome,omitempty"`
 	Reason  string `json:"reason,omitempty"`
 	// Missed counts the conversations that an action on several is not known to have reached. NotDone names them.
-	Missed  int              `json:"missed,omitempty"`
-	NotDone []lanternpost.ID `json:"not_done,omitempty"`
+	Missed  int          `json:"missed,omitempty"`
+	NotDone []tipline.ID `json:"not_done,omitempty"`
 }
 
 func resultOf(p screens.Problem) result {
@@ -58,7 +58,7 @@ func partlyTakenLine(line []byte, messages int) []byte {
 }
 
 // record notes what the visit's editor is about to do. The line gets its outcome when the visit ends.
-func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
+func (d *Desk) record(v *visit, action, detail string, ids ...tipline.ID) error {
 	line := d.auditLine(v.event(action, detail, ids...))
 	err := d.saveLine(v.ctx, line)
 	if err == nil {

@@ -12,10 +12,10 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // intendRestriction is intend, for limiting a conversation to some editors, or with none opening it to all.
@@ -69,7 +69,7 @@ func restrictionWords(editors []string) (action, detail string) {
 // An admission asks which of some conversations an editor may see.
 type admission struct {
 	Editor string
-	IDs    []lanternpost.ID
+	IDs    []tipline.ID
 }
 
 // maxAdmission is the most conversations in one.
@@ -81,9 +81,9 @@ func (d *Desk) admits(ctx context.Context, editor string) func(*newsroom.Card) b
 	return func(card *newsroom.Card) bool { return card != nil && card.Filing().OpenTo(editor, members[editor]) }
 }
 
-var admitsMethod = intake.Method[admission, []lanternpost.ID]("desk.admits")
+var admitsMethod = intake.Method[admission, []tipline.ID]("desk.admits")
 
-func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []lanternpost.ID, err error) {
+func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []tipline.ID, err error) {
 	if err := d.cells.CheckMajority(ctx); err != nil {
 		return nil, err // the catalogue may be out of date
 	}
@@ -107,7 +107,7 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 	}
 	othersPage := func(e event) bool { return e.Paged && e.Detail != "" && e.Editor != v.editor.ID() }
 	var wanted []pageName
-	admitted := map[lanternpost.ID]bool{}
+	admitted := map[tipline.ID]bool{}
 	for _, e := range events {
 		if othersPage(e) {
 			wanted = append(wanted, nameOfPage(e.key, e))
@@ -129,7 +129,7 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 		}
 	}
 	secret := slices.DeleteFunc(pages, func(page finding) bool {
-		return !page.Deleted && !slices.ContainsFunc(page.Conversations, func(id lanternpost.ID) bool { return !admitted[id] })
+		return !page.Deleted && !slices.ContainsFunc(page.Conversations, func(id tipline.ID) bool { return !admitted[id] })
 	})
 	for i, e := range events {
 		name := nameOfPage(e.key, e)
@@ -142,10 +142,10 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 	return events, rest, nil
 }
 
-func (e *event) withhold(admitted map[lanternpost.ID]bool) {
+func (e *event) withhold(admitted map[tipline.ID]bool) {
 	named := len(e.Conversations)
-	e.Conversations = slices.DeleteFunc(e.Conversations, func(id lanternpost.ID) bool { return !admitted[id] })
-	e.NotDone = slices.DeleteFunc(e.NotDone, func(id lanternpost.ID) bool { return !admitted[id] })
+	e.Conversations = slices.DeleteFunc(e.Conversations, func(id tipline.ID) bool { return !admitted[id] })
+	e.NotDone = slices.DeleteFunc(e.NotDone, func(id tipline.ID) bool { return !admitted[id] })
 	e.Withheld = named - len(e.Conversations)
 	if e.Withheld > 0 {
 		e.Detail = ""

@@ -8,10 +8,10 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/porch"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A newsroom that turns sealing on can seal what it has stored. What the desk itself has of that is the words of
@@ -65,7 +65,7 @@ func (d *Desk) sealStored(v *visit) (stored newsroom.Stored, err error) {
 // forgetWordsHere takes the words of every search out of this cell's log. A line that is folded meanwhile is then in a bundle.
 // It counts the bundles that are lost.
 func (d *Desk) forgetWordsHere(ctx context.Context, _ fanout.None) (lost int, err error) {
-	r := &redactor{Desk: d, expired: auditKey(time.Unix(0, 0)), gone: map[lanternpost.ID]bool{}, wordless: true}
+	r := &redactor{Desk: d, expired: auditKey(time.Unix(0, 0)), gone: map[tipline.ID]bool{}, wordless: true}
 	if err := d.inBatches(ctx, "", r.redactLines); err != nil {
 		return 0, err
 	}

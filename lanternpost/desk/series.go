@@ -16,8 +16,8 @@ import (
 	"sync"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -53,7 +53,7 @@ func (p pageName) goesWith(other pageName) bool {
 // A finding is a page that found something.
 type finding struct {
 	pageName
-	Conversations []lanternpost.ID
+	Conversations []tipline.ID
 	Deleted       bool // it found others too
 }
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // All that the screens and the editors' programs can ask of a desk, and who may. [screens.Store] says what each call does.
@@ -19,7 +19,7 @@ func (d *Desk) Who(ctx context.Context) (screens.Person, error) {
 }
 
 // Masthead is public.
-func (d *Desk) Masthead(context.Context) (lanternpost.Masthead, error) { return d.room.Masthead() }
+func (d *Desk) Masthead(context.Context) (tipline.Masthead, error) { return d.room.Masthead() }
 
 func (d *Desk) SignIn(ctx context.Context, c screens.Credentials) (screens.Login, error) {
 	return answer(ctx, d, anyone, d.signIn, c)
@@ -101,13 +101,13 @@ func (d *Desk) DeleteDocument(ctx context.Context, p screens.Part) error {
 	return perform(ctx, d, admins, d.deleteDocument, p)
 }
 
-func (d *Desk) Document(ctx context.Context, p screens.Part) (doc lanternpost.Document, content io.ReadCloser, err error) {
+func (d *Desk) Document(ctx context.Context, p screens.Part) (doc tipline.Document, content io.ReadCloser, err error) {
 	v, err := d.greet(ctx, editors)
 	if err == nil {
 		doc, content, err = d.download(v, p)
 	}
 	if err != nil {
-		return lanternpost.Document{}, nil, d.conclude(v, err)
+		return tipline.Document{}, nil, d.conclude(v, err)
 	}
 	return doc, content, nil
 }

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"sync"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/tipline"
 )
 
 func missOf(err error) screens.Miss {
@@ -29,14 +29,14 @@ func missOf(err error) screens.Miss {
 type tally struct {
 	mu sync.Mutex
 	screens.Tally
-	notDone []lanternpost.ID
+	notDone []tipline.ID
 	failure error // the latest
 }
 
 func newTally() *tally { return &tally{Tally: screens.Tally{Missed: map[screens.Miss]int{}}} }
 
 // add counts a conversation, which the action sets aside or not.
-func (t *tally) add(id lanternpost.ID, aside bool, err error) {
+func (t *tally) add(id tipline.ID, aside bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err == nil && aside {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Names is a list of editors or of labels, in a form that can be compared.
@@ -71,7 +71,7 @@ func (s *Summary) Filing() Filing {
 	slices.Sort(readers)
 	return Filing{
 		Assignee: s.Assignee, Labels: namesOf(s.Labels), Editors: namesOf(s.Editors), Readers: namesOf(readers), Teams: teamsOf(s.Teams),
-		Arrived: s.Arrived > 0, Documents: s.Count[lanternpost.Upload] > 0, Begun: s.Entries > s.Unshown,
+		Arrived: s.Arrived > 0, Documents: s.Count[tipline.Upload] > 0, Begun: s.Entries > s.Unshown,
 		Written: s.written(), Spam: s.Spam, Aside: s.Aside, TakenUp: s.TakenUp(),
 	}
 }
@@ -80,7 +80,7 @@ func (s *Summary) Filing() Filing {
 // after one, and so stays where it is while new conversations arrive above it.
 type Place struct {
 	Active int64 // in nanoseconds
-	ID     lanternpost.ID
+	ID     tipline.ID
 }
 
 // Place returns the conversation's place.

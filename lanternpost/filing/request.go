@@ -1,6 +1,6 @@
 package filing
 
-import "example.org/wick/lanternpost"
+import "example.org/wick/lanternpost/tipline"
 
 // A Message is what an editor writes.
 type Message struct {
@@ -16,9 +16,9 @@ type Message struct {
 	Attachment []byte `json:"-"`
 
 	// Entry, unless it is zero, says that Text is a sealed body, and is the ID that its writer has signed.
-	Entry lanternpost.EntryID `json:",omitempty"`
+	Entry tipline.EntryID `json:",omitempty"`
 	// Kind may make a sealed message an Audience or a Share. If it is zero, Note decides.
-	Kind lanternpost.Kind `json:",omitempty"`
+	Kind tipline.Kind `json:",omitempty"`
 	// Editors is as in a [Change], and is applied in the same step. Only an Audience may have it.
 	Editors *[]string `json:",omitempty"`
 	// Known, if set, is how many entries its writer had. If an Audience has come since, it is sealed to the wrong editors, and gives [ErrChanged].

@@ -9,20 +9,20 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Summary is what an inbox shows of a conversation.
 type Summary struct {
 	// ID is random, and no other conversation ever has it. But one from before the spool's level 5 goes by
 	// its codename's lookup key, for as long as that leads to it.
-	ID     lanternpost.ID
+	ID     tipline.ID
 	Opened time.Time
 	// Active is when either side last added to it.
 	Active time.Time
 	// Entries is the length of its history, and Count the number of each kind.
 	Entries int
-	Count   [lanternpost.Note + 1]int
+	Count   [tipline.Note + 1]int
 	// Unshown counts the entries of the kinds Audience and Share, which have positions too.
 	Unshown int `json:",omitempty"`
 	// Filed is about how many bytes of the spool the source's messages take.
@@ -37,10 +37,10 @@ type Summary struct {
 	// Seen says that an editor has looked at least once, even if it was then marked unread.
 	Seen bool `json:",omitempty"`
 	// Preview is the start of the last message, or the last document's name, and Last is its kind.
-	Preview  []byte           `json:",omitempty"`
-	Last     lanternpost.Kind `json:",omitempty"`
-	Labels   []string         `json:",omitempty"`
-	Assignee string           `json:",omitempty"`
+	Preview  []byte       `json:",omitempty"`
+	Last     tipline.Kind `json:",omitempty"`
+	Labels   []string     `json:",omitempty"`
+	Assignee string       `json:",omitempty"`
 	// Spam also declines the source's further documents.
 	Spam bool `json:",omitempty"`
 	// Aside says that it was cleared away with a flood, unseen. It is in no other list until it is brought back.
@@ -78,7 +78,7 @@ type Summary struct {
 
 // An Introduction is the sealed entry by which editors learn the key of a source that has yet to write.
 type Introduction struct {
-	ID   lanternpost.EntryID
+	ID   tipline.EntryID
 	Body []byte
 }
 
@@ -98,7 +98,7 @@ func (s *Summary) FirstUnread(editor string) int { return max(s.ReadTo[editor], 
 
 // Answered reports that an editor has written to the source, and has not since marked it as spam.
 // Until then the source is a stranger, who could be anyone's program.
-func (s *Summary) Answered() bool { return s.Count[lanternpost.FromEditor] > 0 && !s.Spam }
+func (s *Summary) Answered() bool { return s.Count[tipline.FromEditor] > 0 && !s.Spam }
 
 // TakenUp reports that an editor has read, labelled, assigned, restricted or written in the conversation.
 func (s *Summary) TakenUp() bool {
@@ -107,7 +107,7 @@ func (s *Summary) TakenUp() bool {
 
 // written passes over the note on a conversation that is set apart, which any source can bring about.
 func (s *Summary) written() bool {
-	written := s.Count[lanternpost.FromEditor] + s.Count[lanternpost.Note]
+	written := s.Count[tipline.FromEditor] + s.Count[tipline.Note]
 	if s.Apart {
 		written--
 	}

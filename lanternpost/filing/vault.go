@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Vault is what an editors' program needs of a sealed newsroom, beside what the desk's own pages do.
@@ -81,7 +81,7 @@ type Changes struct {
 
 // Changed names one conversation.
 type Changed struct {
-	ID lanternpost.ID
+	ID tipline.ID
 	// Stamp is as in a [Log], which need not be fetched again if it has the same. It is zero if the conversation seems gone.
 	Stamp uint64 `json:",omitempty"`
 	// Active is as in its [Place].
@@ -93,7 +93,7 @@ type Changed struct {
 
 // From asks for a conversation's summary, and its entries from a position on.
 type From struct {
-	ID       lanternpost.ID
+	ID       tipline.ID
 	Position int
 }
 
@@ -109,7 +109,7 @@ type Log struct {
 	Shredded int32 `json:",omitempty"`
 	// Entries may stop short of the summary's count, so that one answer stays small: ask for the rest.
 	// One of the kind Unavailable is to be asked for again.
-	Entries []lanternpost.Entry `json:",omitempty"`
+	Entries []tipline.Entry `json:",omitempty"`
 	// Documents has the present state of those before the position that was asked for, with no Time or Text.
-	Documents []lanternpost.Entry `json:",omitempty"`
+	Documents []tipline.Entry `json:",omitempty"`
 }

@@ -15,9 +15,9 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -33,13 +33,13 @@ var errReserved = errors.New("an editor's file may still be arriving")
 
 // Attach is [Newsroom.Submit] for one reply that offers a file. Its text is the file's name, or its body is sealed, and then so is
 // content. Nothing is filed until every archive has all of that. A retry reads content again, and files nothing more.
-func (n *Newsroom) Attach(ctx context.Context, id lanternpost.ID, m Message, content io.Reader, with intake.Entry) (positions []int, err error) {
-	longest := lanternpost.MaxName
+func (n *Newsroom) Attach(ctx context.Context, id tipline.ID, m Message, content io.Reader, with intake.Entry) (positions []int, err error) {
+	longest := tipline.MaxName
 	if m.Entry != 0 {
 		longest += format.MaxWrapping
 	}
 	if m.Note || m.Kind != 0 || len(m.Text) == 0 || len(m.Text) > longest {
-		return nil, lanternpost.ErrBadName
+		return nil, tipline.ErrBadName
 	}
 	d := conversation.NewAttachment(m.Entry != 0)
 	reserving, cancel := context.WithTimeout(ctx, callPatience)
@@ -78,9 +78,9 @@ func (n *Newsroom) putAttachment(ctx context.Context, d *conversation.Document, 
 		part, err = d.Seal(next)
 		g.Go(func() error { return n.archive.Put(putting, d.Parts.Name, part.Number, part.Bytes) })
 	}
-	d.Complete(lanternpost.Hash(hash.Sum(nil)))
+	d.Complete(tipline.Hash(hash.Sum(nil)))
 	if size := d.Document.Size; size == 0 || size > format.MaxAttachment {
-		err = cmp.Or(err, lanternpost.ErrAttachmentSize)
+		err = cmp.Or(err, tipline.ErrAttachmentSize)
 	}
 	return cmp.Or(g.Wait(), ctx.Err(), err)
 }

@@ -13,10 +13,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -42,7 +42,7 @@ type cursor struct {
 type cellCursor struct {
 	Feeds []feedPlace // the last to answer first
 	// Census is the first ID that the census has yet to name, or nil once it has named all.
-	Census *lanternpost.ID `json:",omitempty"`
+	Census *tipline.ID `json:",omitempty"`
 }
 
 type feedPlace struct {
@@ -221,7 +221,7 @@ func (c *cursor) moveTo(next map[wick.Cell]cellCursor, afresh []wick.Cell) (begi
 	unfinished := false
 	for cell, place := range next {
 		if begins && !slices.Contains(afresh, cell) {
-			place.Census = new(lanternpost.ID)
+			place.Census = new(tipline.ID)
 			next[cell] = place
 		}
 		unfinished = unfinished || place.Census != nil

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // answeringLasts is how long an editor counts as answering after saying so.
@@ -30,7 +30,7 @@ func editorOf(ctx context.Context) string {
 
 // NoteAnswering says that the context's editor is writing a reply. Others see that in their [View]
 // for ten seconds, or until the reply is sent.
-func (n *Newsroom) NoteAnswering(ctx context.Context, id lanternpost.ID) error {
+func (n *Newsroom) NoteAnswering(ctx context.Context, id tipline.ID) error {
 	_, err := n.reach(ctx, id, callAnswering.to(ctx, n, about(ctx, n, id, none{})))
 	return err
 }
@@ -51,11 +51,11 @@ type drafts struct {
 }
 
 type draft struct {
-	id     lanternpost.ID
+	id     tipline.ID
 	editor string
 }
 
-func (d *drafts) note(id lanternpost.ID, editor string) {
+func (d *drafts) note(id tipline.ID, editor string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -66,14 +66,14 @@ func (d *drafts) note(id lanternpost.ID, editor string) {
 	d.until[draft{id, editor}] = now.Add(answeringLasts)
 }
 
-func (d *drafts) end(id lanternpost.ID, editor string) {
+func (d *drafts) end(id tipline.ID, editor string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.until, draft{id, editor})
 }
 
 // others returns, in order, who is answering a conversation besides one editor.
-func (d *drafts) others(id lanternpost.ID, editor string) (names []string) {
+func (d *drafts) others(id tipline.ID, editor string) (names []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for other, until := range d.until {

@@ -3,8 +3,8 @@ package newsroom
 import (
 	"crypto/rand"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -23,12 +23,12 @@ type feed struct {
 }
 
 type change struct {
-	id  lanternpost.ID
+	id  tipline.ID
 	was filingHandle // zero if the conversation is new
 }
 
 // add does nothing until someone has asked for changes.
-func (f *feed) add(id lanternpost.ID, was *Card) {
+func (f *feed) add(id tipline.ID, was *Card) {
 	if f == nil {
 		return
 	}
@@ -74,7 +74,7 @@ func (c *Catalogue) changes(from cellCursor, admits func(Filing) bool) (page cha
 	page.Afresh = !known || next > f.next || f.next-next > feedSize
 	if page.Afresh {
 		next = f.next
-		page.Cursor.Census = new(lanternpost.ID)
+		page.Cursor.Census = new(tipline.ID)
 	}
 	page.Changed, next = c.readFeed(next, admits)
 	page.Cursor.advance(f.name, next)
@@ -87,7 +87,7 @@ func (c *Catalogue) changes(from cellCursor, admits func(Filing) bool) (page cha
 
 // readFeed names no conversation that the editor has never been admitted to.
 func (c *Catalogue) readFeed(next uint64, admits func(Filing) bool) (changed []filing.Changed, end uint64) {
-	named := map[lanternpost.ID]bool{}
+	named := map[tipline.ID]bool{}
 	for ; next < c.feed.next && len(changed) < changesPerPage; next++ {
 		ch := c.feed.changes[next%feedSize]
 		if named[ch.id] {

@@ -12,8 +12,8 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A pointer is one name's, as it was read.
@@ -45,7 +45,7 @@ func raced(err error) bool {
 	return errors.Is(err, intake.ErrConflict) || errors.Is(err, intake.ErrUnknown)
 }
 
-func (n *Newsroom) pointer(ctx context.Context, name lanternpost.ID) (p pointer, err error) {
+func (n *Newsroom) pointer(ctx context.Context, name tipline.ID) (p pointer, err error) {
 	salt, err := n.salt(ctx)
 	if err != nil {
 		return p, err
@@ -74,7 +74,7 @@ func (n *Newsroom) repoint(ctx context.Context, p pointer, box wick.SessionID) e
 }
 
 // unpoint removes a name's pointer, if it leads to a box.
-func (n *Newsroom) unpoint(ctx context.Context, name lanternpost.ID, box wick.SessionID) error {
+func (n *Newsroom) unpoint(ctx context.Context, name tipline.ID, box wick.SessionID) error {
 	for {
 		p, err := n.pointer(ctx, name)
 		if err != nil || p.Box != box {
@@ -88,7 +88,7 @@ func (n *Newsroom) unpoint(ctx context.Context, name lanternpost.ID, box wick.Se
 
 // follow returns a lookup key's pointer, and the head of the conversation that it leads to in this cell, or nil.
 // It finishes a beginning that has got as far as its pointer.
-func (n *Newsroom) follow(ctx context.Context, lookup lanternpost.ID) (pointer, *head, error) {
+func (n *Newsroom) follow(ctx context.Context, lookup tipline.ID) (pointer, *head, error) {
 	p, err := n.pointer(ctx, lookup)
 	if err != nil || !p.exists() {
 		return p, nil, err

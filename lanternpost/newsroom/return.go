@@ -10,9 +10,9 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // longestRest is how long a return waits for its conversation to have rested. It is otherwise failed, or a
@@ -66,7 +66,7 @@ func (n *Newsroom) admit(ctx context.Context, session wick.SessionID) error {
 
 // A yielding names the codename that a return has proved, and the session that it may end.
 type yielding struct {
-	Lookup lanternpost.ID
+	Lookup tipline.ID
 	Behind wick.SessionID
 }
 

@@ -3,9 +3,9 @@ package newsroom
 import (
 	"context"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Seen names all that an editor was shown of a conversation.
@@ -45,7 +45,7 @@ func (n *Newsroom) serveActs() {
 }
 
 // sendChange has a conversation's owner make a change.
-func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) error {
+func (n *Newsroom) sendChange(ctx context.Context, id tipline.ID, c Change) error {
 	if c.Signed != nil {
 		messages, err := prepare(*c.Signed)
 		if err != nil {
@@ -61,7 +61,7 @@ func (n *Newsroom) sendChange(ctx context.Context, id lanternpost.ID, c Change) 
 }
 
 // deletion returns the attempt to delete a conversation for the context's editor.
-func (n *Newsroom) deletion(ctx context.Context, id lanternpost.ID, g Grounds) attempt {
+func (n *Newsroom) deletion(ctx context.Context, id tipline.ID, g Grounds) attempt {
 	request := about(ctx, n, id, conversation.Deletion{Grounds: g})
 	if seen := seenIn(ctx); !seen.IsZero() {
 		return callDeleteSeen.to(ctx, n, act[conversation.Deletion]{request, seen})

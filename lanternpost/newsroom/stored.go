@@ -14,10 +14,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 )
 
 const (
-	sealStoredMethod intake.Method[lanternpost.ID, storedBatch]       = "newsroom.seal-stored/2"
+	sealStoredMethod intake.Method[tipline.ID, storedBatch]           = "newsroom.seal-stored/2"
 	callSealRecords  call[conversation.Storing, conversation.Storing] = "newsroom.seal-records/1"
 	callRefolded     order[conversation.Refolding]                    = "newsroom.refolded/2"
 )
@@ -44,9 +44,9 @@ type Stored struct {
 	// Waiting counts those that keep a reply or a history which the source has yet to save, or the name of a document that is arriving.
 	Waiting int
 	// SafeOnly lists those that only the recovery key opens, since they are restricted to editors who have no key.
-	SafeOnly []lanternpost.ID
+	SafeOnly []tipline.ID
 	// Failed says why any are still plain, in whole or in part.
-	Failed map[lanternpost.ID]string
+	Failed map[tipline.ID]string
 	// LostBundles counts the audit log's bundles that the archive lacks, and so may keep the words of searches. The desk sets it.
 	LostBundles int
 }
@@ -57,7 +57,7 @@ func (s *Stored) add(more Stored) {
 	s.SafeOnly = append(s.SafeOnly, more.SafeOnly...)
 	for id, why := range more.Failed {
 		if s.Failed == nil {
-			s.Failed = map[lanternpost.ID]string{}
+			s.Failed = map[tipline.ID]string{}
 		}
 		s.Failed[id] = why
 	}
@@ -65,7 +65,7 @@ func (s *Stored) add(more Stored) {
 
 type storedBatch struct {
 	Stored
-	Next *lanternpost.ID // nil after a cell's last
+	Next *tipline.ID // nil after a cell's last
 }
 
 // SealStored encrypts every plain entry in every cell, to all editors or to those whom its conversation is restricted to.
@@ -79,7 +79,7 @@ func (n *Newsroom) SealStored(ctx context.Context) (all Stored, err error) {
 		return all, fmt.Errorf("this desk cannot say which cells there are, since %w", err)
 	}
 	for _, cell := range n.cells.All() {
-		for from := new(lanternpost.ID); from != nil; {
+		for from := new(tipline.ID); from != nil; {
 			batch, err := sealStoredMethod.Ask(ctx, n.node, cell, *from)
 			if err != nil {
 				return all, err
@@ -134,7 +134,7 @@ func (n *Newsroom) sealRecords(s *step, from conversation.Storing) (conversation
 	return s.SealRecords(from, sealerFor(t, s.Editors))
 }
 
-func (n *Newsroom) sealStoredHere(ctx context.Context, from lanternpost.ID) (batch storedBatch, err error) {
+func (n *Newsroom) sealStoredHere(ctx context.Context, from tipline.ID) (batch storedBatch, err error) {
 	if err := n.node.CatchUp(ctx, tableOf(conversation.HeadKey)); err != nil {
 		return batch, err
 	}
@@ -153,7 +153,7 @@ func (n *Newsroom) sealStoredHere(ctx context.Context, from lanternpost.ID) (bat
 		g.Go(func() error {
 			done, err := n.sealConversation(ctx, card.Box)
 			if err != nil {
-				done.Failed = map[lanternpost.ID]string{card.ID: err.Error()}
+				done.Failed = map[tipline.ID]string{card.ID: err.Error()}
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -211,7 +211,7 @@ func (n *Newsroom) trySealing(ctx context.Context, box wick.SessionID) (done Sto
 		return done, err
 	}
 	if h.Restricted() && keysOf(t, h.Editors) == nil {
-		done.SafeOnly = []lanternpost.ID{h.ID}
+		done.SafeOnly = []tipline.ID{h.ID}
 	}
 	after, err := n.savedHead(ctx, box)
 	if err != nil {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/keystore"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Members returns the teams of each account that has ever been enrolled, for [Filing.OpenTo]. An account whose key
@@ -28,7 +28,7 @@ func (n *Newsroom) closedTo(ctx context.Context) conversation.Closed {
 
 // HandOver restricts a conversation that nobody can read to an heir, even one outside its team. It gives no keys.
 // It gives [ErrChanged] unless the conversation still has the version in which it was found so.
-func (n *Newsroom) HandOver(ctx context.Context, id lanternpost.ID, found Version, heir string) error {
+func (n *Newsroom) HandOver(ctx context.Context, id tipline.ID, found Version, heir string) error {
 	request := about(As(ctx, heir), n, id, none{})
 	request.Shown = found
 	box, err := n.reach(ctx, id, callHandOver.to(ctx, n, request))
@@ -39,7 +39,7 @@ func (n *Newsroom) HandOver(ctx context.Context, id lanternpost.ID, found Versio
 }
 
 // checkAssignee refuses an assignee outside the conversation's team. The owner checks the restriction.
-func (n *Newsroom) checkAssignee(ctx context.Context, id lanternpost.ID, assignee *string) error {
+func (n *Newsroom) checkAssignee(ctx context.Context, id tipline.ID, assignee *string) error {
 	if assignee == nil || *assignee == "" || !n.Sealed() {
 		return nil
 	}

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/tipline"
 )
 
 var _ filing.Vault = (*Newsroom)(nil)
@@ -31,18 +31,18 @@ const (
 // A knownMasthead is what a card says of sealing.
 type knownMasthead struct {
 	serial  uint64
-	sealing *lanternpost.Sealing
+	sealing *tipline.Sealing
 }
 
 // Sealed reports whether the masthead has messages sealed from end to end.
 func (n *Newsroom) Sealed() bool { return n.sealing() != nil }
 
-func (n *Newsroom) sealing() *lanternpost.Sealing {
+func (n *Newsroom) sealing() *tipline.Sealing {
 	card := n.node.Card()
 	if known := n.masthead.Load(); known != nil && known.serial == card.Serial {
 		return known.sealing
 	}
-	m, _ := lanternpost.ParseMasthead(card.Text) // sources send nothing under one that cannot be read
+	m, _ := tipline.ParseMasthead(card.Text) // sources send nothing under one that cannot be read
 	n.masthead.Store(&knownMasthead{card.Serial, m.Sealing})
 	return m.Sealing
 }
@@ -103,18 +103,18 @@ func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.In
 	readers <- struct{}{}
 	defer func() { <-readers }()
 	log = filing.Log{Summary: h.Shown(), Stamp: h.Stamp(), Shredded: int32(h.Shredded)}
-	var documents []lanternpost.Entry
-	if from.Position > 0 && h.Count[lanternpost.Upload] > 0 || h.Shredded > 0 {
+	var documents []tipline.Entry
+	if from.Position > 0 && h.Count[tipline.Upload] > 0 || h.Shredded > 0 {
 		documents, err = n.documentsBefore(ctx, box, h.Entries)
 	}
-	log.Documents = slices.DeleteFunc(slices.Clone(documents), func(d lanternpost.Entry) bool { return d.Position >= from.Position })
+	log.Documents = slices.DeleteFunc(slices.Clone(documents), func(d tipline.Entry) bool { return d.Position >= from.Position })
 	if err != nil || from.Position >= h.Entries || spent.Load() >= logsSize {
 		return log, err
 	}
 	for e, err := range n.Log(ctx, box, from.Position) {
-		if e.Kind == lanternpost.Unavailable {
+		if e.Kind == tipline.Unavailable {
 			err = nil
-			if i := slices.IndexFunc(documents, func(d lanternpost.Entry) bool { return d.Position == e.Position && d.Document.Deleted }); i >= 0 {
+			if i := slices.IndexFunc(documents, func(d tipline.Entry) bool { return d.Position == e.Position && d.Document.Deleted }); i >= 0 {
 				e = documents[i] // its name must leave editors' programs without waiting for the archive
 			}
 		}
@@ -132,7 +132,7 @@ func (n *Newsroom) logOf(ctx context.Context, from filing.From, spent *atomic.In
 
 // headFor returns a conversation's box and head, if the context's editor may see it. It asks the owner of
 // one that it is not sure of.
-func (n *Newsroom) headFor(ctx context.Context, id lanternpost.ID) (wick.SessionID, *head, error) {
+func (n *Newsroom) headFor(ctx context.Context, id tipline.ID) (wick.SessionID, *head, error) {
 	if card := n.catalogue.Card(id); card != nil {
 		h, err := n.savedHead(ctx, card.Box)
 		if err != nil {
@@ -149,7 +149,7 @@ func (n *Newsroom) headFor(ctx context.Context, id lanternpost.ID) (wick.Session
 	return v.Box, v.head, nil
 }
 
-func (n *Newsroom) documentsBefore(ctx context.Context, box wick.SessionID, position int) (documents []lanternpost.Entry, err error) {
+func (n *Newsroom) documentsBefore(ctx context.Context, box wick.SessionID, position int) (documents []tipline.Entry, err error) {
 	for stored, err := range n.node.Records(ctx, box, conversation.DocumentTable) {
 		if err != nil || stored.Key >= conversation.DocumentKey(position) {
 			return documents, err

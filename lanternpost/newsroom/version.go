@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // ParseVersion reads what a [Version]'s String gave.
@@ -26,7 +26,7 @@ func shownIn(ctx context.Context) Version {
 
 // AsItStands runs do for a request that may name no version. It gives that the present one, so that it cannot be served
 // after it was given up and another has been made. If an editor gets in first it begins again, until ctx ends.
-func (n *Newsroom) AsItStands(ctx context.Context, id lanternpost.ID, do func(context.Context) error) error {
+func (n *Newsroom) AsItStands(ctx context.Context, id tipline.ID, do func(context.Context) error) error {
 	if shownIn(ctx) != (Version{}) {
 		return do(ctx)
 	}

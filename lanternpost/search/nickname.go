@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"strings"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 var (
@@ -16,10 +16,10 @@ var (
 
 // Nickname is what editors call a source. It comes from the source's fingerprint, or else from the conversation's ID.
 // It says nothing of the codename, and is not proof: only the whole of those is.
-func Nickname(id lanternpost.ID) string {
+func Nickname(id tipline.ID) string {
 	return shade(id) + " " + bird(id) + " " + hex.EncodeToString(id[:2])
 }
 
-func shade(id lanternpost.ID) string { return shades[int(id[2])%len(shades)] }
+func shade(id tipline.ID) string { return shades[int(id[2])%len(shades)] }
 
-func bird(id lanternpost.ID) string { return birds[int(id[3])%len(birds)] }
+func bird(id tipline.ID) string { return birds[int(id[3])%len(birds)] }

@@ -8,15 +8,15 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Search is what an editor typed, ready to be matched.
 type Search struct {
 	// Terms must all be found. A search with none, such as "$$$", finds nothing.
 	Terms []Term
-	named func(lanternpost.ID) bool
+	named func(tipline.ID) bool
 	// ByName also finds terms in a conversation's labels and nickname. It is not for what is then marked or deleted
 	// unseen: a flood of "silver" would take real tips with it.
 	ByName bool
@@ -263,13 +263,13 @@ func Strike(terms []Term, text string) []Term {
 
 // namedBy returns a test of whether terms are a conversation's ID, or its nickname with or
 // without the digits.
-func namedBy(terms []string) func(lanternpost.ID) bool {
+func namedBy(terms []string) func(tipline.ID) bool {
 	typed := strings.Join(terms, " ")
-	var whole lanternpost.ID
+	var whole tipline.ID
 	if whole.UnmarshalText([]byte(typed)) == nil {
-		return func(id lanternpost.ID) bool { return id == whole }
+		return func(id tipline.ID) bool { return id == whole }
 	}
-	return func(id lanternpost.ID) bool {
+	return func(id tipline.ID) bool {
 		sameWords := len(terms) >= 2 && strings.EqualFold(terms[0], shade(id)) && strings.EqualFold(terms[1], bird(id))
 		if !sameWords {
 			return false
@@ -280,7 +280,7 @@ func namedBy(terms []string) func(lanternpost.ID) bool {
 
 // BeyondName returns the terms that a conversation's own words must have, in their own memory. A phrase is always among them.
 // named is what its nickname comes from.
-func (s Search) BeyondName(named lanternpost.ID, labels filing.Names) []Term {
+func (s Search) BeyondName(named tipline.ID, labels filing.Names) []Term {
 	if !s.inNicknames && labels == "" {
 		return slices.Clone(s.Terms)
 	}
@@ -296,4 +296,4 @@ func (s Search) BeyondName(named lanternpost.ID, labels filing.Names) []Term {
 }
 
 // Names reports whether the search is an ID, or that ID's nickname.
-func (s Search) Names(id lanternpost.ID) bool { return s.named(id) }
+func (s Search) Names(id tipline.ID) bool { return s.named(id) }

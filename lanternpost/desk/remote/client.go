@@ -6,9 +6,9 @@ import (
 	"context"
 	"io"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 var _ interface {
@@ -138,7 +138,7 @@ func (c *Client) Look(ctx context.Context, l screens.Looking) (*screens.Conversa
 }
 
 // Document gives no name, which is in the document's entry. Its reader does not check the size or the hash.
-func (c *Client) Document(ctx context.Context, p screens.Part) (lanternpost.Document, io.ReadCloser, error) {
+func (c *Client) Document(ctx context.Context, p screens.Part) (tipline.Document, io.ReadCloser, error) {
 	return document.stream(ctx, c, p)
 }
 

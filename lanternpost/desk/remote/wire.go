@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Path is where a desk serves the [Handler].
@@ -80,7 +80,7 @@ var (
 	changeSigned   = repeatable[screens.Change, none]("ChangeSigned") // its audience entry is filed once
 	remove         = once[screens.Target, none]("DeleteSeen")
 	bulk           = once[screens.Bulk, screens.Tally]("BulkSeen")
-	document       = method[screens.Part, lanternpost.Document]{name: "Document", repeatable: true}
+	document       = method[screens.Part, tipline.Document]{name: "Document", repeatable: true}
 	deleteDocument = once[screens.Part, none]("DeleteDocument")
 	beginExport    = repeatable[screens.Target, string]("BeginExport")
 	endExport      = repeatable[exportEnd, none]("EndExport")
@@ -110,29 +110,29 @@ func withTicket(ctx context.Context, ticket string) context.Context {
 }
 
 type exportEnd struct {
-	ID    lanternpost.ID
+	ID    tipline.ID
 	Whole bool
 }
 
 type publication struct{ Signed, Personnel []byte }
 
-// An entry has what the JSON of a [lanternpost.Entry] leaves out, and a desk may say.
+// An entry has what the JSON of a [tipline.Entry] leaves out, and a desk may say.
 type entry struct {
-	Entry      lanternpost.Entry
-	ID, Refers lanternpost.EntryID `json:",omitempty"`
-	Format     lanternpost.Format  `json:",omitempty"`
-	Delivery   wick.Delivery       `json:",omitempty"`
-	Unseen     bool                `json:",omitempty"`
+	Entry      tipline.Entry
+	ID, Refers tipline.EntryID `json:",omitempty"`
+	Format     tipline.Format  `json:",omitempty"`
+	Delivery   wick.Delivery   `json:",omitempty"`
+	Unseen     bool            `json:",omitempty"`
 }
 
-func pack(entries []lanternpost.Entry) (packed []entry) {
+func pack(entries []tipline.Entry) (packed []entry) {
 	for _, e := range entries {
 		packed = append(packed, entry{e, e.EntryID, e.Refers, e.Format, e.Delivery, e.Unseen})
 	}
 	return packed
 }
 
-func unpack(packed []entry) (entries []lanternpost.Entry) {
+func unpack(packed []entry) (entries []tipline.Entry) {
 	for _, p := range packed {
 		e := p.Entry
 		e.EntryID = p.ID

@@ -12,35 +12,35 @@ import (
 	"unicode/utf8"
 
 	"example.org/wick/internal/base/settings"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 type conversationJSON struct {
-	ID        lanternpost.ID `json:"id"`
-	Nickname  string         `json:"nickname"`
-	Opened    time.Time      `json:"opened"`
-	Active    time.Time      `json:"active"`
-	Length    int            `json:"length"`
-	Unread    int            `json:"unread"`
-	Documents int            `json:"documents"`
-	Preview   string         `json:"preview"`
-	Labels    []string       `json:"labels"`
-	Assignee  string         `json:"assignee"`
-	Editors   []string       `json:"editors"`
-	Spam      bool           `json:"spam"`
-	Aside     bool           `json:"aside"`
-	Void      bool           `json:"void"`
-	Returns   int            `json:"returns"`
-	Version   string         `json:"version"`
+	ID        tipline.ID `json:"id"`
+	Nickname  string     `json:"nickname"`
+	Opened    time.Time  `json:"opened"`
+	Active    time.Time  `json:"active"`
+	Length    int        `json:"length"`
+	Unread    int        `json:"unread"`
+	Documents int        `json:"documents"`
+	Preview   string     `json:"preview"`
+	Labels    []string   `json:"labels"`
+	Assignee  string     `json:"assignee"`
+	Editors   []string   `json:"editors"`
+	Spam      bool       `json:"spam"`
+	Aside     bool       `json:"aside"`
+	Void      bool       `json:"void"`
+	Returns   int        `json:"returns"`
+	Version   string     `json:"version"`
 	// Restored is set once the conversation has come back from a backup.
 	Restored *restoredJSON `json:"restored,omitempty"`
 	Guessed  bool          `json:"dates_guessed,omitempty"`
 	// The editors' program adds these.
-	Team        string         `json:"team,omitempty"`
-	Fingerprint lanternpost.ID `json:"fingerprint,omitzero"`
+	Team        string     `json:"team,omitempty"`
+	Fingerprint tipline.ID `json:"fingerprint,omitzero"`
 }
 
 type restoredJSON struct {
@@ -53,7 +53,7 @@ func conversationOf(s Row, editor string) conversationJSON {
 	if !s.Restored.IsZero() {
 		restored = &restoredJSON{s.Restored.UTC().Truncate(24 * time.Hour), s.RestoredAt}
 	}
-	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
+	return conversationJSON{s.ID, s.Nickname(), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[tipline.Upload],
 		preview(s.Preview), append([]string{}, s.Labels...), NameOf(s.Assignee), NamesOf(s.Editors), s.Spam, s.Aside, s.Void, s.Returns, s.AllSeen().String(), restored, s.Guessed, s.Team, s.Fingerprint}
 }
 
@@ -79,22 +79,22 @@ type entryJSON struct {
 }
 
 type documentJSON struct {
-	Name      string           `json:"name"`
-	Size      int64            `json:"size"`
-	Saved     int64            `json:"saved"`
-	SHA256    lanternpost.Hash `json:"sha256"`
-	Verdict   string           `json:"verdict"`
-	Sealed    bool             `json:"sealed"`
-	Deleted   bool             `json:"deleted,omitempty"`
-	Cancelled bool             `json:"cancelled,omitempty"`
-	Paused    bool             `json:"paused,omitempty"`
-	Fetched   bool             `json:"fetched,omitempty"` // by the source, of an editor's
+	Name      string       `json:"name"`
+	Size      int64        `json:"size"`
+	Saved     int64        `json:"saved"`
+	SHA256    tipline.Hash `json:"sha256"`
+	Verdict   string       `json:"verdict"`
+	Sealed    bool         `json:"sealed"`
+	Deleted   bool         `json:"deleted,omitempty"`
+	Cancelled bool         `json:"cancelled,omitempty"`
+	Paused    bool         `json:"paused,omitempty"`
+	Fetched   bool         `json:"fetched,omitempty"` // by the source, of an editor's
 }
 
-func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
+func (s *Screens) entryOf(e tipline.Entry) entryJSON {
 	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: NameOf(e.Author), AuthorID: e.Author}
 	switch {
-	case !s.cfg.Program && e.Format != lanternpost.Plain:
+	case !s.cfg.Program && e.Format != tipline.Plain:
 		j.sealedJSON = sealedJSON{entryName(e.EntryID), entryName(e.Refers), e.Format, e.Text}
 	case e.Seal == sealing.Former && !unshown(e.Kind):
 		j.Doubted = clean(string(e.Doubted))
@@ -106,7 +106,7 @@ func (s *Screens) entryOf(e lanternpost.Entry) entryJSON {
 		j.Order = e.Order.String()
 	}
 	j.Invisible = invisible.Count(j.Text)
-	if e.Kind == lanternpost.FromEditor {
+	if e.Kind == tipline.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
 		j.Unseen = e.Unseen
 		j.Hidden = e.Hidden
@@ -226,7 +226,7 @@ type textJSON struct {
 
 func (t textJSON) message(note bool) filing.Message {
 	if t.Entry != 0 {
-		return filing.Message{ID: t.ID, Text: t.Sealed, Note: note, Entry: lanternpost.EntryID(t.Entry)}
+		return filing.Message{ID: t.ID, Text: t.Sealed, Note: note, Entry: tipline.EntryID(t.Entry)}
 	}
 	return filing.Message{ID: t.ID, Text: []byte(t.Text), Note: note}
 }

@@ -18,10 +18,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/metadata"
+	"example.org/wick/lanternpost/tipline"
 )
 
 var (
@@ -44,8 +44,8 @@ type review struct {
 
 // search reads a file, given the most that it can hold, or -1.
 func (s *Screens) search(v *visit, r io.Reader, most int64) (*review, error) {
-	if most < 0 || most > lanternpost.MaxAttachment {
-		most = lanternpost.MaxAttachment
+	if most < 0 || most > tipline.MaxAttachment {
+		most = tipline.MaxAttachment
 	}
 	if !s.memory.TryAcquire(most) {
 		return nil, errNoMemory
@@ -54,7 +54,7 @@ func (s *Screens) search(v *visit, r io.Reader, most int64) (*review, error) {
 	content := bytes.NewBuffer(make([]byte, 0, most+bytes.MinRead+1))
 	size, err := content.ReadFrom(io.LimitReader(r, most+1))
 	switch {
-	case size > lanternpost.MaxAttachment:
+	case size > tipline.MaxAttachment:
 		free()
 		return nil, ErrFileSize
 	case err != nil || size == 0:
@@ -70,7 +70,7 @@ func (s *Screens) sendFile(v *visit, r *review, id, name string, plain bool) (in
 	if utf8.ValidString(name) {
 		name = strings.TrimSpace(invisible.Remove(name))
 	}
-	if name == "" || len(name) > lanternpost.MaxName || !utf8.ValidString(name) {
+	if name == "" || len(name) > tipline.MaxName || !utf8.ValidString(name) {
 		return 0, errFileName
 	}
 	return s.offer(v, filing.Message{ID: id, Text: []byte(name)}, plain, func() io.Reader { return bytes.NewReader(r.content) })
@@ -191,7 +191,7 @@ type findingJSON struct {
 // apiAttach takes the file as its body. At a desk that may be sealed already, as a message may.
 func (s *Screens) apiAttach(v *visit) error {
 	query := v.r.URL.Query()
-	if v.r.ContentLength > lanternpost.MaxAttachment {
+	if v.r.ContentLength > tipline.MaxAttachment {
 		return ErrFileSize
 	}
 	if query.Has("entry") {

@@ -6,8 +6,8 @@ import (
 	"net/url"
 	"strings"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/search"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // The outcomes of a line of the audit log.
@@ -49,7 +49,7 @@ func (p auditPage) BeginsDay(i int) bool {
 }
 
 // Nickname is that of a conversation which a line names.
-func (p auditPage) Nickname(id lanternpost.ID) string {
+func (p auditPage) Nickname(id tipline.ID) string {
 	return search.Nickname(cmp.Or(p.Fingerprints[id], id))
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 var (
@@ -61,7 +61,7 @@ func (s *Screens) bulkReplyPage(v *visit, q Query, chosen selection) error {
 	if s.cfg.Private == nil {
 		return errNotPrivate
 	}
-	var ids []lanternpost.ID
+	var ids []tipline.ID
 	for _, p := range chosen.Picks {
 		ids = append(ids, p.ID)
 	}
@@ -111,7 +111,7 @@ func checkBulkReply(id, text string, recipients int) error {
 
 type bulkReplyJSON struct {
 	ID, Text      string
-	Conversations []lanternpost.ID
+	Conversations []tipline.ID
 }
 
 func (s *Screens) apiBulkReply(v *visit, b bulkReplyJSON) error {

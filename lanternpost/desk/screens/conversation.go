@@ -14,11 +14,11 @@ import (
 	"unicode"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // justNow is how long something counts as having only just happened.
@@ -52,7 +52,7 @@ func (t thread) Source() string {
 
 // MayBeHeld reports that the newsroom may be holding back more of the source's documents.
 func (t thread) MayBeHeld() bool {
-	return !t.Answered() && t.Count[lanternpost.Upload] >= format.FewDocuments
+	return !t.Answered() && t.Count[tipline.Upload] >= format.FewDocuments
 }
 
 // RestoredBefore reports that a restore has cut the conversation off just before a position.
@@ -75,8 +75,8 @@ func (t thread) skipsUnread(editor string) bool {
 	return unread > 0 && t.From > t.FirstUnread(editor)
 }
 
-func fromSource(e lanternpost.Entry) bool {
-	return e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload
+func fromSource(e tipline.Entry) bool {
+	return e.Kind == tipline.FromSource || e.Kind == tipline.Upload
 }
 
 type conversationPage struct {
@@ -97,7 +97,7 @@ func (p conversationPage) Next() string   { return nextAfter(p.Cursor()) }
 
 // AllDoubted returns the address of this page with every former entry shown, if it hides several.
 func (p conversationPage) AllDoubted() string {
-	isOther := func(e lanternpost.Entry) bool { return e.Seal != sealing.Former || unshown(e.Kind) }
+	isOther := func(e tipline.Entry) bool { return e.Seal != sealing.Former || unshown(e.Kind) }
 	if p.ShowsDoubted || len(slices.DeleteFunc(slices.Clone(p.Items), isOther)) < 2 {
 		return ""
 	}
@@ -122,7 +122,7 @@ func (t thread) pickFor(editor string) Pick {
 	if unread := t.Unread(editor); t.Later() < t.Entries || t.skipsUnread(editor) || t.lacksAnyOfLast(unread, unavailable) {
 		known.Arrived -= unread
 	}
-	if t.Count[lanternpost.Note]+t.Count[lanternpost.FromEditor] > 0 {
+	if t.Count[tipline.Note]+t.Count[tipline.FromEditor] > 0 {
 		known.Entries = min(known.Entries, t.Later())
 	}
 	return PickOf(known)
@@ -188,10 +188,10 @@ func (s *Screens) markShown(v *visit, t thread) error {
 	return s.store.Shown(v.ctx, Shown{Target{ID: t.ID, Seen: t.AllSeen()}, read})
 }
 
-func unavailable(e lanternpost.Entry) bool { return e.Kind == lanternpost.Unavailable }
+func unavailable(e tipline.Entry) bool { return e.Kind == tipline.Unavailable }
 
 // lacksAnyOfLast reports that one of the source's last few entries may be lacking.
-func (t thread) lacksAnyOfLast(few int, lacking func(lanternpost.Entry) bool) bool {
+func (t thread) lacksAnyOfLast(few int, lacking func(tipline.Entry) bool) bool {
 	for _, e := range slices.Backward(t.Items) {
 		switch {
 		case few == 0:
@@ -239,11 +239,11 @@ func (s *Screens) check(m filing.Message) error {
 }
 
 func checkText(text []byte) error {
-	if err := lanternpost.CheckText(text); err != nil {
+	if err := tipline.CheckText(text); err != nil {
 		return err
 	}
 	if !bytes.ContainsFunc(text, func(r rune) bool { return !unicode.IsSpace(r) && !invisible.Is(r) }) {
-		return lanternpost.ErrEmpty
+		return tipline.ErrEmpty
 	}
 	return nil
 }

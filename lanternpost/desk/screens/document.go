@@ -10,13 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/bundle"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // ownName is a name that no other document has, or a command meant for one would open another. It is safe
 // to save under, and to paste into a shell between quotes.
-func ownName(id lanternpost.ID, position int, name string) string {
+func ownName(id tipline.ID, position int, name string) string {
 	return fmt.Sprintf("%x-%d-%s", id[:8], position, fitName(fileName(name)))
 }
 

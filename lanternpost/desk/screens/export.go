@@ -18,9 +18,9 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/bundle"
 	"example.org/wick/lanternpost/sealing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 var errNoExport = Problem{http.StatusConflict, "An export is always sealed, and this newsroom has no key to seal to. Ask your operator to add one with “lanternpost-desk masthead”."}
@@ -73,19 +73,19 @@ func (s *Screens) sendExport(ctx context.Context, v *visit) error {
 }
 
 // entries yields all that a conversation had when its first stretch was read. It fails at one that is unavailable.
-func (s *Screens) entries(ctx context.Context, first *Conversation) iter.Seq2[lanternpost.Entry, error] {
-	return func(yield func(lanternpost.Entry, error) bool) {
+func (s *Screens) entries(ctx context.Context, first *Conversation) iter.Seq2[tipline.Entry, error] {
+	return func(yield func(tipline.Entry, error) bool) {
 		items := first.Items
 		for position := range first.Entries {
 			var err error
 			if len(items) == 0 {
 				items, err = s.stretchAt(ctx, first.target(), position)
 			}
-			if err == nil && items[0].Kind == lanternpost.Unavailable {
+			if err == nil && items[0].Kind == tipline.Unavailable {
 				err = ErrArchive
 			}
 			if err != nil {
-				yield(lanternpost.Entry{}, err)
+				yield(tipline.Entry{}, err)
 				return
 			}
 			if !yield(items[0], nil) {
@@ -97,7 +97,7 @@ func (s *Screens) entries(ctx context.Context, first *Conversation) iter.Seq2[la
 }
 
 // stretchAt returns at least one entry.
-func (s *Screens) stretchAt(ctx context.Context, t Target, position int) ([]lanternpost.Entry, error) {
+func (s *Screens) stretchAt(ctx context.Context, t Target, position int) ([]tipline.Entry, error) {
 	c, err := s.store.Look(ctx, Looking{Target: t, From: position, Long: true})
 	if err != nil {
 		return nil, err
@@ -211,7 +211,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 
 func (e entryJSON) downloadable() bool {
 	opened := e.Seal != sealing.NoKey.String() && e.Seal != sealing.Forged.String()
-	return opened && e.Document != nil && !e.Document.Deleted && e.Document.Verdict == lanternpost.Verified.String()
+	return opened && e.Document != nil && !e.Document.Deleted && e.Document.Verdict == tipline.Verified.String()
 }
 
 // path is where a document lies in an export. Its position keeps two of one name apart.
@@ -236,17 +236,17 @@ var indent = strings.NewReplacer("\n", "\n    ", "\u2028", "\n    ", "\u2029", "
 
 // transcribed indents every line of a message, so that a source cannot forge an editor's heading.
 func (e entryJSON) transcribed() string {
-	if e.Kind == lanternpost.Audience.String() || e.Kind == lanternpost.Share.String() {
+	if e.Kind == tipline.Audience.String() || e.Kind == tipline.Share.String() {
 		return ""
 	}
 	who := "Source"
 	text := labelMarks(e.Text + e.Doubted)
 	switch {
-	case e.Kind == lanternpost.Lost.String():
+	case e.Kind == tipline.Lost.String():
 		who = "Lanternpost"
-	case e.Kind == lanternpost.Note.String():
+	case e.Kind == tipline.Note.String():
 		who = "Note by " + e.Author + ", not sent"
-	case e.Kind == lanternpost.FromEditor.String():
+	case e.Kind == tipline.FromEditor.String():
 		who = e.Author
 	}
 	if e.Document != nil {
@@ -258,7 +258,7 @@ func (e entryJSON) transcribed() string {
 		if opened := bundle.OpenedName(text); opened != text {
 			text = opened + ", or until this export is opened, " + text
 		}
-	case e.Document != nil && e.Document.Verdict == lanternpost.Verified.String() && !e.Document.Deleted:
+	case e.Document != nil && e.Document.Verdict == tipline.Verified.String() && !e.Document.Deleted:
 		text = "It is not here: it could not be verified."
 	case e.Document != nil:
 		text = "It is not here: it was deleted, or has not arrived whole."

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 func parseQuery(form url.Values) (Query, error) {
@@ -143,7 +143,7 @@ func (s *Screens) news(v *visit) error {
 	}
 	var latest int64
 	for _, r := range unread.Rows {
-		if r.Last != lanternpost.FromEditor {
+		if r.Last != tipline.FromEditor {
 			latest = max(latest, r.Active.UnixMilli())
 		}
 	}

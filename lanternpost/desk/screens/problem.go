@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Problem is an error in words for an editor, which say what to do next. Two are the same if they are equal.
@@ -93,7 +93,7 @@ func Explain(err error, log *slog.Logger) Problem {
 	if errors.Is(err, filing.ErrIDTaken) {
 		return ErrIDTaken
 	}
-	if errors.Is(err, lanternpost.ErrAttachmentSize) {
+	if errors.Is(err, tipline.ErrAttachmentSize) {
 		return ErrFileSize
 	}
 	if b, ok := errors.AsType[filing.Busy](err); ok {
@@ -102,7 +102,7 @@ func Explain(err error, log *slog.Logger) Problem {
 	if silent, ok := errors.AsType[Silence](err); ok {
 		return Problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
 	}
-	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, lanternpost.ErrBadName, filing.ErrLongName, filing.ErrManyLabels, filing.ErrLargeBatch, filing.ErrDamaged,
+	for _, known := range []error{tipline.ErrEmpty, tipline.ErrTooLong, tipline.ErrFull, tipline.ErrBadName, filing.ErrLongName, filing.ErrManyLabels, filing.ErrLargeBatch, filing.ErrDamaged,
 		filing.ErrManyEditors, filing.ErrShutOut, filing.ErrBadSeal} {
 		if errors.Is(err, known) {
 			return sentence(known)

@@ -14,9 +14,9 @@ import (
 	"unicode"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/theme"
+	"example.org/wick/lanternpost/tipline"
 )
 
 type page struct {
@@ -26,7 +26,7 @@ type page struct {
 	Problem  Problem
 	Back     string // the page that a problem came from
 	Data     any
-	Masthead lanternpost.Masthead
+	Masthead tipline.Masthead
 	// Private says that there are saved replies and bulk replies.
 	Private bool
 	Saved   []SavedReply
@@ -45,7 +45,7 @@ var templates = func() map[string]*template.Template {
 		"gist": func(b []byte) string { return invisible.Remove(preview(b)) }, "fileName": fileName, "ownName": ownName, "isBundle": isBundle, "exportName": exportName,
 		"pick": PickOf, "byReason": byReason, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
 		"verdict": verdict, "unshown": unshown, "unopened": unopened, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
-		"largestFile": func() int { return lanternpost.MaxAttachment }, "fileRefusal": ErrFileSize.Error,
+		"largestFile": func() int { return tipline.MaxAttachment }, "fileRefusal": ErrFileSize.Error,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },
 		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
 		"when":  func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04 UTC") },

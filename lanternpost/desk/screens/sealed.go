@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
 	"example.org/wick/lanternpost/search"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Nickname follows the source's key if that is known, since a desk can put another source under an ID.
@@ -21,28 +21,28 @@ func (r *Row) Nickname() string { return search.Nickname(cmp.Or(r.Fingerprint, r
 func (r *Row) Link() string { return r.target().link() }
 
 func (t Target) link() string {
-	if t.Fingerprint == (lanternpost.ID{}) {
+	if t.Fingerprint == (tipline.ID{}) {
 		return "/c/" + t.ID.String()
 	}
 	return "/c/" + t.ID.String() + "?fingerprint=" + t.Fingerprint.String()
 }
 
 // Pinned reports that the source's key is known.
-func (r *Row) Pinned() bool { return r.Fingerprint != lanternpost.ID{} }
+func (r *Row) Pinned() bool { return r.Fingerprint != tipline.ID{} }
 
 // ForATeam reports that the desk shows the conversation only to some team.
 func (t thread) ForATeam() bool { return len(t.Teams) > 0 && !slices.Contains(t.Teams, 0) }
 
 // unshown reports that a kind of entry only carries keys.
-func unshown(k lanternpost.Kind) bool { return k == lanternpost.Audience || k == lanternpost.Share }
+func unshown(k tipline.Kind) bool { return k == tipline.Audience || k == tipline.Share }
 
 // unopened reports that the editors' program has no text for an entry.
 func unopened(v sealing.Verdict) bool { return v == sealing.NoKey || v == sealing.Forged }
 
 // withholds reports that a page does not show what a source has sent, though it may be read later, or elsewhere.
-func (s *Screens) withholds(e lanternpost.Entry) bool {
-	closed := e.Seal == sealing.NoKey || !s.cfg.Program && e.Format != lanternpost.Plain
-	return unavailable(e) || closed && (e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload)
+func (s *Screens) withholds(e tipline.Entry) bool {
+	closed := e.Seal == sealing.NoKey || !s.cfg.Program && e.Format != tipline.Plain
+	return unavailable(e) || closed && (e.Kind == tipline.FromSource || e.Kind == tipline.Upload)
 }
 
 // Names reports that a conversation is restricted to an editor, among others. The editors' program goes by no desk's word for that.
@@ -86,8 +86,8 @@ func (t thread) Flaw(i int) string {
 }
 
 func (t thread) likelyCause(i int, restored bool) string {
-	gap := func(e lanternpost.Entry) bool {
-		return e.Kind == lanternpost.Lost || e.Kind == lanternpost.Unavailable || unopened(e.Seal)
+	gap := func(e tipline.Entry) bool {
+		return e.Kind == tipline.Lost || e.Kind == tipline.Unavailable || unopened(e.Seal)
 	}
 	switch {
 	case slices.ContainsFunc(t.Items[:i], gap):
@@ -99,7 +99,7 @@ func (t thread) likelyCause(i int, restored bool) string {
 }
 
 // An entryName is an entry's ID as the API has it: 16 hexadecimal digits.
-type entryName lanternpost.EntryID
+type entryName tipline.EntryID
 
 func (n entryName) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%016x", uint64(n)), nil }
 
@@ -112,8 +112,8 @@ func (n *entryName) UnmarshalText(text []byte) error {
 
 // sealedJSON is what a desk's API has in place of a text.
 type sealedJSON struct {
-	Entry  entryName          `json:"entry,omitempty"`
-	Refers entryName          `json:"refers,omitempty"`
-	Format lanternpost.Format `json:"format,omitempty"`
-	Sealed []byte             `json:"sealed,omitempty"`
+	Entry  entryName      `json:"entry,omitempty"`
+	Refers entryName      `json:"refers,omitempty"`
+	Format tipline.Format `json:"format,omitempty"`
+	Sealed []byte         `json:"sealed,omitempty"`
 }

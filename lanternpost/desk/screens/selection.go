@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A selection is the conversations that a form has chosen.
@@ -75,7 +75,7 @@ func (s *Screens) spared(v *visit, q Query, listed Page) (map[Miss]int, error) {
 	if !q.Spare {
 		return counts, nil
 	}
-	taken := map[lanternpost.ID]bool{}
+	taken := map[tipline.ID]bool{}
 	for _, r := range listed.Rows {
 		taken[r.ID] = true
 	}

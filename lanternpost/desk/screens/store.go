@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Store is what the screens show and change: a desk, or the editors' program in front of one.
@@ -16,7 +16,7 @@ type Store interface {
 	Accounts
 	Conversations
 	// Masthead is what the root has signed of the newsroom. Exports are sealed to its keys.
-	Masthead(context.Context) (lanternpost.Masthead, error)
+	Masthead(context.Context) (tipline.Masthead, error)
 }
 
 // Accounts is the part of a [Store] in which nothing is sealed.
@@ -55,7 +55,7 @@ type Conversations interface {
 	// Bulk goes on past the conversations that refuse it.
 	Bulk(context.Context, Bulk) (Tally, error)
 	// Document has read the first byte before it returns. The reader works until the context ends.
-	Document(context.Context, Part) (lanternpost.Document, io.ReadCloser, error)
+	Document(context.Context, Part) (tipline.Document, io.ReadCloser, error)
 	DeleteDocument(context.Context, Part) error
 	// Export puts an export in the audit log, and runs pack, which calls Look and Document with the context that it is given.
 	Export(ctx context.Context, t Target, pack func(context.Context) error) error

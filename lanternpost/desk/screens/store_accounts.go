@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Person is the latest holder of a name.
@@ -108,23 +108,23 @@ type AuditPage struct {
 	Silent Silence
 	Roster Roster
 	// Fingerprints are those of the sources of the conversations that the lines name. Only the editors' program knows them.
-	Fingerprints map[lanternpost.ID]lanternpost.ID `json:"-"`
+	Fingerprints map[tipline.ID]tipline.ID `json:"-"`
 }
 
 // An Event is one line of the audit log, as a reader may see it.
 type Event struct {
-	Time          time.Time        `json:"time"`
-	Guessed       bool             `json:"date_guessed,omitempty"`
-	From          string           `json:"from,omitempty"`
-	Action        string           `json:"action"`
-	Detail        string           `json:"detail,omitempty"`
-	Conversations []lanternpost.ID `json:"conversations,omitempty"`
-	Outcome       string           `json:"outcome,omitempty"`
-	Reason        string           `json:"reason,omitempty"`
+	Time          time.Time    `json:"time"`
+	Guessed       bool         `json:"date_guessed,omitempty"`
+	From          string       `json:"from,omitempty"`
+	Action        string       `json:"action"`
+	Detail        string       `json:"detail,omitempty"`
+	Conversations []tipline.ID `json:"conversations,omitempty"`
+	Outcome       string       `json:"outcome,omitempty"`
+	Reason        string       `json:"reason,omitempty"`
 	// Missed counts the conversations that an action on several is not known to have reached. NotDone names them.
-	Missed  int              `json:"missed,omitempty"`
-	NotDone []lanternpost.ID `json:"not_done,omitempty"`
-	Paged   bool             `json:"paged,omitempty"`
+	Missed  int          `json:"missed,omitempty"`
+	NotDone []tipline.ID `json:"not_done,omitempty"`
+	Paged   bool         `json:"paged,omitempty"`
 	// Deleted counts the conversations that it no longer names, and Withheld those that this reader is not shown.
 	Deleted  int    `json:"deleted,omitempty"`
 	DayOnly  bool   `json:"day_only,omitempty"`

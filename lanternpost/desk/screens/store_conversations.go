@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A ListRequest asks for a [Page].
@@ -52,20 +52,20 @@ type Progress struct{ Done, Total int }
 type Row struct {
 	filing.Summary
 	// Fingerprint is the source's, and Team the name of the team that it chose. Only the editors' program knows them.
-	Fingerprint lanternpost.ID `json:"-"`
-	Team        string         `json:"-"`
-	TeamNumber  uint16         `json:"-"`
+	Fingerprint tipline.ID `json:"-"`
+	Team        string     `json:"-"`
+	TeamNumber  uint16     `json:"-"`
 	// Closed says that the program has no key to some of it.
 	Closed bool `json:"-"`
 }
 
 // A Target is the conversation that a call is about.
 type Target struct {
-	ID lanternpost.ID
+	ID tipline.ID
 	// Seen, unless it is zero, is what the editor was shown.
 	Seen filing.Seen `json:"Version,omitzero"`
 	// Fingerprint, unless it is zero, is the source's that the editor was shown. The editors' program refuses any other.
-	Fingerprint lanternpost.ID `json:"-"`
+	Fingerprint tipline.ID `json:"-"`
 }
 
 // A Part is one entry of a conversation.
@@ -95,7 +95,7 @@ type Conversation struct {
 	Answering []string `json:",omitempty"`
 	// Items are the entries from the position From on, with none left out. The screens pass over the kinds that are not shown.
 	From  int
-	Items []lanternpost.Entry `json:"-"`
+	Items []tipline.Entry `json:"-"`
 
 	Roster  Roster         `json:",omitempty"`
 	Known   map[string]int `json:",omitempty"` // labels to suggest
@@ -175,7 +175,7 @@ type Change struct {
 // A Pick is a conversation that an editor has chosen, with what the page showed of it. It is deleted only
 // if that is still so, or a tip that came meanwhile would go unseen.
 type Pick struct {
-	ID lanternpost.ID
+	ID tipline.ID
 	filing.Seen
 	// Spare is as in [filing.Grounds].
 	Spare bool `json:",omitempty"`

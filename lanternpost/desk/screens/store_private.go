@@ -3,13 +3,13 @@ package screens
 import (
 	"context"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Private is what the editors' program keeps for its editor on that computer. A desk has none.
 type Private interface {
 	// Vet says of each conversation whether it can be sent a copy of a bulk reply.
-	Vet(context.Context, []lanternpost.ID) ([]Recipient, error)
+	Vet(context.Context, []tipline.ID) ([]Recipient, error)
 	// BeginBulkReply returns once the sending would outlast a crash. Given the same name again, it begins nothing.
 	BeginBulkReply(name, text string, to []Recipient) (BulkReply, error)
 	BulkReplies() []BulkReply
@@ -26,8 +26,8 @@ type Private interface {
 
 // A Recipient is a conversation that was chosen for a bulk reply.
 type Recipient struct {
-	ID          lanternpost.ID `json:"id"`
-	Fingerprint lanternpost.ID `json:"fingerprint,omitzero"`
+	ID          tipline.ID `json:"id"`
+	Fingerprint tipline.ID `json:"fingerprint,omitzero"`
 	// Why, if set, is a sentence that says why it gets no copy. Perhaps says that an earlier try may have given it one.
 	Why     string `json:"why,omitempty"`
 	Perhaps bool   `json:"perhaps,omitempty"`

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/porch"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // access says who may use a route.
@@ -85,7 +85,7 @@ func (v *visit) live() bool { return v.r.Header.Get("Live") != "" }
 
 // conversationPath returns the address of the page of the visit's conversation, if it has one.
 func (v *visit) conversationPath() string {
-	if v.ID == (lanternpost.ID{}) {
+	if v.ID == (tipline.ID{}) {
 		return ""
 	}
 	return v.link()

@@ -18,8 +18,8 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/base/wire"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A codec reads from in, or if that is nil, appends to out.
@@ -330,7 +330,7 @@ func marshal(record any) []byte {
 	return b
 }
 
-const pointerSize = len(lanternpost.ID{}) + len(wick.SessionID{})
+const pointerSize = len(tipline.ID{}) + len(wick.SessionID{})
 
 // PointerPrefix begins the shared entries that have pointers, and SaltKey is the one that says which has which.
 const (
@@ -340,7 +340,7 @@ const (
 
 // PointerKey names the shared entry that has a name's pointer. There are at most 65,536, however many conversations
 // there are. The salt is secret, or a stranger could choose codenames that crowd one.
-func PointerKey(salt []byte, name lanternpost.ID) string {
+func PointerKey(salt []byte, name tipline.ID) string {
 	sum := sha256.Sum256(slices.Concat(salt, name[:]))
 	return fmt.Sprintf("%s%x", PointerPrefix, sum[:2])
 }
@@ -356,7 +356,7 @@ func EncodePointers(pointers []Pointer) (stored []byte) {
 // DecodePointers reads a shared entry.
 func DecodePointers(stored []byte) (pointers []Pointer) {
 	for ; len(stored) >= pointerSize; stored = stored[pointerSize:] {
-		pointers = append(pointers, Pointer{lanternpost.ID(stored), wick.SessionID(stored[len(lanternpost.ID{}):])})
+		pointers = append(pointers, Pointer{tipline.ID(stored), wick.SessionID(stored[len(tipline.ID{}):])})
 	}
 	return pointers
 }

@@ -4,8 +4,8 @@ package conversation
 
 import (
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/ledger"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // noteHanded is for when the replies from a number on have just been acknowledged.
@@ -34,9 +34,9 @@ func (h *Head) Delivery(status wick.Status, seq int) wick.Delivery {
 }
 
 // NoteDelivery sets how far an entry has got.
-func (h *Head) NoteDelivery(e *lanternpost.Entry, status wick.Status) {
+func (h *Head) NoteDelivery(e *tipline.Entry, status wick.Status) {
 	e.Delivery = wick.DeliverySaved
-	if e.Kind != lanternpost.FromEditor {
+	if e.Kind != tipline.FromEditor {
 		return
 	}
 	e.Delivery = h.Delivery(status, e.Seq)

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -84,7 +84,7 @@ func stateOf(id format.EntryID, fate format.Fate) format.State {
 }
 
 // Described returns the document's entry, with its header.
-func (d *Document) Described() lanternpost.Entry {
+func (d *Document) Described() tipline.Entry {
 	e := d.Entry
 	d.Header.describe(&e, 0)
 	return e
@@ -112,14 +112,14 @@ func (s *Step) chargeControl() error {
 // cancel deletes a document that has not arrived whole, and tells its source how it stands.
 func (s *Step) cancel(id format.EntryID) (err error) {
 	d, found := s.findDocument(id)
-	if !found || id.Legacy() && s.NoHistory && d.Document.Verdict == lanternpost.Verified { // or guesses at one could be tested
+	if !found || id.Legacy() && s.NoHistory && d.Document.Verdict == tipline.Verified { // or guesses at one could be tested
 		s.notify(stateOf(id, format.Fate{Verdict: format.Damaged, Deleted: true, Cancelled: true}))
 		return nil
 	}
-	if d.Parts != nil && d.Document.Verdict != lanternpost.Verified {
+	if d.Parts != nil && d.Document.Verdict != tipline.Verified {
 		d.Document.Cancelled = true
-		err = s.destroy(&d, d.Document.Saved, lanternpost.Damaged) // or cancelling would be a way round every quota
-	} else if d.Document.Verdict != lanternpost.Verified && !d.Document.Cancelled { // an editor, or a later sending, has freed it already
+		err = s.destroy(&d, d.Document.Saved, tipline.Damaged) // or cancelling would be a way round every quota
+	} else if d.Document.Verdict != tipline.Verified && !d.Document.Cancelled { // an editor, or a later sending, has freed it already
 		d.Document.Cancelled = true
 		s.saveDocument(&d)
 	}
@@ -133,7 +133,7 @@ func (s *Step) cancelRemains() {
 		d, err := DecodeDocument(s.tx.Get(key))
 		if err == nil && d.partial() {
 			d.Document.Cancelled = true
-			s.discard(&d, d.Document.Saved, lanternpost.Damaged)
+			s.discard(&d, d.Document.Saved, tipline.Damaged)
 		}
 	}
 }
@@ -152,7 +152,7 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 	if err != nil || d.Parts == nil {
 		return err
 	}
-	err = s.destroy(&d, 0, lanternpost.Declined)
+	err = s.destroy(&d, 0, tipline.Declined)
 	if !s.Withheld || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
 		s.notify(d.state())
 	}
@@ -160,7 +160,7 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 }
 
 // destroy shreds a document, and gives it a verdict if it has none.
-func (s *Step) destroy(d *Document, counted int64, verdict lanternpost.Verdict) error {
+func (s *Step) destroy(d *Document, counted int64, verdict tipline.Verdict) error {
 	i := s.uploadAt(d.Position)
 	if i < 0 {
 		s.discard(d, counted, verdict)
@@ -171,7 +171,7 @@ func (s *Step) destroy(d *Document, counted int64, verdict lanternpost.Verdict) 
 }
 
 // discard is destroy, for a document that is not arriving.
-func (s *Step) discard(d *Document, counted int64, verdict lanternpost.Verdict) {
+func (s *Step) discard(d *Document, counted int64, verdict tipline.Verdict) {
 	s.shred(d, counted)
 	d.Document.Verdict = cmp.Or(d.Document.Verdict, verdict)
 	s.saveDocument(d)
@@ -189,9 +189,9 @@ func (s *Step) shred(d *Document, counted int64) {
 	}
 	s.Shredded++
 	d.Header.Entry = d.id()
-	d.Original = lanternpost.Hash{}
+	d.Original = tipline.Hash{}
 	d.Parts = nil
 	d.Text = nil
-	d.Document = &lanternpost.Document{Verdict: d.Document.Verdict, Cancelled: d.Document.Cancelled, Fetched: d.Document.Fetched, Deleted: true}
+	d.Document = &tipline.Document{Verdict: d.Document.Verdict, Cancelled: d.Document.Cancelled, Fetched: d.Document.Fetched, Deleted: true}
 	s.dirty = true
 }

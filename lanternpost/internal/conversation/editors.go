@@ -9,8 +9,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // maxReaders bounds the head. It has room for all the editors of a key list, and for twice as many who have left.
@@ -21,7 +21,7 @@ var ErrRestricted = fmt.Errorf("%w, or restricted", filing.ErrNotFound)
 
 // An Asker is who makes a request about a conversation, and what they were shown of it.
 type Asker struct {
-	ID     lanternpost.ID
+	ID     tipline.ID
 	Editor string         `json:",omitempty"` // empty for the newsroom itself
 	Shown  filing.Version `json:",omitzero"`
 	Closed []uint16       `json:",omitempty"` // see [Closed]
@@ -49,7 +49,7 @@ func (s *Step) Check(a Asker) error {
 // Shown returns the summary as editors are shown it, which counts only the documents that have not been deleted.
 func (h *Head) Shown() Summary {
 	s := h.Summary
-	s.Count[lanternpost.Upload] = max(s.Count[lanternpost.Upload]-h.Shredded, 0)
+	s.Count[tipline.Upload] = max(s.Count[tipline.Upload]-h.Shredded, 0)
 	return s
 }
 

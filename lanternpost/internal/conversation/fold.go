@@ -17,8 +17,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -97,7 +97,7 @@ func (s *Step) Gather() (Gathering, error) {
 			p.From = position
 			end = position
 		}
-		unsaved := r.Kind == lanternpost.FromEditor && r.Seq >= s.Out.Saved
+		unsaved := r.Kind == tipline.FromEditor && r.Seq >= s.Out.Saved
 		if unsaved || position != end || size >= segmentSize {
 			break
 		}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -25,7 +25,7 @@ func Begin(v *VisitStep, w World) *Step {
 	now := s.stamp()
 	var mark [8]byte
 	rand.Read(mark[:])
-	s.Summary = Summary{ID: lanternpost.ID(w.Box), Opened: now, Active: now, Mark: int64(binary.BigEndian.Uint64(mark[:])>>2) + 1}
+	s.Summary = Summary{ID: tipline.ID(w.Box), Opened: now, Active: now, Mark: int64(binary.BigEndian.Uint64(mark[:])>>2) + 1}
 	s.Stage = Claiming
 	s.Lookup = v.Lookup
 	s.Era = w.Era
@@ -67,7 +67,7 @@ func Elsewhere(box wick.SessionID) format.Elsewhere {
 
 // Yield has the session leave the box, for a return whose source has shown that it is there since that session was
 // seen. It first files all that the session has acknowledged, which may take more than one step.
-func (s *Step) Yield(lookup lanternpost.ID, behind wick.SessionID) error {
+func (s *Step) Yield(lookup tipline.ID, behind wick.SessionID) error {
 	if err := s.catchUp(); err != nil { // what has arrived may void the codename
 		return err
 	}
@@ -88,7 +88,7 @@ func (s *Step) Yield(lookup lanternpost.ID, behind wick.SessionID) error {
 
 // Resume gives the conversation to a return, whose session is being attached to the box. The box must have had a
 // step since its last session left, and since any restore. After an error, save nothing.
-func Resume(tx Tx, w World, lookup lanternpost.ID) (*Step, error) {
+func Resume(tx Tx, w World, lookup tipline.ID) (*Step, error) {
 	v := OpenVisit(tx, w.Now)
 	h, err := DecodeHead(tx.Get(HeadKey))
 	if err != nil {
@@ -102,7 +102,7 @@ func Resume(tx Tx, w World, lookup lanternpost.ID) (*Step, error) {
 	s.noteActivity()
 	s.Attachment = Attachment{
 		Session: w.Session, Chat: v.Chat, Owed: true, Withheld: s.NoHistory,
-		Replay: s.Entries, Replayed: s.Count[lanternpost.FromEditor], Fresh: s.Out.Saved,
+		Replay: s.Entries, Replayed: s.Count[tipline.FromEditor], Fresh: s.Out.Saved,
 	}
 	s.Over = false
 	s.Aside = false
@@ -126,7 +126,7 @@ const (
 
 // Rest returns how much longer the conversation takes no return.
 func (h *Head) Rest(now time.Time) time.Duration {
-	history := h.Filed + int64(h.Count[lanternpost.Upload])*2*recordCost
+	history := h.Filed + int64(h.Count[tipline.Upload])*2*recordCost
 	if h.Answered() || history <= lightHistory || h.Returned.IsZero() {
 		return 0
 	}
@@ -171,7 +171,7 @@ func (s *Step) setApart(note string) {
 }
 
 // Displace sets a conversation apart that a restore has brought back, and whose codename has begun another since.
-func (s *Step) Displace(lookup lanternpost.ID) {
+func (s *Step) Displace(lookup tipline.ID) {
 	if s.Leads(lookup) {
 		s.abort(reasonReplaced)
 		s.setApart(noteDisplaced)
@@ -184,18 +184,18 @@ func (s *Step) Unlisted() {
 		return
 	}
 	if s.ID == s.Lookup {
-		s.ID = lanternpost.ID(s.world.Box)
+		s.ID = tipline.ID(s.world.Box)
 	}
-	s.Lookup = lanternpost.ID{}
+	s.Lookup = tipline.ID{}
 	s.dirty = true
 }
 
 // Names returns those that should have a pointer to a conversation's box.
-func (h *Head) Names(box wick.SessionID) (names []lanternpost.ID) {
-	if h.Lookup != (lanternpost.ID{}) {
+func (h *Head) Names(box wick.SessionID) (names []tipline.ID) {
+	if h.Lookup != (tipline.ID{}) {
 		names = append(names, h.Lookup)
 	}
-	if h.Stage != Absent && h.ID != h.Lookup && h.ID != lanternpost.ID(box) {
+	if h.Stage != Absent && h.ID != h.Lookup && h.ID != tipline.ID(box) {
 		names = append(names, h.ID)
 	}
 	return names

@@ -11,8 +11,8 @@ import (
 	"iter"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -61,13 +61,13 @@ func (p *Page) Measure() (end, size int) {
 }
 
 // EntriesOf returns the entries of the run at a position. A document's has no Document yet.
-func (h *Head) EntriesOf(position int, r Run) []lanternpost.Entry {
+func (h *Head) EntriesOf(position int, r Run) []tipline.Entry {
 	at, dayOnly := h.timeOf(position, r)
-	entries := make([]lanternpost.Entry, len(r.Texts))
+	entries := make([]tipline.Entry, len(r.Texts))
 	for i, text := range r.Texts {
-		entries[i] = lanternpost.Entry{Position: position + i, Kind: r.Kind, Seq: r.Seq + i, Time: at, DayOnly: dayOnly, ID: r.ID, Author: r.Author, Text: text}
+		entries[i] = tipline.Entry{Position: position + i, Kind: r.Kind, Seq: r.Seq + i, Time: at, DayOnly: dayOnly, ID: r.ID, Author: r.Author, Text: text}
 		r.Header.describe(&entries[i], i)
-		if r.Kind == lanternpost.Audience { // an editors' program may have to put it back
+		if r.Kind == tipline.Audience { // an editors' program may have to put it back
 			entries[i].Text = masked(text, h.Masks.Audiences)
 		}
 	}
@@ -75,24 +75,24 @@ func (h *Head) EntriesOf(position int, r Run) []lanternpost.Entry {
 }
 
 // describe completes the ith entry of a run.
-func (h Header) describe(e *lanternpost.Entry, i int) {
-	e.Format = lanternpost.Format(h.Format)
+func (h Header) describe(e *tipline.Entry, i int) {
+	e.Format = tipline.Format(h.Format)
 	if h.Entry != 0 {
-		e.EntryID = lanternpost.EntryID(h.Entry) + lanternpost.EntryID(i)
+		e.EntryID = tipline.EntryID(h.Entry) + tipline.EntryID(i)
 	}
 	if i == 0 {
-		e.Refers = lanternpost.EntryID(h.Refers)
+		e.Refers = tipline.EntryID(h.Refers)
 	}
 }
 
 // Describe completes a document's entry from its record, which may be missing.
-func Describe(e *lanternpost.Entry, stored []byte) {
+func Describe(e *tipline.Entry, stored []byte) {
 	d, err := DecodeDocument(stored)
 	if err != nil {
-		e.Kind = lanternpost.Lost
+		e.Kind = tipline.Lost
 		e.Seq = 0
 		e.Text = []byte("The record of a document is lost.")
-		e.Format = lanternpost.Plain
+		e.Format = tipline.Plain
 		return
 	}
 	e.Document = d.Document
@@ -124,7 +124,7 @@ func (s *Step) closePage(end int) {
 }
 
 // file adds a run to the log, and returns its entries. A document keeps the number that its source gave it.
-func (s *Step) file(r Run) []lanternpost.Entry {
+func (s *Step) file(r Run) []tipline.Entry {
 	p := s.openPage()
 	if end, size := p.Measure(); size >= pageSize {
 		s.closePage(end)
@@ -132,7 +132,7 @@ func (s *Step) file(r Run) []lanternpost.Entry {
 	position := s.Entries
 	now := s.stamp()
 	r.Day, r.Hour = s.mask(position, now)
-	if r.Kind != lanternpost.Upload && !unshown(r.Kind) {
+	if r.Kind != tipline.Upload && !unshown(r.Kind) {
 		r.Seq = s.Count[r.Kind]
 	}
 	for i := 0; i < len(r.Texts) && r.Format == format.Sealed; i++ {
@@ -149,7 +149,7 @@ func (s *Step) file(r Run) []lanternpost.Entry {
 
 // note adds a note from Lanternpost itself.
 func (s *Step) note(text string) {
-	s.file(Run{Kind: lanternpost.Note, Author: ownAuthor, Texts: [][]byte{[]byte(text)}})
+	s.file(Run{Kind: tipline.Note, Author: ownAuthor, Texts: [][]byte{[]byte(text)}})
 }
 
 // saveOpenPage saves the open page, if the step has used it. A conversation at rest, all folded, has none.
@@ -204,7 +204,7 @@ func (s *Step) count(r *Run, text []byte, now time.Time) {
 	if r.plain() {
 		s.PlainEnd = s.Entries
 	}
-	if r.Kind == lanternpost.Audience {
+	if r.Kind == tipline.Audience {
 		s.AudienceEnd = s.Entries
 	}
 	if unshown(r.Kind) {
@@ -212,10 +212,10 @@ func (s *Step) count(r *Run, text []byte, now time.Time) {
 		return
 	}
 	s.Count[r.Kind]++
-	if r.Kind == lanternpost.FromSource || r.Kind == lanternpost.Upload {
+	if r.Kind == tipline.FromSource || r.Kind == tipline.Upload {
 		s.Arrived++
 	}
-	if r.Kind != lanternpost.Note {
+	if r.Kind != tipline.Note {
 		s.touch(now)
 		s.Last = r.Kind
 		s.preview(r.Format, text)

@@ -15,9 +15,9 @@ import (
 	"iter"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -76,7 +76,7 @@ func checksumOf(m Message) format.EntryID {
 
 // marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
 func (h *Head) marksMoved() int {
-	written := h.Count[lanternpost.FromEditor] + h.Count[lanternpost.Note] + h.Unshown
+	written := h.Count[tipline.FromEditor] + h.Count[tipline.Note] + h.Unshown
 	return written - len(h.Recent)/markSize
 }
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Mask returns the Day and the Hour of the run at a position.
@@ -22,7 +22,7 @@ func NamingKey(box wick.SessionID) Key {
 }
 
 // Judge returns the verdict on a document whose bytes have all been sealed.
-func (d *Document) Judge() lanternpost.Verdict { return d.verdict() }
+func (d *Document) Judge() tipline.Verdict { return d.verdict() }
 
 // Reopen returns a step on a head, for the methods below and for editors' requests. It applies no rule by itself.
 func Reopen(tx Tx, w World, h Head) *Step {

@@ -22,10 +22,10 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // The records' keys, and their tables' prefixes.
@@ -86,7 +86,7 @@ type Head struct {
 	Summary
 	Stage Stage
 	// Lookup is the key of its codename. It is zero once no pointer has that.
-	Lookup lanternpost.ID `json:",omitzero"`
+	Lookup tipline.ID `json:",omitzero"`
 	// Era is the cell's, as of the last step. It changes at a restore.
 	Era uint32
 
@@ -104,7 +104,7 @@ type Head struct {
 	Unfolded int       `json:",omitempty"`
 
 	// Weight is the size of each side's messages, as their limit counts it, and Stored that of the documents.
-	Weight [lanternpost.Upload]int64
+	Weight [tipline.Upload]int64
 	Stored int64 `json:",omitempty"`
 	// Shredded counts the documents that have been deleted or cancelled.
 	Shredded int `json:",omitempty"`
@@ -238,7 +238,7 @@ type Page struct {
 // A Run is one entry, or a source's messages that arrived together, and whose IDs follow each other. So what a source
 // costs follows the packets that it sends, however many messages it packs into each.
 type Run struct {
-	Kind       lanternpost.Kind
+	Kind       tipline.Kind
 	Seq        int // of the first
 	Day        int
 	Hour       int64    // the time of day, masked: see blur.go
@@ -258,11 +258,11 @@ type Header struct {
 // A Document is all that is known of one. It has no Time, which only its place in the log has.
 // If its name is not plain, that is its Text.
 type Document struct {
-	lanternpost.Entry
+	tipline.Entry
 	Header Header `json:",omitzero"`
 	// Original is [format.File.Original].
-	Original lanternpost.Hash `json:",omitzero"`
-	Parts    *Parts           `json:",omitempty"` // nil once it is deleted
+	Original tipline.Hash `json:",omitzero"`
+	Parts    *Parts       `json:",omitempty"` // nil once it is deleted
 }
 
 // Parts says where a document's bytes are. They are encrypted and stored in runs of at most
@@ -325,7 +325,7 @@ type Visit struct {
 	Opened time.Time
 	Chat   wick.StreamID
 	// Lookup and Known are from a return's hello.
-	Lookup lanternpost.ID `json:",omitzero"`
+	Lookup tipline.ID     `json:",omitzero"`
 	Known  wick.SessionID `json:",omitzero"`
 	// Behind is the open session that had the conversation when this one was last sent a probe. Probe is where
 	// on the chat that ends, or zero once the source has saved it.
@@ -346,6 +346,6 @@ const (
 // A Pointer leads to a box from a name: a head's Lookup, or an ID that is not the box's own. It counts only if
 // the head has that name. A shared entry holds several, each as its name and then its box.
 type Pointer struct {
-	Name lanternpost.ID
+	Name tipline.ID
 	Box  wick.SessionID
 }

@@ -7,8 +7,8 @@ import (
 	"encoding"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Open decrypts the part that starts at an offset. A key that is older than the part's own may do so too: the part may
@@ -71,13 +71,13 @@ func (d *Document) Seal(part []byte) (SealedPart, error) {
 }
 
 // verdict judges a document whose bytes have all been sealed.
-func (d *Document) verdict() lanternpost.Verdict {
+func (d *Document) verdict() tipline.Verdict {
 	hash := sha256.New()
 	if d.Parts.Hashing != nil && hash.(encoding.BinaryUnmarshaler).UnmarshalBinary(d.Parts.Hashing) != nil {
-		return lanternpost.Damaged
+		return tipline.Damaged
 	}
-	if lanternpost.Hash(hash.Sum(nil)) != d.Document.Hash {
-		return lanternpost.Damaged
+	if tipline.Hash(hash.Sum(nil)) != d.Document.Hash {
+		return tipline.Damaged
 	}
-	return lanternpost.Verified
+	return tipline.Verified
 }

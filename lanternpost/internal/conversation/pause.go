@@ -6,7 +6,7 @@ package conversation
 import (
 	"slices"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // pause turns what the ith upload has on its stream into records, in as many steps as that takes, and then lets the stream go.
@@ -72,7 +72,7 @@ func (s *Step) reckon(d *Document, change func()) {
 
 // stored returns what a document counts towards maxStored. Only one that is arriving has room kept for the rest.
 func (d *Document) stored() int64 {
-	if d.Document.Verdict == lanternpost.Unfinished && !d.Document.Paused {
+	if d.Document.Verdict == tipline.Unfinished && !d.Document.Paused {
 		return max(d.Document.Size, minStored)
 	}
 	return max(d.Document.Saved, minStored)
@@ -80,6 +80,6 @@ func (d *Document) stored() int64 {
 
 // partial reports that the newsroom keeps the beginning of a document, which is not arriving now.
 func (d *Document) partial() bool {
-	cut := d.Document.Verdict == lanternpost.Damaged || d.Document.Verdict == lanternpost.Declined && d.Document.Saved > 0
+	cut := d.Document.Verdict == tipline.Damaged || d.Document.Verdict == tipline.Declined && d.Document.Saved > 0
 	return d.Parts != nil && (cut || d.Document.Paused)
 }

@@ -11,8 +11,8 @@ import (
 	"math"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // maxSent is the most spans that the head keeps. In most conversations there never are so many.
@@ -74,10 +74,10 @@ func (s *Step) takeMessage(e format.Entry, run *Run) error {
 		return format.ErrMalformed
 	case s.hasSent(e.ID):
 		return nil
-	case s.Weight[lanternpost.FromSource]+format.Weight(e.Body) > format.MaxChat:
+	case s.Weight[tipline.FromSource]+format.Weight(e.Body) > format.MaxChat:
 		return format.ErrMalformed
 	}
-	s.Weight[lanternpost.FromSource] += format.Weight(e.Body)
+	s.Weight[tipline.FromSource] += format.Weight(e.Body)
 	s.noteSent(e.ID)
 	follows := e.ID == run.Entry+format.EntryID(len(run.Texts)) && e.Refers == 0 && e.Format == run.Format
 	if !follows || len(run.Texts) == maxRun || run.size()+len(e.Body) > format.MaxText {
@@ -96,7 +96,7 @@ func (s *Step) fileMessages(run *Run) {
 		s.FiledMessage = true
 		s.Received = append(s.Received, s.file(*run)...)
 	}
-	*run = Run{Kind: lanternpost.FromSource}
+	*run = Run{Kind: tipline.FromSource}
 }
 
 // movedSpans returns those that have left the head. A step reads them at most once.

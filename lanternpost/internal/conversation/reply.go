@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Message is what an editor writes.
@@ -30,16 +30,16 @@ func (s *Step) Accept(m Message) (position int, err error) {
 		return 0, filing.ErrSealed
 	case m.Editors != nil && s.hasOutgrown(s.asker.Shown), m.Known != nil && (*m.Known < s.AudienceEnd || *m.Known > s.Entries):
 		return 0, filing.ErrChanged
-	case r.Format == format.Sealed && r.Kind != lanternpost.FromEditor && s.AwaitsFirstEntry():
+	case r.Format == format.Sealed && r.Kind != tipline.FromEditor && s.AwaitsFirstEntry():
 		return 0, filing.ErrTooSoon
-	case r.Kind == lanternpost.FromEditor && s.Weight[r.Kind]+format.Weight(m.Text) > format.MaxChat:
-		return 0, lanternpost.ErrFull
+	case r.Kind == tipline.FromEditor && s.Weight[r.Kind]+format.Weight(m.Text) > format.MaxChat:
+		return 0, tipline.ErrFull
 	case m.Attachment != nil:
 		if err := s.attach(&r, m.Attachment); err != nil {
 			return 0, err
 		}
 	}
-	if r.Kind == lanternpost.FromEditor {
+	if r.Kind == tipline.FromEditor {
 		s.Weight[r.Kind] += format.Weight(m.Text)
 	}
 	s.keepMark(mark)
@@ -48,10 +48,10 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	if r.hasRecord() {
 		s.preview(r.Format, m.Text)
 	}
-	if r.Kind == lanternpost.Audience {
+	if r.Kind == tipline.Audience {
 		s.noteAudience(position, m.Editors)
 	}
-	if r.Kind == lanternpost.Note {
+	if r.Kind == tipline.Note {
 		s.alert(s.asker.Editor)
 	}
 	s.noteShare(m)
@@ -60,7 +60,7 @@ func (s *Step) Accept(m Message) (position int, err error) {
 
 // noteShare keeps an unrestricted conversation to a share's team. So does a repeat, since an earlier release may have filed the first.
 func (s *Step) noteShare(m Message) {
-	if m.Kind == lanternpost.Share && !s.Restricted() {
+	if m.Kind == tipline.Share && !s.Restricted() {
 		s.narrowTo(format.Team(m.Text))
 	}
 }
@@ -75,9 +75,9 @@ func (s *Step) takesPlain(m Message) bool {
 }
 
 func runOf(m Message, id format.EntryID) Run {
-	r := Run{Kind: cmp.Or(m.Kind, lanternpost.FromEditor), ID: m.ID, Author: m.Author, Texts: [][]byte{m.Text}}
+	r := Run{Kind: cmp.Or(m.Kind, tipline.FromEditor), ID: m.ID, Author: m.Author, Texts: [][]byte{m.Text}}
 	if m.Note && m.Kind == 0 {
-		r.Kind = lanternpost.Note
+		r.Kind = tipline.Note
 	}
 	if m.Entry != 0 {
 		r.Format = format.Sealed

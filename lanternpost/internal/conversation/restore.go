@@ -5,7 +5,7 @@ package conversation
 import (
 	"time"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Salvaged is the name that wick-convert keeps a conversation to, if it cannot tell who may see it.
@@ -26,7 +26,7 @@ func (s *Step) enterEra() {
 	stale := s.world.Stale.After(s.Restored) && !s.beganAfter(s.world.Stale)
 	for _, key := range s.tx.Keys(DocumentTable) {
 		d, err := DecodeDocument(s.tx.Get(key))
-		if err != nil || d.Parts == nil || d.Document.Verdict != lanternpost.Unfinished {
+		if err != nil || d.Parts == nil || d.Document.Verdict != tipline.Unfinished {
 			continue
 		}
 		if !stale && d.Parts.Era == earlier { // no part is removed before the log says so

@@ -6,10 +6,10 @@ import (
 	"bytes"
 	"slices"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/readers"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -23,12 +23,12 @@ const (
 
 // frameKinds has the kind with which each sort of entry travels, and is signed.
 var frameKinds = [...]format.Kind{
-	lanternpost.FromSource: format.Message, lanternpost.FromEditor: format.Reply, lanternpost.Upload: format.Document,
-	lanternpost.Note: format.Note, lanternpost.Audience: format.Audience, lanternpost.Share: format.Share,
+	tipline.FromSource: format.Message, tipline.FromEditor: format.Reply, tipline.Upload: format.Document,
+	tipline.Note: format.Note, tipline.Audience: format.Audience, tipline.Share: format.Share,
 }
 
-func unshown(kind lanternpost.Kind) bool {
-	return kind == lanternpost.Audience || kind == lanternpost.Share
+func unshown(kind tipline.Kind) bool {
+	return kind == tipline.Audience || kind == tipline.Share
 }
 
 // Keys is what the rules need of the newsroom's key list.
@@ -49,7 +49,7 @@ func (s *Step) introduce(e format.Entry) error {
 		s.dirty = true
 	}
 	if !s.Spoken {
-		s.Introduction = filing.Introduction{ID: lanternpost.EntryID(e.ID), Body: bytes.Clone(e.Body)}
+		s.Introduction = filing.Introduction{ID: tipline.EntryID(e.ID), Body: bytes.Clone(e.Body)}
 	}
 	if e.Number >= format.TeamsVersion {
 		s.notify(s.restriction())

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -84,7 +84,7 @@ func (s *Step) sendLog() error {
 		switch {
 		case s.Owed && s.Out.Next >= s.Replay:
 			return nil
-		case !s.Owed && s.Out.Saved+len(s.Out.Flight) == s.Count[lanternpost.FromEditor] && s.Out.Next >= s.AudienceEnd:
+		case !s.Owed && s.Out.Saved+len(s.Out.Flight) == s.Count[tipline.FromEditor] && s.Out.Next >= s.AudienceEnd:
 			s.Out.Next = s.Entries // nothing waits, so nothing need be read
 			return nil
 		case s.Out.Next >= s.Folded():
@@ -154,8 +154,8 @@ func (s *Step) welcome() {
 	}
 	welcome := format.Welcome{Conversation: s.ID, Withheld: s.NoHistory}
 	if !s.NoHistory {
-		welcome.Messages = uint32(s.Count[lanternpost.FromSource])
-		welcome.Documents = uint32(s.Count[lanternpost.Upload])
+		welcome.Messages = uint32(s.Count[tipline.FromSource])
+		welcome.Documents = uint32(s.Count[tipline.Upload])
 	}
 	end, err := s.tx.Write(s.Chat, format.Append(frames, welcome))
 	if err == nil {
@@ -264,12 +264,12 @@ func (s *Step) passOver(end int) (more bool) {
 // writeRun puts on the chat what the source should have of a run: all of it, or if there is no room, nothing.
 // It then returns false.
 func (s *Step) writeRun(position int, r Run) bool {
-	reply := r.Kind == lanternpost.FromEditor
+	reply := r.Kind == tipline.FromEditor
 	unsaved := reply && r.Seq >= s.Out.Saved
 	switch {
-	case r.Kind == lanternpost.Audience: // every history has it, so it needs no receipt
+	case r.Kind == tipline.Audience: // every history has it, so it needs no receipt
 		return s.write(s.framesOf(position, r))
-	case r.Kind == lanternpost.Note, r.Kind == lanternpost.Share, !s.Owed && !reply, s.Owed && s.NoHistory && !unsaved:
+	case r.Kind == tipline.Note, r.Kind == tipline.Share, !s.Owed && !reply, s.Owed && s.NoHistory && !unsaved:
 		return true
 	}
 	end, err := s.tx.Write(s.Chat, s.framesOf(position, r))
@@ -294,7 +294,7 @@ func (s *Step) framesOf(position int, r Run) (frames []byte) {
 			return format.Encode(format.Gap{Stored: true})
 		}
 		d.Text = s.unmaskWrap(d.Header.Format, r.Kind, d.Seq, d.Text)
-		if s.NoHistory && d.Kind == lanternpost.FromEditor { // as for any reply
+		if s.NoHistory && d.Kind == tipline.FromEditor { // as for any reply
 			d.Seq = 0
 		}
 		return format.Encode(d.frame(at))

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Why a session was failed, as editors are told.
@@ -66,7 +66,7 @@ type World struct {
 	// Stale and Withheld are as in [Restores].
 	Stale, Withheld time.Time
 	// Sealing, if set, gives the masthead's.
-	Sealing func() *lanternpost.Sealing
+	Sealing func() *tipline.Sealing
 	// Keys, if set, is the key list.
 	Keys Keys
 }
@@ -74,7 +74,7 @@ type World struct {
 // Effects are what a step leaves to its caller, once it is saved.
 type Effects struct {
 	// Received has the source's messages that were filed, and the documents that were given their verdict.
-	Received []lanternpost.Entry
+	Received []tipline.Entry
 	// Written has the replies that were put on the chat.
 	Written []Written
 	// The source has saved the replies with numbers from SavedFrom to before SavedTo.
@@ -227,11 +227,11 @@ func (s *Step) end() error {
 
 // Unsettled reports that the pointer, or a deletion, needs work that no step can do.
 func (h *Head) Unsettled() bool {
-	return h.Stage == Claiming || h.Stage == Deleting || h.Apart && h.Lookup != lanternpost.ID{}
+	return h.Stage == Claiming || h.Stage == Deleting || h.Apart && h.Lookup != tipline.ID{}
 }
 
 // Resumed returns the entries that are in the spool, with their Delivery.
-func (s *Step) Resumed() (history []lanternpost.Entry) {
+func (s *Step) Resumed() (history []tipline.Entry) {
 	for position, r := range s.unfolded() {
 		history = append(history, s.EntriesOf(position, r)...)
 	}

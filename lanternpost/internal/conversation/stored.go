@@ -15,8 +15,8 @@ import (
 	"strings"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // One step rewrites so many records, or about so many bytes.
@@ -44,7 +44,7 @@ func (k Key) StoredKey() Key { return k.derive(forStored) }
 
 // plain reports that a run has somebody's words in the clear. Lanternpost's own notes are nobody's.
 func (r *Run) plain() bool {
-	return r.Format == format.Plain && !(r.Kind == lanternpost.Note && r.ID == "" && r.Author == ownAuthor)
+	return r.Format == format.Plain && !(r.Kind == tipline.Note && r.ID == "" && r.Author == ownAuthor)
 }
 
 // seal encrypts a page's runs, but for the replies from a number on. It reports whether it has left one.
@@ -52,7 +52,7 @@ func (p *Page) seal(sealer Sealer, unsaved int) (waiting bool, err error) {
 	for i := range p.Runs {
 		switch r := &p.Runs[i]; {
 		case !r.plain() || r.hasRecord():
-		case r.Kind == lanternpost.FromEditor && r.Seq >= unsaved:
+		case r.Kind == tipline.FromEditor && r.Seq >= unsaved:
 			waiting = true
 		default:
 			err = cmp.Or(err, r.seal(sealer))
@@ -62,7 +62,7 @@ func (p *Page) seal(sealer Sealer, unsaved int) (waiting bool, err error) {
 }
 
 func (r *Run) seal(sealer Sealer) (err error) {
-	if r.Entry == 0 || r.Kind != lanternpost.FromSource { // its ID is a hash of its text
+	if r.Entry == 0 || r.Kind != tipline.FromSource { // its ID is a hash of its text
 		r.Entry = format.NewEntryID()
 	}
 	e := format.Entry{Kind: frameKinds[r.Kind], Refers: r.Refers}
@@ -153,7 +153,7 @@ func isMarksKey(key string) bool {
 // firstWaiting returns the number of the first reply that may still be sent.
 func (h *Head) firstWaiting() int {
 	if h.Apart {
-		return h.Count[lanternpost.FromEditor]
+		return h.Count[tipline.FromEditor]
 	}
 	return h.Out.Saved
 }
@@ -163,9 +163,9 @@ func sealName(record []byte, sealer Sealer, unsaved int) (stored []byte, waiting
 	switch {
 	case err != nil || d.Header.Format != format.Plain || d.Document.Deleted:
 		return nil, false, err
-	case d.Document.Verdict == lanternpost.Unfinished && !d.Document.Paused: // whoever is moving its bytes has a copy of the record
+	case d.Document.Verdict == tipline.Unfinished && !d.Document.Paused: // whoever is moving its bytes has a copy of the record
 		return nil, true, nil
-	case d.Kind == lanternpost.FromEditor && d.Seq >= unsaved:
+	case d.Kind == tipline.FromEditor && d.Seq >= unsaved:
 		return nil, true, nil
 	}
 	d.Header.Entry = d.id()

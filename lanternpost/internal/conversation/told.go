@@ -3,12 +3,12 @@ package conversation
 // What a source is told beside its history: that it has every reply, and whether other sessions have done anything.
 
 import (
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 func (s *Step) takePoll(p format.Poll) {
-	s.Poll = &PendingPoll{p.Number, s.Count[lanternpost.FromEditor]}
+	s.Poll = &PendingPoll{p.Number, s.Count[tipline.FromEditor]}
 	s.dirty = true
 }
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -84,7 +84,7 @@ func (s *Step) abandon(st wick.StreamStatus) error {
 		}
 		d.Document.Cancelled = true
 		s.shred(&d, s.Uploads[i].Size-s.Uploads[i].Left+held(s.tx, st.ID)) // or cancelling would be a way round every quota
-		if err := s.finish(i, &d, lanternpost.Damaged); err != nil {
+		if err := s.finish(i, &d, tipline.Damaged); err != nil {
 			return err
 		}
 	}
@@ -146,7 +146,7 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 		return errors.Join(s.chargeControl(), s.receipt(st.ID, d.state()))
 	case found:
 		return s.takeUp(st.ID, &d, e, maxStored+resumeSlack)
-	case s.Count[lanternpost.Upload] >= maxDocuments:
+	case s.Count[tipline.Upload] >= maxDocuments:
 		return s.receipt(st.ID, stateOf(e.ID, format.Fate{Verdict: format.Declined}))
 	}
 	d = s.fileDocument(e)
@@ -157,9 +157,9 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 func (s *Step) fileDocument(e format.Entry) Document {
 	f := e.File
 	d := Document{
-		Entry: lanternpost.Entry{
-			Kind: lanternpost.Upload, Seq: int(e.Number),
-			Document: &lanternpost.Document{Size: f.Size, Hash: f.Hash, Sealed: f.Sealed, Paused: true},
+		Entry: tipline.Entry{
+			Kind: tipline.Upload, Seq: int(e.Number),
+			Document: &tipline.Document{Size: f.Size, Hash: f.Hash, Sealed: f.Sealed, Paused: true},
 		},
 		Header: Header{e.ID, e.Refers, e.Format}, Original: f.Original,
 		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: true, Revocations: s.status.Revocations},
@@ -167,7 +167,7 @@ func (s *Step) fileDocument(e format.Entry) Document {
 	s.Stored += d.stored()
 	s.noteSealed(e)
 	s.keepBody(&d, e.Body)
-	d.Position = s.file(Run{Kind: lanternpost.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: e.Format}})[0].Position
+	d.Position = s.file(Run{Kind: tipline.Upload, Seq: d.Seq, Texts: [][]byte{nil}, Header: Header{Format: e.Format}})[0].Position
 	s.preview(e.Format, []byte(d.Document.Name))
 	s.index(&d)
 	return d
@@ -201,13 +201,13 @@ func (s *Step) takeUp(stream wick.StreamID, d *Document, offer format.Entry, lim
 	}
 	switch {
 	case s.Spam || s.Stored > limit:
-		return s.finish(i, d, lanternpost.Declined)
+		return s.finish(i, d, tipline.Declined)
 	case f.Size != doc.Size || f.Hash != doc.Hash || f.Fate.Offset != doc.Saved:
-		return s.finish(i, d, lanternpost.Damaged)
+		return s.finish(i, d, tipline.Damaged)
 	}
 	s.saveDocument(d)
 	if superseded {
-		s.discard(&earlier, 0, lanternpost.Damaged)
+		s.discard(&earlier, 0, tipline.Damaged)
 	}
 	return nil
 }
@@ -301,11 +301,11 @@ func (s *Step) receipt(stream wick.StreamID, state format.State) error {
 }
 
 // finish gives the ith upload, whose record is d, its verdict.
-func (s *Step) finish(i int, d *Document, verdict lanternpost.Verdict) error {
+func (s *Step) finish(i int, d *Document, verdict tipline.Verdict) error {
 	stream := s.Uploads[i].Stream
 	s.Uploads = slices.Delete(s.Uploads, i, i+1)
 	s.dirty = true
-	s.FiledDocument = s.FiledDocument || verdict == lanternpost.Verified
+	s.FiledDocument = s.FiledDocument || verdict == tipline.Verified
 	if d.Parts != nil {
 		d.Parts.Hashing = nil
 		s.reckon(d, func() { d.Document.Verdict = verdict })
@@ -326,7 +326,7 @@ func (s *Step) giveUp(i int) error {
 		return err
 	}
 	s.Stored += held(s.tx, s.Uploads[i].Stream) / minStored * minStored // what came and was not saved counts, in a round figure
-	return s.finish(i, &d, lanternpost.Damaged)
+	return s.finish(i, &d, tipline.Damaged)
 }
 
 // closeUploads finishes or pauses every document of a session that is over, in as many steps as that

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A VisitStep is a visit, open for change within one Tx.
@@ -184,6 +184,6 @@ func (v *VisitStep) Refuse() { v.abort(reasonBusy) }
 func (v *VisitStep) Evict() { v.abort(reasonLoitered) }
 
 // Leads reports that a codename's lookup key leads to this conversation.
-func (h *Head) Leads(lookup lanternpost.ID) bool {
+func (h *Head) Leads(lookup tipline.ID) bool {
 	return h.Stage == Live && !h.Apart && h.Lookup == lookup
 }

@@ -13,8 +13,8 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // The purposes of the keys that follow from another.
@@ -59,13 +59,13 @@ func masked(body []byte, key Key) []byte {
 }
 
 // maskOf returns the key of an entry's wrap, or zero if that is erased.
-func (s *Step) maskOf(kind lanternpost.Kind, seq int) Key {
+func (s *Step) maskOf(kind tipline.Kind, seq int) Key {
 	switch kind {
-	case lanternpost.FromSource, lanternpost.Upload:
+	case tipline.FromSource, tipline.Upload:
 		return s.Masks.History.derive(forSource)
-	case lanternpost.Audience:
+	case tipline.Audience:
 		return s.Masks.Audiences
-	case lanternpost.FromEditor:
+	case tipline.FromEditor:
 		return s.replyKey(seq)
 	}
 	return Key{}
@@ -85,20 +85,20 @@ func (s *Step) replyKey(seq int) Key {
 }
 
 // maskWrap returns a body as it is to be filed.
-func (s *Step) maskWrap(kind lanternpost.Kind, seq int, body []byte) []byte {
+func (s *Step) maskWrap(kind tipline.Kind, seq int, body []byte) []byte {
 	if s.Masks.Unsaved.Key == (Key{}) && !s.Void {
 		s.Masks.History = Key(format.NewDocumentKey())
 		s.Masks.Unsaved = ReplyKey{Key: s.Masks.History.derive(forFirstReply)}
 		s.eraseMasks()
 	}
-	if kind == lanternpost.Audience && s.Masks.Audiences == (Key{}) && !s.Void {
+	if kind == tipline.Audience && s.Masks.Audiences == (Key{}) && !s.Void {
 		s.Masks.Audiences = Key(format.NewDocumentKey())
 	}
 	return masked(body, s.maskOf(kind, seq))
 }
 
 // unmaskWrap returns a body of any format as it is to be sent.
-func (s *Step) unmaskWrap(f format.BodyFormat, kind lanternpost.Kind, seq int, body []byte) []byte {
+func (s *Step) unmaskWrap(f format.BodyFormat, kind tipline.Kind, seq int, body []byte) []byte {
 	if f != format.Sealed {
 		return body
 	}

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // These are package lanternpost's, and are described there.
 var (
-	ErrFull      = errors.New("this conversation holds all that one can: begin another")
+	ErrFull      = tipline.ErrFull
 	ErrUnknown   = errors.New("the newsroom has no conversation under this codename: check the words and their order, or begin a new one")
 	ErrReturning = errors.New("the conversation is still being brought back: wait a moment, then try again")
 	ErrVoid      = errors.New("this codename is being voided, so nothing more can be sent under it: begin another conversation")

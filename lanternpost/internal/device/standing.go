@@ -4,27 +4,25 @@ import (
 	"slices"
 
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A Standing is what a device can truly say of an entry.
-type Standing uint8
+type Standing = tipline.Standing
 
 // The standings.
 const (
-	Waiting     Standing = iota // it goes by itself, in this session or the next
-	Arrived                     // the newsroom has it; a document, whole
-	Settled                     // a document that was cancelled, or that editors have deleted once it was whole
-	Failed                      // a document that was declined, or did not arrive whole
-	Undelivered                 // the newsroom lacks it, and it was never shown as saved
-	Lost                        // the newsroom had it, and lacks it now
-	Unconfirmed                 // it was saved, and the newsroom cannot be asked whether it still has it
-	Doubtful                    // the same, but the newsroom has been restored since
-	Uncertain                   // it was never shown as saved, and nothing can say whether it arrived
-	Held                        // another device may have sent the same, so it goes only if the person sends it again
+	Waiting     = tipline.Waiting
+	Arrived     = tipline.Arrived
+	Settled     = tipline.Settled
+	Failed      = tipline.Failed
+	Undelivered = tipline.Undelivered
+	Lost        = tipline.Forgotten
+	Unconfirmed = tipline.Unconfirmed
+	Doubtful    = tipline.Doubtful
+	Uncertain   = tipline.Uncertain
+	Held        = tipline.Held
 )
-
-// Missing reports whether the person has reason to send such an entry again.
-func (s Standing) Missing() bool { return s >= Failed && s != Unconfirmed }
 
 // Standing judges an entry by what the newsroom has said of it.
 func (d *Device) Standing(e Entry) Standing {

@@ -1,4 +1,4 @@
-package lanternpost
+package tipline
 
 import (
 	"errors"
@@ -45,7 +45,8 @@ func parseRecipient(text string) (r age.Recipient, err error) {
 // recipientKind returns what comes before the last 1, which in Bech32 says what the rest is.
 func recipientKind(text string) string { return text[:max(strings.LastIndex(text, "1"), 0)] }
 
-func (m Masthead) recipients() (all []age.Recipient, err error) {
+// AgeRecipients returns the Recipients as keys.
+func (m Masthead) AgeRecipients() (all []age.Recipient, err error) {
 	if len(m.Recipients) > MaxRecipients {
 		return nil, fmt.Errorf("a masthead takes up to %d recipients: remove some", MaxRecipients)
 	}

@@ -1,4 +1,4 @@
-package lanternpost
+package tipline
 
 import (
 	"encoding/json"
@@ -13,15 +13,12 @@ import (
 
 	"filippo.io/age"
 
-	"example.org/wick/internal/base/version"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
 )
 
 // MaxRecipients keeps a sealed document's header small. Each costs about 100 bytes.
 const MaxRecipients = 16
-
-// Version 2 may name post-quantum and hardware keys, and version 3 has Sealing. A masthead is written as the earliest that will do.
-var mastheadFormat = version.Format{Name: "masthead", Oldest: 1, Newest: 3}
 
 // ErrUnsealed means that the newsroom has named no key to seal to.
 var ErrUnsealed = errors.New("the newsroom's masthead names no key to seal to: add one with `lanternpost-desk masthead`")
@@ -63,7 +60,7 @@ func ParseMasthead(card []byte) (Masthead, error) {
 	if len(card) == 0 {
 		return m, nil
 	}
-	text, err := mastheadFormat.Cut(card)
+	text, err := format.MastheadFormat.Cut(card)
 	if err != nil {
 		return m, err
 	}
@@ -99,11 +96,11 @@ func (m Masthead) check() error {
 	if !utf8.ValidString(m.Name) || len(m.Name) > MaxName {
 		return fmt.Errorf("a newsroom's name is up to %d bytes of UTF-8: shorten it", MaxName)
 	}
-	if _, err := m.recipients(); err != nil || m.Sealing == nil {
+	if _, err := m.AgeRecipients(); err != nil || m.Sealing == nil {
 		return err
 	}
 	for team := range m.Sealing.Documents {
-		if _, err := m.ForTeam(team).recipients(); err != nil {
+		if _, err := m.ForTeam(team).AgeRecipients(); err != nil {
 			return fmt.Errorf("the documents of team %d: %w", team, err)
 		}
 	}
@@ -129,7 +126,7 @@ func (m Masthead) Seals() bool { return len(m.Recipients) > 0 }
 // Seal returns a reader of plain's bytes in the age format, which holds 64 KiB at a time. Each call
 // draws a fresh key. It gives [ErrUnsealed] if there is no recipient.
 func (m Masthead) Seal(plain io.Reader) (io.Reader, error) {
-	recipients, err := m.recipients()
+	recipients, err := m.AgeRecipients()
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package lanternpost
+package tipline
 
 import (
 	"crypto/sha256"

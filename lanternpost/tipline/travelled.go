@@ -1,4 +1,4 @@
-package lanternpost
+package tipline
 
 import "example.org/wick/lanternpost/sealing"
 

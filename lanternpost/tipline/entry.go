@@ -1,12 +1,13 @@
-package lanternpost
+// Package tipline has the types that both ends of the tip line share, so that a newsroom need not link a source's program.
+// Package lanternpost has each under the same name.
+package tipline
 
 import (
 	"errors"
 	"fmt"
 	"time"
 
-	"example.org/wick"
-	"example.org/wick/lanternpost/internal/device"
+	"example.org/wick/api"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
 )
@@ -22,51 +23,14 @@ const (
 
 // Test for these with [errors.Is].
 var (
-	ErrEmpty    = errors.New("the message is empty: write something first")
-	ErrTooLong  = fmt.Errorf("a message holds up to %d bytes: send this one in parts", MaxText)
-	ErrTooLarge = errors.New("a document may be up to 16 GiB, which is all that one conversation takes")
-	ErrBadName  = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
-	// ErrNoFile means that an entry offers no file that can be fetched, or that this device does not have all of it.
-	ErrNoFile = device.ErrNoFile
+	ErrEmpty   = errors.New("the message is empty: write something first")
+	ErrTooLong = fmt.Errorf("a message holds up to %d bytes: send this one in parts", MaxText)
+	ErrBadName = fmt.Errorf("a document's name holds 1 to %d bytes: rename it", MaxName)
+	// ErrAttachmentSize refuses an editor's file. No source meets it.
+	ErrAttachmentSize = errors.New("a file for a source holds 1 byte to 100 MB: send another")
 	// ErrFull means that the source has written all that one conversation takes.
-	ErrFull = device.ErrFull
-	// ErrUnknown is the newsroom's answer to a return with a codename that it does not know. It is never one
-	// that an earlier run was given. It is an [UnknownError] where that can say more.
-	ErrUnknown = device.ErrUnknown
-	// ErrNotTaken comes with [wick.ErrFailed], if the session has failed before the newsroom answered its hello. An earlier release's newsroom does that.
-	ErrNotTaken = errors.New("the newsroom did not take this session, and may be busy or run an earlier release: try again later")
-	// ErrReturning means that the history is still on its way back, and must be awaited.
-	ErrReturning = device.ErrReturning
-	// ErrVoid means that the codename is void, or that [Conversation.Void] has been asked for, so nothing may follow.
-	ErrVoid = device.ErrVoid
-	// ErrVoidingStopped means that a voiding was given up, because a message could not go before it. Call
-	// [Conversation.ChooseTeam], then [Conversation.Resend] if the message is still to go, and void again.
-	ErrVoidingStopped = errors.New("the codename is not void, because a message is still unsent: choose who is to read, send it again, then void again")
-	// ErrTooLate means that there is nothing left to cancel.
-	ErrTooLate = device.ErrTooLate
-	// ErrNoCopy means that a document can be sent again only from its original.
-	ErrNoCopy = device.ErrNoCopy
-	// ErrChooseTeam means that this device cannot tell whom the source chose, or that the conversation's readers are
-	// not those who were chosen here. Call [Conversation.ChooseTeam] first.
-	ErrChooseTeam = device.ErrChooseTeam
-	// ErrTeamFixed means that something has been written to another team.
-	ErrTeamFixed = device.ErrTeamFixed
-	// ErrOtherTeam is an [ErrTeamFixed] from a device that cannot tell which team that was.
-	ErrOtherTeam = device.ErrOtherTeam
-	// ErrNoSuchTeam means that a team is not among [Readers.Teams].
-	ErrNoSuchTeam = device.ErrNoSuchTeam
+	ErrFull = errors.New("this conversation holds all that one can: begin another")
 )
-
-// An UnknownError is [ErrUnknown], with what the newsroom has said of the cause.
-type UnknownError struct {
-	// Restored is the last day on which the newsroom was restored from a backup, or zero.
-	Restored time.Time
-	// Voided says that the codename of the conversation that this device has was voided.
-	Voided bool
-}
-
-func (*UnknownError) Error() string { return ErrUnknown.Error() }
-func (*UnknownError) Unwrap() error { return ErrUnknown }
 
 // A Kind says what an entry is.
 type Kind uint8
@@ -126,15 +90,15 @@ type Entry struct {
 	// Document is set for an Upload, and for an entry FromEditor that offers a file: an attachment.
 	Document *Document `json:",omitempty"`
 	// Delivery says how far something sent from this end has got.
-	Delivery wick.Delivery `json:"-"`
+	Delivery api.Delivery `json:"-"`
 	// Unseen says, at the newsroom, that the source voided its codename without being shown this reply.
 	Unseen bool `json:"-"`
 
 	// At the source, Standing is what the newsroom's answers come to. Replaced says that a later entry was sent in its
-	// place, and Kept that this device has what [Conversation.Resend] needs.
+	// place, and Kept that this device has what Conversation.Resend needs.
 	Standing       Standing `json:"-"`
 	Replaced, Kept bool     `json:"-"`
-	// Cancellable says that [Conversation.Cancel] would take it.
+	// Cancellable says that Conversation.Cancel would take it.
 	Cancellable bool `json:"-"`
 
 	// At the source, Seal says how far it can be trusted. Unless that is Good it has no Text, and a document no Name.
@@ -157,20 +121,20 @@ type Standing uint8
 
 // The standings.
 const (
-	Waiting     = Standing(device.Waiting)     // it goes by itself, in this session or the next
-	Arrived     = Standing(device.Arrived)     // the newsroom has it; a document, whole
-	Settled     = Standing(device.Settled)     // a document that was cancelled, or that editors have deleted
-	Failed      = Standing(device.Failed)      // a document that was declined, or did not arrive whole
-	Undelivered = Standing(device.Undelivered) // the newsroom lacks it, and it was never shown as saved
-	Forgotten   = Standing(device.Lost)        // the newsroom had it, and lacks it now
-	Unconfirmed = Standing(device.Unconfirmed) // it was saved, and the newsroom cannot be asked whether it still has it
-	Doubtful    = Standing(device.Doubtful)    // the same, but the newsroom has been restored since
-	Uncertain   = Standing(device.Uncertain)   // it was never shown as saved, and nothing can say whether it arrived
-	Held        = Standing(device.Held)        // another device may have sent the same, so it goes only if it is sent again
+	Waiting     Standing = iota // it goes by itself, in this session or the next
+	Arrived                     // the newsroom has it; a document, whole
+	Settled                     // a document that was cancelled, or that editors have deleted
+	Failed                      // a document that was declined, or did not arrive whole
+	Undelivered                 // the newsroom lacks it, and it was never shown as saved
+	Forgotten                   // the newsroom had it, and lacks it now
+	Unconfirmed                 // it was saved, and the newsroom cannot be asked whether it still has it
+	Doubtful                    // the same, but the newsroom has been restored since
+	Uncertain                   // it was never shown as saved, and nothing can say whether it arrived
+	Held                        // another device may have sent the same, so it goes only if it is sent again
 )
 
 // Missing reports whether the person has reason to send such an entry again.
-func (s Standing) Missing() bool { return device.Standing(s).Missing() }
+func (s Standing) Missing() bool { return s >= Failed && s != Unconfirmed }
 
 // A Document describes an upload, or an attachment. Whoever has opened an attachment has the Size and Hash of the editor's own file.
 type Document struct {
