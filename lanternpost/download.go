@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"example.org/wick"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/internal/device"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/sealing"
@@ -189,6 +190,9 @@ func (c *Conversation) drain() error {
 		return err
 	}
 	failure := c.extend(taken, f, arrived)
+	if failure != nil {
+		durable.Remove(f.path) // first, since a full disk could not save the next step either
+	}
 	return c.update(c.life, func(s *step) error {
 		dl := s.DownloadAt(taken.Position)
 		st, _ := s.tx.Stream(wick.StreamID(taken.Stream))

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/base/durable"
@@ -74,7 +75,25 @@ func (c *Client) FetchFile(ctx context.Context, key string) error {
 	if o == nil {
 		return ErrLocked
 	}
+	if err := c.checkRoomFor(ctx, o, positionOf(key)); err != nil {
+		return err
+	}
 	return o.conversation.Accept(ctx, positionOf(key))
+}
+
+// checkRoomFor fails at once if a file would not fit. A browser frees room too late for that to be tried.
+func (c *Client) checkRoomFor(ctx context.Context, o *opened, position int) error {
+	history, err := o.conversation.History(ctx)
+	i := slices.IndexFunc(history, func(e lanternpost.Entry) bool { return e.Position == position && e.Kind == lanternpost.FromEditor })
+	if i < 0 || history[i].Document == nil || history[i].Document.Accepted || inBrowser {
+		return err
+	}
+	size := history[i].Document.Size
+	release, err := c.reserve(ctx, o, size, []int64{size})
+	if err == nil {
+		release()
+	}
+	return err
 }
 
 // DiscardFile stops fetching it, and deletes what the folder has of it.

@@ -145,11 +145,14 @@ func (v *View) ProposedName(d *Document) string {
 	documents := 0
 	highest := 0
 	for _, item := range v.Items {
+		if item.File.Offered {
+			continue
+		}
 		var n int
-		if _, err := fmt.Sscanf(item.Name, form, &n); err == nil && item.Mine {
+		if _, err := fmt.Sscanf(item.Name, form, &n); err == nil {
 			highest = max(highest, n)
 		}
-		if item.Name != "" && item.Mine {
+		if item.Name != "" {
 			documents++
 		}
 	}

@@ -96,16 +96,21 @@ func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int
 	if st.Received > int64(size) {
 		return format.ErrMalformed
 	}
+	done := st.WriteClosed && st.Saved == st.Written
+	hungry := !st.WriteClosed && st.Written-st.Sent < maxLoad && st.Room >= maxLoad
+	if !done && !hungry && !s.dirty { // as at most acknowledgements
+		return nil
+	}
 	d, found := s.findDocument(request.Span.First)
 	offset := request.Fate.Offset + st.Written
 	switch {
 	case !found || d.Kind != lanternpost.FromEditor || d.Parts == nil || s.Void || st.Refused || request.Fate.Offset >= d.Document.Size:
 		return errors.Join(s.chargeControl(), s.tx.Reset(st.ID))
-	case st.WriteClosed && st.Saved == st.Written:
+	case done:
 		d.Document.Fetched = true
 		s.saveDocument(&d)
 		return s.tx.Release(st.ID, size)
-	case !st.WriteClosed && st.Written-st.Sent < maxLoad && st.Room >= maxLoad:
+	case hungry:
 		s.Download = &Download{st.ID, st.Written, offset, d}
 	}
 	return nil

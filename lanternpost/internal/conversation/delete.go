@@ -81,10 +81,15 @@ func (s *Step) beginDeleting() {
 	s.dropUnsent()
 }
 
-// dropUnsent empties the chat of a session that is over. The spool would otherwise keep its copies of entries for minutes.
+// dropUnsent empties the chat and the downloads of a session that is over. The spool would otherwise keep its copies of entries for minutes.
 func (s *Step) dropUnsent() {
 	if chat, ok := s.tx.Stream(s.Chat); ok && chat.Saved < chat.Written {
 		s.tx.Reset(s.Chat) // it fails only if there is no such stream
+	}
+	for _, st := range s.tx.Status().Streams {
+		if _, _, download := s.request(st); download {
+			s.tx.Reset(st.ID)
+		}
 	}
 }
 
