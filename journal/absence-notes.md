@@ -5,7 +5,7 @@ The guard must fear that the restarted disk is old, and that only the silent des
 
 **The idea.** Raft commits on all the desks. To go on without one, the leader first notes that in the archive. A sound desk with no note against it then has everything.
 
-This entry has the model and the rules. No server follows them yet.
+This entry has the first model, [what building it changed](#what-building-it-changed), and the rules that the servers follow. The first model and its thirteen rules, pledges, and their models `pledge.pml` and `waits.pml` are all in c2cae0f7.
 
 ## What had to change
 
@@ -83,26 +83,39 @@ Notes also stop where the old rules served: when a desk and the archive fail tog
 **Pledges.** In an unmarked cell notes replace all of them: after a long absence, before a stop, and when a machine refuses connections. A complete desk that is running is the witness, and need ask nobody.
 They would still help a marked cell, and so a service with no archive, which is marked for good. Without them, a desk that restarts there waits for all the others, unless a majority is still running. That costs time and no write.
 
+## What building it changed
+
+The model was changed first, and the table of searches above is that of the first model.
+
+| first design | why not | now |
+| --- | --- | --- |
+| Every voter is covered, unless the cell is marked. | A lone leader commits with no message from anyone, so no gate can hold back the first promotion. Each new term also needed a new note for a desk that was long dead, and so an archive. | The log lists the desks that are *in sync*. A mark is the empty list, and a desk that was noted is dropped from it. |
+| A note names a term, and a desk is taken back by a new term. | An election for each relapse of a slow desk, and notes to prune. | Each list names a *book* of notes. A note is for good, and a desk is taken back by a new book. Nothing is ever deleted, so no listing can race with a deletion. |
+| Notes live in one archive. | A desk and that archive, lost together, stop a cell that used to serve. A newsroom has two. | A note goes to any of the book's archives, and a start claims in all and reads all. The leader opens a new book when an archive fails or returns. The model has one archive; each note still meets each claim in the archive that took it. |
+| A note holds unless a claim is higher. | A term from another book's claim could outrank this book's. | The highest claim must be the leader's own block, and a block has a random part. |
+| A start compares the relays' watermarks first. | A node reaches the relays only once its spool is open. | The log's head is compared first, and the watermarks before it serves. So two disks that went back by under two seconds may start, and are then refused. |
+
+Three planted bugs are no longer bugs, and went: a note that serves the next term, and two about promotions. "An entry of the noted term will do" has no meaning now. Two are new, and caught: a note that serves the next book, and a desk that is judged by another's book.
+
+**Wrong guesses.** The log's reader took any term above 2^32 for damage, so the first cell that had jumped could not restart. The converter's weighing of terms would have overflowed too.
+A leader that was being stopped took its cancelled probe for an outage of the archives, and proposed the empty list, which left it incomplete. The seeded test found the first and the last.
+A leader that is cut off must not note the others, or they could not start without it. So a desk is late only by what a majority has.
+
 ## The rules for a server
 
-**The leader**
+**The leader** (`gate.go`, `leader.go`)
 
-1. Tell Raft of a follower's progress only as far as every awaited desk has got. A desk is awaited if it is covered as of any entry from the commit index to the end of the log, and has no note in this term.
-2. To note a desk, put "term T goes on without this member's ID", and **then** list the claims. The note holds only if no claim is above T's block. It serves that term alone. Raft's majority is still needed.
-3. Take a desk back by beginning a new term once it has caught up. Admit a restarted one as today, by a new term and a commit without it.
-4. A leader that meets a later claim makes a claim of its own, by 7, and stands for election in that block. Otherwise a start that came to nothing would prevent every note.
-5. A mark, its lifting and a change of members are plain entries under rule 1.
+1. Tell Raft of a follower's progress only as far as every awaited desk has got. A desk is awaited if any list from the last applied entry to the end of the log has it, it is not removed, and this term has not noted it in that list's book.
+2. To note a desk, put the note, and **then** list the claims. The note holds if the highest claim is this term's block. Raft's majority is still needed.
+3. If it is not, make a claim, and stand for election in that block. Otherwise a start that came to nothing would prevent every note.
+4. A list is a plain entry under rule 1. Drop a desk once it is noted. Open a new book to take one back, or when the archives that work are not the book's.
 
-**A start**
+**A start** (`insync.go`, `majority.go`)
 
-6. If all the desks answer, start as today, but for 10 and 11.
-7. Otherwise, once a majority answers and has no leader, list the claims, put one that is above them and above this desk's term, with a random suffix, and list again. Go on only if no other is as high. The claim is void once this process ends. Terms of a block are more than any cell could use.
-8. **Then** read the notes, and survey. Each running desk saves the block's first term before it answers. A desk is *complete* if its log ends in a later term than any note against it, and it is covered as of every entry from its commit index to that end.
-9. Count by the voters at the best log's commit index. A majority must have answered. Either a majority, and at least two, are complete, or else one is complete, running, and behind no bar or floor.
-10. The best log must have the head of each archive that answers, and every watermark. Look in the log, and not only in what is applied: after a power cut a sound disk may not know what was committed. If it lacks one, wait.
-11. Start in the block's first term or later, with the best log as the bar.
+5. If all the desks answer, start as before.
+6. Otherwise a sound majority must answer, with no leader. Put a claim above every other in the best log's book, and list again. Go on only if no other is as high.
+7. **Then** survey. Each running desk saves the block's first term before it answers. A desk is *complete* if every list from its commit index on has it and names that book, its log has no removal of it, and the book has no note against it.
+8. Either one is complete and has run since it caught up, or a majority, and at least two, are complete. In the second case wait 3 s for the rest, and the best log must have the head of each of the book's archives.
+9. Start in the block's first term or later, with the best log as the bar.
 
-**The archive**
-
-12. Notes and claims are in one archive, which the spool names by a random ID that is stored there. A start that does not find the ID has no notes, and waits for all. To change archives, mark the cell, and lift the mark with the new ID. This rule is not modelled.
-13. Delete a note only once a later one against the same member is stored, and never the highest claim.
+**An operator's `proceed`** excuses a desk with no note, and starts a majority with no claim. That is plain Raft, and is safe while no disk has gone back.

@@ -14,7 +14,7 @@ var (
 	twoToThree = notesRules{desks: 3, voters: 2, entries: 3, claims: 1, oldDisks: 1, changes: 1}
 	threeToTwo = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, changes: 1}
 	marking    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2}
-	lifting    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2, marked: true}
+	lifting    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2, unlisted: true}
 	twoOld     = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2}
 	witnessed  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, archiveGoesBack: true, witnesses: true}
 )
@@ -74,7 +74,7 @@ func TestNotesLoseNoWrite(t *testing.T) {
 			"large/three to four":    {desks: 4, voters: 3, entries: 3, claims: 1, oldDisks: 1, changes: 1},
 			"large/four to five":     {desks: 5, voters: 4, entries: 2, claims: 1, oldDisks: 1, changes: 1},
 			"large/mark and lift":    {desks: 3, voters: 3, entries: 4, claims: 1, oldDisks: 1, flips: 2},
-			"large/changes, marked":  {desks: 3, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 1, flips: 1, marked: true},
+			"large/changes, marked":  {desks: 3, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 1, flips: 1, unlisted: true},
 			"large/replacing": {desks: 4, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 2, opening: []string{
 				"desk 1's disk is copied", "desk 0 proposes to remove desk 2", "desk 1 acknowledges up to entry 1",
 			}},
@@ -109,18 +109,16 @@ func TestNotesPlantedBugsAreCaught(t *testing.T) {
 		m          notesRules
 	}{
 		{"a majority commits with no note", "", threeDesks},
-		{"a note serves the leader's next term", "", threeDesks},
 		{"a leader lists no claims", "", threeDesks},
 		{"a leader goes by its last entry", " at a mark", marking},
 		{"a leader goes by its last entry", " at a removal", threeToTwo},
 		{"a leader goes by its last commit", " at a lift", lifting},
-		{"a leader goes by its last commit", " at a promotion", twoToThree},
 		{"a desk goes by its last entry", " at a lift", lifting},
-		{"a desk goes by its last entry", " at a promotion", threeToFour},
 		{"a desk goes by its last commit", " at a mark", marking},
 		{"a desk goes by its last commit", " at a removal", threeToTwo},
 		{"a start reads no notes", "", threeDesks},
-		{"an entry of the noted term will do", "", threeDesks},
+		{"a note serves the next book", "", marking},
+		{"a desk is judged by another's book", "", marking},
 		{"one complete desk will do", "", threeDesks},
 		{"a majority of one will do", "", oneToTwo},
 		{"a desk vouches before it has caught up", "", threeOfFive},

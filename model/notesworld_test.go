@@ -6,6 +6,8 @@ package model
 // ever, which covers cuts, pauses, deaths and an archive that is down. An old disk is a real earlier copy, with its
 // term and so its vote.
 //
+// The log says which desks are in sync, and names the book that has their notes and claims. A book goes by the entry that opened it.
+//
 // One step each: an election, an append and its answer, an admission and its catching up, a note and the listing after it,
 // a claim and the listing after it, and the survey of a start. Who must answer a start by all is left to guard.pml.
 
@@ -63,13 +65,15 @@ type notesDesk struct {
 	stopped bool
 	bar     logEnd
 	claim   uint8   // the block that it has claimed while stopped
+	claimIn uint8   // and the book
 	votes   raftLog // the entries as of which it is a voter
+	listed  raftLog // and those as of which the in-sync set has it
 
 	acked      [mostEntries + 1]raftLog // what each leader believes that it has
-	excused    raftLog                  // the leaders that have noted it
+	excused    [mostEntries + 1]raftLog // the books in which each leader has noted it
 	sawStopped raftLog                  // the leaders that were elected while it was stopped
 
-	noted, notedInCopy uint8 // the latest term with a note against it, in the archive and in a copy of that
+	noted, notedInCopy raftLog // the books with a note against it, in the archive and in a copy of that
 	copy               raftDisk
 	copied             bool
 }
@@ -80,10 +84,10 @@ type notesState struct {
 }
 
 type notesCommon struct {
-	terms                    [mostEntries + 1]uint8
-	marked                   raftLog // the entries as of which the cell is marked
-	claim, claimInCopy       uint8
-	archiveStage             uint8 // 1 once copied, and 2 once put back
+	terms, books             [mostEntries + 1]uint8 // as of each entry
+	claim, claimInCopy       [mostEntries + 1]uint8 // the highest in each book
+	blocks                   uint16                 // those that were claimed: their random part keeps any from being used twice
+	archiveStage             uint8                  // 1 once copied, and 2 once put back
 	entries, claims, crashes uint8
 	copies, changes, flips   uint8
 
@@ -98,8 +102,8 @@ type notesRules struct {
 	desks, voters     int // the others are learners
 	entries, claims   uint8
 	oldDisks, crashes uint8
-	changes, flips    uint8 // of members, and of the mark
-	marked            bool  // from the founding
+	changes, flips    uint8 // of members, and of the in-sync set
+	unlisted          bool  // the set is empty at the founding
 	archiveGoesBack   bool
 	witnesses         bool // promise only what they showed
 	onlyVouched       bool // a start needs a desk that has run all along
@@ -118,13 +122,13 @@ func (m *notesRules) start() (s notesState) {
 		if n < m.voters {
 			d.votes = 1
 		}
+		if !m.unlisted {
+			d.listed = d.votes
+		}
 	}
 	s.desks[0].leads = 1
 	s.terms[0] = 1
 	s.confirmed = 1
-	if m.marked {
-		s.marked = 1
-	}
 	for _, want := range m.opening {
 		before := s
 		m.steps(&before, func(next *notesState, how step, _ string) {
@@ -166,7 +170,17 @@ func (s *notesState) voters(n int) deskSet { return s.votersAt(s.desks[n].commit
 func (d *notesDesk) unsettled() raftLog { return d.log&^d.commit | 1<<d.commit.last() }
 
 // covered are the entries as of which nothing commits without a desk, unless a note says so.
-func (s *notesState) covered(n int) raftLog { return s.desks[n].votes &^ s.marked }
+func (s *notesState) covered(n int) raftLog { return s.desks[n].votes & s.desks[n].listed }
+
+// booksOf returns those that some entries name.
+func (s *notesState) booksOf(entries raftLog) (books raftLog) {
+	for ; entries != 0; entries &= entries - 1 {
+		books |= 1 << s.books[(entries&-entries).last()]
+	}
+	return books
+}
+
+func (s *notesState) book(n int) uint8 { return s.books[s.desks[n].log.last()] }
 
 // try returns a copy of the state, for a step to change and then pass to done.
 func (m *notesRules) try(s *notesState) *notesState {
@@ -200,7 +214,7 @@ func (m *notesRules) forget(s *notesState) {
 		}
 		// A start does harm only through a later election, which makes an entry.
 		if s.entries == m.entries {
-			*d = notesDesk{raftDisk: d.raftDisk, leads: d.leads, stopped: d.stopped, votes: d.votes, acked: d.acked, excused: d.excused, sawStopped: d.sawStopped}
+			*d = notesDesk{raftDisk: d.raftDisk, leads: d.leads, stopped: d.stopped, votes: d.votes, listed: d.listed, acked: d.acked, excused: d.excused, sawStopped: d.sawStopped}
 			s.copies = 0
 			s.claims = 0
 			s.crashes = 0
@@ -264,11 +278,11 @@ func (m *notesRules) faults(s *notesState) {
 	if m.archiveGoesBack && s.archiveStage < 2 {
 		t := m.try(s)
 		t.archiveStage++
-		t.claim = []uint8{s.claim, s.claimInCopy}[s.archiveStage]
+		t.claim = [][mostEntries + 1]uint8{s.claim, s.claimInCopy}[s.archiveStage]
 		t.claimInCopy = t.claim
 		for n := range m.desks {
 			d := &t.desks[n]
-			d.noted = []uint8{d.noted, d.notedInCopy}[s.archiveStage]
+			d.noted = []raftLog{d.noted, d.notedInCopy}[s.archiveStage]
 			d.notedInCopy = d.noted
 		}
 		m.done([]string{"the archive is copied", "the archive is put back"}[s.archiveStage], 0, 0)
@@ -279,7 +293,12 @@ func (s *notesState) stop(n int) {
 	s.stepDown(n)
 	s.desks[n].stopped = true
 	s.desks[n].bar = logEnd{}
-	s.desks[n].claim = 0
+	s.desks[n].dropClaim()
+}
+
+func (d *notesDesk) dropClaim() {
+	d.claim = 0
+	d.claimIn = 0
 }
 
 // Raft.
@@ -293,7 +312,7 @@ func (s *notesState) stepDown(n int) {
 	for f := range s.desks {
 		d := &s.desks[f]
 		d.acked[leader] = 0
-		d.excused &^= 1 << leader
+		d.excused[leader] = 0
 		d.sawStopped &^= 1 << leader
 	}
 }
@@ -305,15 +324,16 @@ func (s *notesState) raiseTerm(n int, term uint8) {
 	}
 }
 
-// write appends an entry that changes neither the members nor the mark, and returns its bit.
+// write appends an entry that changes neither the members nor the in-sync set, and returns its bit.
 func (s *notesState) write(n int) raftLog {
 	d := &s.desks[n]
 	previous := d.log.last()
 	s.entries++
 	s.terms[s.entries] = d.term
-	s.marked |= s.marked >> previous & 1 << s.entries
+	s.books[s.entries] = s.books[previous]
 	for f := range s.desks {
 		s.desks[f].votes |= s.desks[f].votes >> previous & 1 << s.entries
+		s.desks[f].listed |= s.desks[f].listed >> previous & 1 << s.entries
 	}
 	d.log |= 1 << s.entries
 	d.acked[d.leads-1] = d.log
@@ -350,9 +370,6 @@ func (m *notesRules) elections(s *notesState, n int) {
 			if d.stopped {
 				d.sawStopped |= 2 << s.entries
 			}
-			if old := s.desks[n].leads; m.bug == "a note serves the leader's next term" && old != 0 {
-				d.excused |= s.desks[v].excused >> (old - 1) & 1 << (s.entries + 1)
-			}
 		}
 		t.desks[n].leads = s.entries + 2
 		t.write(n)
@@ -369,15 +386,7 @@ func (m *notesRules) proposals(s *notesState, n int) {
 	m.try(s).write(n)
 	m.done("desk %[1]d appends entry %[2]d", n, int(s.entries+1))
 	if s.flips < m.flips {
-		t := m.try(s)
-		t.flips++
-		entry := t.write(n)
-		t.marked ^= entry
-		if t.marked.has(entry) {
-			m.done("desk %[1]d appends entry %[2]d, a mark", n, int(t.entries))
-		} else {
-			m.done("desk %[1]d appends entry %[2]d, which lifts the mark", n, int(t.entries))
-		}
+		m.sets(s, n)
 	}
 	voters := s.voters(n)
 	if s.changes == m.changes || !s.settled(n) || voters != s.votersAt(s.desks[n].log.last()) {
@@ -400,6 +409,37 @@ func (m *notesRules) proposals(s *notesState, n int) {
 	}
 }
 
+// sets are the changes of the in-sync set. One that lists every voter in the same book stands for a proposal that came late.
+func (m *notesRules) sets(s *notesState, n int) {
+	propose := func(desks deskSet) *notesState {
+		t := m.try(s)
+		t.flips++
+		entry := t.write(n)
+		for f := range m.desks {
+			t.desks[f].listed &^= entry
+			if desks.has(f) {
+				t.desks[f].listed |= entry
+			}
+		}
+		return t
+	}
+	voters := s.voters(n)
+	t := propose(voters)
+	t.books[t.entries] = t.entries
+	t.claim[t.entries] = s.desks[n].term / termsABlock
+	m.done("desk %[1]d appends entry %[2]d, which lists the voters in a new book", n, int(t.entries))
+	propose(voters)
+	m.done("desk %[1]d appends entry %[2]d, which lists the voters in the same book", n, int(s.entries+1))
+	propose(0)
+	m.done("desk %[1]d appends entry %[2]d, which empties the set", n, int(s.entries+1))
+	for f := range m.desks {
+		if f != n && voters.has(f) {
+			propose(voters &^ (1 << f))
+			m.done("desk %[1]d lists every voter but desk %[2]d", n, f)
+		}
+	}
+}
+
 func (m *notesRules) replication(s *notesState, n int) {
 	d := &s.desks[n]
 	leader := d.leads - 1
@@ -412,7 +452,7 @@ func (m *notesRules) replication(s *notesState, n int) {
 			admitted.acked[leader] = d.log
 			admitted.stopped = false
 			admitted.sawStopped = 0
-			admitted.claim = 0
+			admitted.dropClaim()
 			m.done("desk %[1]d admits desk %[2]d, which catches up", n, f)
 		}
 		if f == n || follower.stopped || follower.term > d.term {
@@ -460,7 +500,12 @@ func (s *notesState) append(n, f int, sent raftLog) {
 func (m *notesRules) commit(s *notesState, n int) (broken string) {
 	d := &s.desks[n]
 	leader := d.leads - 1
-	awaited := m.awaited(s, n)
+	var awaited deskSet
+	for f := range m.desks {
+		if m.awaitedIn(s, n, f) != 0 {
+			awaited |= 1 << f
+		}
+	}
 	voters := s.voters(n)
 	for e := d.log.last(); e > d.commit.last(); e-- {
 		var holders deskSet
@@ -482,13 +527,13 @@ func (m *notesRules) commit(s *notesState, n int) (broken string) {
 		default:
 			s.confirmed = d.commit
 		}
-		return m.commit(s, n) // by the members and the mark as they now are
+		return m.commit(s, n) // by the members and the set as they now are
 	}
 	return ""
 }
 
-// awaited are the desks without which a leader commits nothing: those covered as of any unsettled entry, and not noted.
-func (m *notesRules) awaited(s *notesState, n int) (awaited deskSet) {
+// awaitedIn returns the books by which a leader must wait for a desk: those that cover it as of any unsettled entry, and have no note.
+func (m *notesRules) awaitedIn(s *notesState, n, f int) (books raftLog) {
 	d := &s.desks[n]
 	asOf := d.unsettled()
 	switch m.bug {
@@ -499,26 +544,25 @@ func (m *notesRules) awaited(s *notesState, n int) (awaited deskSet) {
 	case "a leader goes by its last commit":
 		asOf = 1 << d.commit.last()
 	}
-	for f := range m.desks {
-		if s.covered(f)&asOf != 0 && s.desks[f].excused>>(d.leads-1)&1 == 0 {
-			awaited |= 1 << f
-		}
+	excused := s.desks[f].excused[d.leads-1]
+	if m.bug == "a note serves the next book" && excused != 0 {
+		return 0
 	}
-	return awaited
+	return s.booksOf(s.covered(f)&asOf) &^ excused
 }
 
 // noting leaves out a note that its writer finds fenced, since that can only hold up starts.
 func (m *notesRules) noting(s *notesState, n int) {
 	d := &s.desks[n]
-	if s.claim > d.term/termsABlock && m.bug != "a leader lists no claims" {
-		return
-	}
-	awaited := m.awaited(s, n)
 	for f := range m.desks {
-		if f != n && awaited.has(f) {
+		for books := m.awaitedIn(s, n, f); f != n && books != 0; books &= books - 1 {
+			book := books & -books
+			if s.claim[book.last()] != d.term/termsABlock && m.bug != "a leader lists no claims" {
+				continue
+			}
 			absent := &m.try(s).desks[f]
-			absent.noted = max(absent.noted, d.term)
-			absent.excused |= 1 << (d.leads - 1)
+			absent.noted |= book
+			absent.excused[d.leads-1] |= book
 			m.done("desk %[1]d notes that its term goes on without desk %[2]d", n, f)
 		}
 	}
@@ -530,39 +574,45 @@ func (m *notesRules) claiming(s *notesState, n int) {
 		return
 	}
 	t := m.try(s)
-	m.claim(t, n)
+	block := m.claim(t, n, s.book(n))
 	if !s.desks[n].stopped {
-		t.raiseTerm(n, t.claim*termsABlock)
-		t.desks[n].claim = 0
+		t.raiseTerm(n, block*termsABlock)
+		t.desks[n].dropClaim()
 	}
-	m.done("desk %[1]d claims block %[2]d", n, int(t.claim))
+	m.done("desk %[1]d claims block %[2]d", n, int(block))
 }
 
-func (m *notesRules) claim(s *notesState, n int) {
+func (m *notesRules) claim(s *notesState, n int, book uint8) (block uint8) {
 	s.claims++
-	s.claim = max(s.claim, s.desks[n].term/termsABlock) + 1
-	if m.bug == "two claims share a block" {
-		s.claim = 1
+	block = max(s.claim[book], s.desks[n].term/termsABlock) + 1
+	for s.blocks>>block&1 == 1 {
+		block++
 	}
-	s.desks[n].claim = s.claim
+	if m.bug == "two claims share a block" {
+		block = 1
+	}
+	s.blocks |= 1 << block
+	s.claim[book] = block
+	s.desks[n].claim = block
+	s.desks[n].claimIn = book
+	return block
 }
 
-// complete reports whether a desk's disk, if it is sound, has all that was committed.
-func (m *notesRules) complete(s *notesState, n int) bool {
+// complete reports whether a desk's disk, if it is sound, has all that was committed, as far as one book can tell.
+func (m *notesRules) complete(s *notesState, n int, book uint8) bool {
 	d := &s.desks[n]
 	asOf := d.unsettled()
-	unnoted := s.end(n).term > d.noted
+	unnoted := d.noted>>book&1 == 0
 	switch m.bug {
 	case "a start reads no notes":
 		unnoted = true
-	case "an entry of the noted term will do":
-		unnoted = s.end(n).term >= d.noted
 	case "a desk goes by its last entry":
 		asOf = 1 << d.log.last()
 	case "a desk goes by its last commit":
 		asOf = 1 << d.commit.last()
 	}
-	return unnoted && s.covered(n).has(asOf)
+	inBook := s.booksOf(asOf) == 1<<book || m.bug == "a desk is judged by another's book"
+	return unnoted && inBook && s.covered(n).has(asOf)
 }
 
 // mayStart is the rule of a start without all the desks.
@@ -570,7 +620,7 @@ func (m *notesRules) mayStart(s *notesState, heard deskSet, best int) bool {
 	var complete deskSet
 	vouched := false
 	for n := range m.desks {
-		if d := &s.desks[n]; heard.has(n) && m.complete(s, n) {
+		if d := &s.desks[n]; heard.has(n) && m.complete(s, n, s.book(best)) {
 			complete |= 1 << n
 			vouched = vouched || !d.stopped && (d.bar == logEnd{} || m.bug == "a desk vouches before it has caught up")
 		}
@@ -608,7 +658,8 @@ func (m *notesRules) starts(s *notesState, n int) {
 		if !s.desks[best].log.has(s.witness) && m.bug != "a start asks no witness" {
 			continue
 		}
-		if heard != everyone && !m.mayStart(s, heard, best) {
+		claimed := !m.looseClaims || s.desks[n].claimIn == s.book(best)
+		if heard != everyone && !(claimed && m.mayStart(s, heard, best)) {
 			continue
 		}
 		t := m.try(s)
@@ -616,7 +667,7 @@ func (m *notesRules) starts(s *notesState, n int) {
 		if heard != everyone {
 			t.startedByFew = m.wantServing
 			if !m.looseClaims {
-				m.claim(t, n)
+				m.claim(t, n, s.book(best))
 			}
 			if m.bug != "a start does not jump" {
 				jump = t.desks[n].claim * termsABlock
@@ -643,5 +694,5 @@ func (s *notesState) begin(n int, term uint8) {
 	d.term = term
 	d.stopped = false
 	d.sawStopped = 0
-	d.claim = 0
+	d.dropClaim()
 }

@@ -43,6 +43,20 @@ func (f *folder) placeMachines() error {
 			}
 		}
 	}
+	return f.checkArchiveApart()
+}
+
+// checkArchiveApart fails if one site has a desk and the only archive. The other desks need an archive to go on without that one.
+func (f *folder) checkArchiveApart() error {
+	if len(f.hosts.Desks) < 2 || f.hosts.BucketSite == "" || f.hosts.Desk["mirror"] != nil {
+		return nil
+	}
+	for _, m := range f.machines {
+		if m.Site == f.hosts.BucketSite && m.tier() == directory.IntakeTier {
+			return fmt.Errorf("the site %s has the only archive and the desk %s, so its loss would stop the other desks; "+
+				"use a bucket at no desk's site, or add a [[desk.mirror]] elsewhere", m.Site, m.host)
+		}
+	}
 	return nil
 }
 

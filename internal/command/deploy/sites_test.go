@@ -62,17 +62,18 @@ func TestSitesReachTheRosterAndTheNetworkFile(t *testing.T) {
 func TestALayoutThatOneSitesLossWouldStopIsNamed(t *testing.T) {
 	t.Parallel()
 	for want, changes := range map[string][]string{
-		"the site east has 2 of the 3 authorities":       {"['a2', 'd2'", "['d2'", "east = [", "east = ['a2', "},
-		"the site east has 2 of the 3 desks of cell 0":   {"'a2', 'd2'", "'a2'", "east = [", "east = ['d2', "},
-		"the site east has 2 of the 2 relays of layer 3": {"'s2', 't2'", "'s2'", "east = [", "east = ['t2', "},
-		"the site east has 2 of the 3 gateways":          {"'d2', 'g2'", "'d2'", "east = [", "east = ['g2', "},
-		"the site south has the bucket":                  {"elsewhere", "south"},
-		"set bucket_site":                                {"bucket_site", "#"},
-		"taken to stand alone: t3:4700.":                 {"'g3', 't3'", "'g3'"},
-		"which is not one of your machines":              {"east = [", "east = ['x', "},
-		"r1 is in the sites east and north":              {"east = [", "east = ['r1', "},
-		`"The Paper" cannot name`:                        {"the-paper", "The Paper"},
-		`"Far East" cannot name`:                         {"east =", "'Far East' ="},
+		"the site east has 2 of the 3 authorities":            {"['a2', 'd2'", "['d2'", "east = [", "east = ['a2', "},
+		"the site east has 2 of the 3 desks of cell 0":        {"'a2', 'd2'", "'a2'", "east = [", "east = ['d2', "},
+		"the site east has 2 of the 2 relays of layer 3":      {"'s2', 't2'", "'s2'", "east = [", "east = ['t2', "},
+		"the site east has 2 of the 3 gateways":               {"'d2', 'g2'", "'d2'", "east = [", "east = ['g2', "},
+		"the site south has the only archive and the desk d2": {"elsewhere", "south"},
+		"the site west has the bucket":                        {"elsewhere", "west", "'s2', 't2']", "'s2']\nwest = ['t2']"},
+		"set bucket_site":                                     {"bucket_site", "#"},
+		"taken to stand alone: t3:4700.":                      {"'g3', 't3'", "'g3'"},
+		"which is not one of your machines":                   {"east = [", "east = ['x', "},
+		"r1 is in the sites east and north":                   {"east = [", "east = ['r1', "},
+		`"The Paper" cannot name`:                             {"the-paper", "The Paper"},
+		`"Far East" cannot name`:                              {"east =", "'Far East' ="},
 	} {
 		_, said, err := initSites(t, changes...)
 		if err != nil {

@@ -30,8 +30,6 @@ const (
 	// more than that, or has been away for AwayLogFor, is sent the whole spool.
 	AwayLogBytes = 256 << 20
 	AwayLogFor   = 10 * time.Minute
-	// AbsentAfter is how long a minority must be away before one of the rest can crash and come back without it.
-	AbsentAfter = time.Minute
 	// Disks that have been idle for longer than StaleAfter may be snapshots that were put back. Before they
 	// start with no leader, a node that none of them knows of has ListenAtMost to boot and call.
 	StaleAfter   = 10 * time.Minute

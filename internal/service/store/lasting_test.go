@@ -24,16 +24,12 @@ import (
 
 var (
 	// Finds waits that cannot end. Off because a story takes up to a minute. Use it after a change to
-	// the guard or to pledges. See journal/cell-waits.md.
+	// the guard or to notes. See journal/cell-waits.md.
 	stories = flag.Uint64("stories", 0, "how many seeds, from -seed on, TestAMajorityServesThroughLastingFaults tries")
 )
 
-const (
-	// minute stands for limits.AbsentAfter.
-	minute = 2 * time.Second
-	// settleFor lets the others notice a fault, sit the minute out, and ask for pledges twice. A crash before that may stop the cell.
-	settleFor = minute + 12*time.Second
-)
+// settleFor lets the others notice a fault, and take back a node that has restarted.
+const settleFor = 2 * time.Second
 
 // lasting are the faults of a node that outlive its process.
 type lasting struct {
@@ -43,7 +39,6 @@ type lasting struct {
 
 // suffer has a node's process follow the faults in a file.
 func suffer(path string, cfg *Config, disk *slowdisk.Disk) {
-	cfg.AbsentAfter = minute
 	calls := map[string]*storetest.Cutter{}
 	for _, to := range cfg.Peers {
 		calls[to] = new(storetest.Cutter)
@@ -155,7 +150,7 @@ func (s *story) restart() {
 	})
 	p.start()
 	s.serves(s.spared)
-	time.Sleep(minute / 2)
+	time.Sleep(settleFor / 2)
 }
 
 func (s *story) remove() {
@@ -211,14 +206,17 @@ func TestAMajorityServesThroughLastingFaults(t *testing.T) {
 func tell(t *testing.T, rng *rand.Rand) {
 	size := 3 + 2*rng.IntN(2)
 	s := &story{rng: rng, faults: map[*process]*lasting{}}
+	archive := t.TempDir()
 	s.rig = startRig(t, size, func(p *process) {
 		s.faults[p] = new(lasting)
 		p.Lasting = filepath.Join(t.TempDir(), "faults")
+		p.Archive = archive
 		p.Process = child.Again(nodeVariable, p.settings)
 	})
 	for _, p := range s.nodes {
 		p.remember()
 	}
+	time.Sleep(settleFor)
 	s.leaderFirst()
 	rng.Shuffle(size, func(i, j int) { s.nodes[i], s.nodes[j] = s.nodes[j], s.nodes[i] })
 	s.rest = s.nodes[:size/2]

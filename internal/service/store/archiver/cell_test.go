@@ -447,4 +447,7 @@ func (c *cell) copyDisks() *cell {
 	return copied
 }
 
-func names(a *storetest.Archive) []string { return slices.Sorted(maps.Keys(a.Objects())) }
+// names returns those of the cell's log.
+func names(a *storetest.Archive) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.Objects())), func(name string) bool { return strings.HasPrefix(name, "log/notes/") })
+}

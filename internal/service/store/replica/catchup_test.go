@@ -178,7 +178,7 @@ func TestANodeThatIsBehindHearsOnlyALaterLeader(t *testing.T) {
 		{raftpb.MsgTimeoutNow, 5, 0},
 	} {
 		var node stepCounter
-		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), pledges: new(pledges), floor: floor{Term: 5, Index: 1}}
+		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), floor: floor{Term: 5, Index: 1}}
 		must.Succeed(t, a.Step(t.Context(), &raftpb.Message{Type: &c.kind, Term: &c.term}))
 		if node.steps != c.steps {
 			t.Errorf("%v of term %d reached raft %d times", c.kind, c.term, node.steps)
@@ -198,7 +198,7 @@ func TestAColdStartVotesOnlyAboveItsBar(t *testing.T) {
 		"a term that has passed": {5, position{4, 9}, 0},
 	} {
 		var node stepCounter
-		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), pledges: new(pledges), log: raft.NewMemoryStorage(), bar: bar{Log: position{4, 9}, Term: 5}}
+		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), log: raft.NewMemoryStorage(), bar: bar{Log: position{4, 9}, Term: 5}}
 		must.Succeed(t, a.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &c.term, LogTerm: &c.last.Term, Index: &c.last.Index}))
 		if node.steps != c.steps {
 			t.Errorf("%s reached raft %d times", name, node.steps)
@@ -222,7 +222,7 @@ func testANodeThatIsBehindVotesAgainAfterLosingItsLeader(t *testing.T) {
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	})
 	defer node.Stop()
-	a := abstainer{Node: node, etcd: new(etcdserver.EtcdServer), pledges: new(pledges), log: log, bar: bar{Log: position{1, 9}, Term: 1}}
+	a := abstainer{Node: node, etcd: new(etcdserver.EtcdServer), log: log, bar: bar{Log: position{1, 9}, Term: 1}}
 	fromBest := func(kind raftpb.MessageType, term uint64) {
 		m := &raftpb.Message{Type: &kind, From: new(uint64(2)), To: new(uint64(1)), Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(9))}
 		must.Succeed(t, a.Step(t.Context(), m))

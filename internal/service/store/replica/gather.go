@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,7 +25,7 @@ type gatherer struct {
 	raft.Node
 	s *Replica
 
-	mu      sync.Mutex // held until raft has them, so that they keep their order
+	mu      when.Mutex // held until raft has them, so that they keep their order
 	entries []*raftpb.Entry
 	timer   *time.Timer
 }

@@ -47,6 +47,7 @@ type history struct {
 	// Conversion is the latest. A copy that another has been sent has that one's.
 	Conversion conversion `json:",omitzero"`
 	level      int
+	outlook
 }
 
 // A conversion is where the converter left a disk. It applied the whole log, so the writes after Committed may never have been confirmed.
@@ -59,7 +60,11 @@ func newHistory() history {
 	return history{Roll: map[string]status{}, Marks: map[string]int64{}, Ancestors: map[string]bool{}}
 }
 
-// add takes in a record of historySpace.
+func isHistory(kv *mvccpb.KeyValue) bool {
+	return hasSpace(kv, historySpace) || string(kv.Key) == beatKey
+}
+
+// add takes in a record for which isHistory holds.
 func (h *history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 	value, err := unseal(values, kv.Value, kv.Key)
 	if err != nil {
@@ -79,6 +84,10 @@ func (h *history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 		h.level, err = parseLevel(value)
 	case conversionKey:
 		err = json.Unmarshal(value, &h.Conversion)
+	case inSyncKey:
+		err = json.Unmarshal(value, &h.InSync)
+	case beatKey:
+		h.Beats = append(h.Beats, value)
 	}
 	return err
 }

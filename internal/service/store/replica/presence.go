@@ -1,26 +1,17 @@
 package replica
 
-// This file says which nodes are present, and so when pledges are asked for and when they end. A node that is heard may
-// still be of no use to a majority. Only progress rests on this: pledges are safe whoever is taken for absent.
+// This file says which nodes are present, for an operator. A node that is heard may still be of no use to a majority.
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-
-	"example.org/wick/internal/base/durable"
 )
 
 const (
 	// slowestSync is the longest that a candidate waits for a vote, which must be synced.
 	slowestSync = 2 * electionTicks * tickEvery
-	// A disk is tried every tryDiskEvery, and is sick once no try has been that quick for sickAfter.
-	tryDiskEvery = time.Second
-	sickAfter    = 3 * time.Second
+	// hungAfter is longer than any sync with which a leader can keep the lead.
+	hungAfter = 4 * slowestSync
 )
 
 // linked reports whether calls pass both ways between this node and another.
@@ -35,26 +26,6 @@ func (s *Replica) isPresent(m member) bool {
 	return s.linked(m) && !last.Sick
 }
 
-// roll divides the other voters into those that this node counts on, and the rest.
-// It counts on sick disks only if there is no majority without them.
-func (s *Replica) roll(voters []member) (present, absent []member) {
-	present, absent = s.divide(voters, s.isPresent)
-	if 1+len(present) > len(absent) {
-		return present, absent
-	}
-	return s.divide(voters, s.linked)
-}
-
-// tooSickToWitness reports whether a pledge would bind this node to a sick disk that is not its last resort:
-// it already does without that one, or is linked to a node that it would have to shun.
-func (s *Replica) tooSickToWitness(r pledgeRequest) bool {
-	if last, _ := s.signs.lastFrom(r.Witness); !last.Sick {
-		return false
-	}
-	witness, known := s.memberAt(r.Witness)
-	return known && s.pledges.shuns(witness.ID) || slices.ContainsFunc(r.Absent, s.linked)
-}
-
 // divide returns the other voters that pass a test, and those that fail it.
 func (s *Replica) divide(voters []member, test func(member) bool) (pass, fail []member) {
 	for _, m := range voters {
@@ -67,12 +38,6 @@ func (s *Replica) divide(voters []member, test func(member) bool) (pass, fail []
 		}
 	}
 	return pass, fail
-}
-
-// bareMajority reports whether this node and some others are a majority that can spare none.
-func bareMajority(present, absent []member) bool {
-	voters := 1 + len(present) + len(absent)
-	return len(present) > 0 && 1+len(present) == voters/2+1
 }
 
 // awaitedMajority says what a node with no leader waits for.
@@ -99,38 +64,4 @@ func (s *Replica) awaitedMajority() (waiting string) {
 	return waiting + ": " + strings.Join(steps, "; ")
 }
 
-func (s *Replica) diskIsSick() bool {
-	worked := s.diskWorked.Load()
-	return worked == nil || time.Since(*worked) > sickAfter
-}
-
-// keepTryingDisk makes syncs of its own, since a node that is shunned is sent nothing to save.
-// Only their time counts. A full disk may still take the log, and one that gives errors stops etcd.
-func (s *Replica) keepTryingDisk() {
-	var file *os.File
-	defer func() { file.Close() }()
-	for s.ctx.Err() == nil {
-		began := time.Now()
-		if file == nil && len(s.members()) > 1 {
-			file = namelessFile(s.cfg.Dir)
-		}
-		if file != nil {
-			file.WriteAt([]byte(probeName), 0)
-			fileutil.Fdatasync(file)
-		}
-		if max(s.timed.busyFor(), time.Since(began)) < slowestSync {
-			s.diskWorked.Store(new(time.Now()))
-		}
-		s.sleep(s.ctx, tryDiskEvery)
-	}
-}
-
-// namelessFile returns a file on a folder's disk that leaves nothing behind, or nil.
-func namelessFile(dir string) *os.File {
-	file, err := os.OpenFile(filepath.Join(dir, probeName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil
-	}
-	durable.Remove(file.Name()) // the next start takes any that is left
-	return file
-}
+func (s *Replica) diskIsSick() bool { return s.timed.busyFor() >= slowestSync }

@@ -167,7 +167,7 @@ type link struct {
 	name              [2]uint64 // the key's hash
 	revision, version int64
 	checksum          uint32
-	kept              *mvccpb.KeyValue // all of it, if it is of historySpace
+	kept              *mvccpb.KeyValue // all of it, if isHistory holds
 }
 
 var nameSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
@@ -395,7 +395,7 @@ func (r *partReader) read(db database, trees []tree, links []link) part {
 		}
 		l := linkOf(kv)
 		l.checksum = checksumOf(e)
-		if hasSpace(kv, historySpace) {
+		if isHistory(kv) {
 			l.kept = &mvccpb.KeyValue{Key: bytes.Clone(kv.Key), Value: bytes.Clone(kv.Value), ModRevision: kv.ModRevision}
 		}
 		links = append(links, l)

@@ -93,39 +93,6 @@ func (s *Replica) hears(m member) bool {
 	return heard
 }
 
-// awaitRoll returns once each other node has been heard again, or is missed. One may have gone a moment ago,
-// and a node that has just started may not have heard any yet, or been heard.
-func (s *Replica) awaitRoll() {
-	g := s.signs
-	g.mu.Lock()
-	since := g.roll.ticks
-	g.mu.Unlock()
-	for s.sleep(s.ctx, signEvery/5) == nil {
-		if g.settledSince(since) && !slices.ContainsFunc(votersOf(s.members()), s.awaitsFirstSign) {
-			return
-		}
-	}
-}
-
-func (s *Replica) awaitsFirstSign(m member) bool {
-	unheard := m.Address != s.cfg.Address && !s.linked(m)
-	g := s.signs
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return unheard && s.mayRun(m) && g.roll.ticks < mostPatience
-}
-
-func (g *signs) settledSince(tick int) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for address, a := range g.roll.others {
-		if a.quiet >= g.roll.ticks-tick && g.roll.hears(address) {
-			return false
-		}
-	}
-	return true
-}
-
 func (g *signs) patience() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -184,7 +151,6 @@ func (s *Replica) keepCallingRoll() {
 			close(s.signs.ticked)
 			s.signs.ticked = make(chan struct{})
 		})
-		s.pledges.dropTestimonyIf(s.isPresent) // here, since keepReleasing may be held up by a call
 		select {
 		case <-ticker.C:
 		case <-s.ctx.Done():
@@ -221,7 +187,6 @@ func (s *Replica) keepListening(ctx context.Context, address string) {
 // listenTo takes one node's signs until the connection fails.
 func (s *Replica) listenTo(ctx context.Context, address string) {
 	body, err := s.peers.Follow(ctx, address, signsStream)
-	s.noteDialled(address, err)
 	if err != nil {
 		return
 	}

@@ -38,15 +38,13 @@ func (s *streams) hangUp(chosen func(to uint64) bool) {
 	}
 }
 
-// A partingNode is etcd's raft node, and hangs up on each member that is removed. Any change of members ends its testimony.
+// A partingNode is etcd's raft node, and hangs up on each member that is removed.
 type partingNode struct {
 	raft.Node
 	streams *streams
-	pledges *pledges
 }
 
 func (n partingNode) ApplyConfChange(change raftpb.ConfChangeI) *raftpb.ConfState {
-	n.pledges.dropTestimony()
 	for _, c := range change.AsV2().GetChanges() {
 		if c.GetType() == raftpb.ConfChangeRemoveNode {
 			n.streams.hangUp(func(to uint64) bool { return to == c.GetNodeId() })

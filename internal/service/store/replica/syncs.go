@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage"
@@ -21,6 +22,8 @@ const hearingShare = 32
 // A timedLog is etcd's log on the disk, and times each write that is synced.
 type timedLog struct {
 	storage.Storage
+	term            atomic.Uint64             // the latest that it has been given to save
+	since           atomic.Pointer[time.Time] // when it was, until that is done
 	awaitCheckpoint func()
 
 	mu     when.Mutex
@@ -37,6 +40,9 @@ type synced struct {
 }
 
 func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	l.term.Store(max(l.term.Load(), state.GetTerm()))
+	l.since.Store(new(time.Now()))
+	defer l.since.Store(nil)
 	l.noteProgress(state, entries)
 	if len(entries) > 0 {
 		l.begin(time.Now())
@@ -94,12 +100,10 @@ func (l *timedLog) end(now time.Time) {
 
 // busyFor returns how long the write that is under way has taken, if there is one.
 func (l *timedLog) busyFor() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.began.IsZero() {
-		return 0
+	if since := l.since.Load(); since != nil {
+		return time.Since(*since)
 	}
-	return time.Since(l.began)
+	return 0
 }
 
 // quickest is what tells a slow disk from a busy one, on which some syncs are still quick.

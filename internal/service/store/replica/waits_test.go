@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,9 +18,6 @@ import (
 	"example.org/wick/internal/service/store/storetest"
 )
 
-// minute stands for limits.AbsentAfter.
-const minute = time.Second
-
 // A wiredCell has a cutter for the calls of each node to each other.
 type wiredCell struct {
 	nodes []*testNode
@@ -27,10 +26,9 @@ type wiredCell struct {
 
 func createWired(t *testing.T, size int) (*wiredCell, []Config) {
 	c := &wiredCell{calls: map[[2]string]*storetest.Cutter{}}
-	configs := create(t, size)
+	configs := createNoted(t, size)
 	for i := range configs {
 		cfg := &configs[i]
-		cfg.AbsentAfter = minute
 		for _, to := range cfg.Peers {
 			c.calls[[2]string{cfg.Address, to}] = new(storetest.Cutter)
 		}
@@ -47,6 +45,7 @@ func startWired(t *testing.T, size int) *wiredCell {
 	c.nodes = start(t, configs...)
 	saveTip(t, c.nodes[0])
 	c.giveLead(t, c.nodes[0])
+	awaitInSync(t, c.nodes...)
 	return c
 }
 
@@ -67,11 +66,6 @@ func (c *wiredCell) block(from, to *testNode) {
 func (c *wiredCell) part(a, b *testNode) {
 	c.block(a, b)
 	c.block(b, a)
-}
-
-func awaitWitness(t *testing.T, n *testNode) {
-	t.Helper()
-	eventually(t, "a witness", func() bool { return n.testify().Complete })
 }
 
 // expectReturn starts a node that has stopped, and expects it to serve, with the tip.
@@ -103,7 +97,7 @@ func testALeaderRestartsWhileAnotherNodeCanCallNobody(t *testing.T) {
 	c.block(mute, c.nodes[0])
 	c.block(mute, c.nodes[1])
 	crash(c.nodes[0])
-	time.Sleep(minute + pledgePatience) // the other two may ask each other for pledges
+	time.Sleep(4 * time.Second) // the other two may go on without it
 	expectReturn(t, c.nodes[0])
 }
 
@@ -123,17 +117,46 @@ func testANodeRestartsWhileTheDiskOfAnotherHangs(t *testing.T) {
 	nodes := startWired(t, 3).nodes
 	hangDisk(t, nodes[2])
 	must.Succeed(t, nodes[0].save(t, Change{Key: "meanwhile", Value: []byte("saved")}))
-	awaitWitness(t, nodes[0])
 	crash(nodes[1])
 	expectReturn(t, nodes[1])
 }
 
-// askAndVanish has a sick node ask for pledges against another, and then cuts it off for good.
-func (c *wiredCell) askAndVanish(t *testing.T, sick, against *testNode) {
-	eventually(t, "the sick node to ask", func() bool {
-		_, absent := sick.roll(votersOf(sick.members()))
-		return len(absent) == 1 && absent[0].Address == against.cfg.Address && sick.gatherPledges(patient(t)) != errNobodyAbsent
-	})
+func TestANodeRestartsTheMomentAfterTheDiskOfAnotherHangs(t *testing.T) {
+	t.Parallel()
+	for hung, role := range []string{"leader", "follower"} {
+		virtual.Run(t, role, func(t *testing.T) {
+			nodes := startWired(t, 3).nodes
+			nodes[hung].timed.mu.Lock() // it still gives reports
+			t.Cleanup(nodes[hung].timed.mu.Unlock)
+			nodes[2].testWrite(t.Context(), signEvery)
+			nodes[2].halt()
+			expectReturn(t, nodes[2])
+		})
+	}
+}
+
+func TestOneOfFourRestartsWhileTwoLinksAreBroken(t *testing.T) {
+	t.Parallel()
+	for restarted := range 3 {
+		virtual.Run(t, fmt.Sprint(restarted), func(t *testing.T) {
+			c := startWired(t, 5)
+			must.Succeed(t, adminOf(t, c.nodes[0].cfg).Remove(patient(t), c.nodes[4].cfg.Address))
+			c.part(c.nodes[0], c.nodes[1])
+			c.part(c.nodes[2], c.nodes[3])
+			must.Succeed(t, c.nodes[0].testWrite(t.Context(), 5*time.Second))
+			crash(c.nodes[restarted])
+			// No node reaches all the others, so the one that is parted from the leader cannot serve.
+			back := openAside(t, c.nodes[restarted].cfg)
+			eventually(t, "a write", func() bool {
+				writes := func(s *Replica) bool { return s != nil && s.testWrite(t.Context(), time.Second) == nil }
+				return writes(back.Load()) || slices.ContainsFunc(c.nodes[:4], func(n *testNode) bool { return writes(n.Replica) })
+			})
+		})
+	}
+}
+
+// vanish cuts a node off for good.
+func (c *wiredCell) vanish(sick *testNode) {
 	for _, n := range c.nodes {
 		if n != sick {
 			c.part(n, sick)
@@ -146,13 +169,7 @@ func TestTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing
 }
 
 func testTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing.T) {
-	c, configs := createWired(t, 3)
-	for i := range configs {
-		configs[i].AbsentAfter = time.Hour // so that nobody asks before both disks are known to be sick
-	}
-	c.nodes = start(t, configs...)
-	saveTip(t, c.nodes[0])
-	c.giveLead(t, c.nodes[0])
+	c := startWired(t, 3)
 	sound := c.nodes[0]
 	mended := c.nodes[1]
 	lost := c.nodes[2]
@@ -160,49 +177,47 @@ func testTwoNodesServeAfterOneOfTwoSickDisksRecoversAndTheOtherIsLost(t *testing
 	mend := sync.OnceFunc(mended.timed.mu.Unlock)
 	t.Cleanup(mend)
 	hangDisk(t, lost)
+	sound.testWrite(t.Context(), time.Second) // which both begin to save
 	for _, n := range []*testNode{mended, lost} {
 		eventually(t, "word of a sick disk", func() bool {
 			m, _ := sound.memberAt(n.cfg.Address)
 			return n.diskIsSick() && sound.linked(m) && !sound.isPresent(m)
 		})
 	}
-	c.askAndVanish(t, lost, mended)
+	c.vanish(lost)
 	mend()
-	eventually(t, "a write", func() bool { return sound.testWrite(t.Context(), pledgePatience) == nil })
+	eventually(t, "a write", func() bool { return sound.testWrite(t.Context(), 3*time.Second) == nil })
 	expectTip(t, mended)
 }
 
-func TestANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost(t *testing.T) {
-	virtual.Test(t, testANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost)
+func TestANodeRestartsThoughAHungOneWasLostMeanwhile(t *testing.T) {
+	virtual.Test(t, testANodeRestartsThoughAHungOneWasLostMeanwhile)
 }
 
-func testANodeRestartsThoughAHungOneAskedForPledgesMeanwhileAndWasLost(t *testing.T) {
+func testANodeRestartsThoughAHungOneWasLostMeanwhile(t *testing.T) {
 	c := startWired(t, 3)
 	sound := c.nodes[0]
 	restarted := c.nodes[1]
 	lost := c.nodes[2]
 	hangDisk(t, lost)
-	awaitWitness(t, sound)
 	restarted.halt()
 	eventually(t, "the stop to be noticed", func() bool { return !sound.hears(member{Address: restarted.cfg.Address}) })
-	c.askAndVanish(t, lost, restarted)
+	c.vanish(lost)
 	expectReturn(t, restarted)
 }
 
-func TestANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
-	virtual.Test(t, testANodeThatWasDownWhileAWitnessWasRemovedRejoins)
+func TestANodeThatWasDownWhileTwoWereRemovedRejoins(t *testing.T) {
+	virtual.Test(t, testANodeThatWasDownWhileTwoWereRemovedRejoins)
 }
 
-func testANodeThatWasDownWhileAWitnessWasRemovedRejoins(t *testing.T) {
+func testANodeThatWasDownWhileTwoWereRemovedRejoins(t *testing.T) {
 	nodes := startWired(t, 5).nodes
-	witness := nodes[2]
 	down := nodes[3]
 	down.halt()
 	admin := adminOf(t, nodes[0].cfg)
 	must.Succeed(t, admin.Remove(patient(t), nodes[4].cfg.Address))
-	awaitWitness(t, witness)
-	must.Succeed(t, admin.Remove(patient(t), witness.cfg.Address))
-	witness.halt()
+	must.Succeed(t, admin.Remove(patient(t), nodes[2].cfg.Address))
+	nodes[2].halt()
 	expectReturn(t, down)
 }
 
@@ -216,11 +231,8 @@ func testTwoNodesRestartInTurnLongAfterTheThirdHasGone(t *testing.T) {
 	for _, n := range nodes[:2] {
 		c.part(n, nodes[2])
 	}
-	awaitWitness(t, nodes[0])
 	nodes[1].halt()
-	cfg := nodes[1].cfg
-	cfg.AbsentAfter = time.Hour // so that the crash comes before a minute that is counted from this start
-	awaitWitness(t, start(t, cfg)[0])
+	start(t, nodes[1].cfg)
 	crash(nodes[0])
 	expectReturn(t, nodes[0])
 }
@@ -234,7 +246,6 @@ func testANodeRestartsAfterAnotherHasDiedWhileRejoining(t *testing.T) {
 	nodes[2].halt()
 	emptied := applicant{Address: nodes[2].cfg.Address, Cluster: nodes[0].Era()}
 	eventually(t, "a learner", func() bool { return errorOf(nodes[0].admit(patient(t), emptied)) == nil })
-	awaitWitness(t, nodes[0])
 	nodes[1].halt()
 	expectReturn(t, nodes[1])
 }
@@ -247,7 +258,6 @@ func TestANodeRestartsWhileNobodyCanCallAnother(t *testing.T) {
 			sound := c.nodes[:2]
 			c.block(sound[0], c.nodes[2])
 			c.block(sound[1], c.nodes[2])
-			awaitWitness(t, sound[1-restarted])
 			crash(sound[restarted])
 			expectReturn(t, sound[restarted])
 		})

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/limits"
+	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/notes"
+	"example.org/wick/internal/service/store/storetest"
+)
+
+// createNoted lays out a cluster that has an archive for its notes.
+func createNoted(t *testing.T, n int) []Config {
+	configs := create(t, n)
+	archives := []archivelog.Archive{new(storetest.Archive)}
+	for i := range configs {
+		configs[i].Archives = archives
+	}
+	return configs
+}
+
+// awaitInSync returns once each of some nodes knows that the set lists just them.
+func awaitInSync(t *testing.T, nodes ...*testNode) {
+	t.Helper()
+	for _, n := range nodes {
+		eventually(t, "a node to be listed", func() bool {
+			r := must.Get(n.ownReport())(t)
+			return r.complete(r.InSync.Book, nil) && len(r.InSync.IDs) == len(nodes)
+		})
+	}
+}
+
+// crash stops a node with no word to the others.
+func crash(n *testNode) {
+	n.stop()
+	n.halt()
+}
+
+func TestTheRestMayBeRestartedFromOldDisksWhileAMinorityIsAway(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			configs := createNoted(t, size)
+			halt(start(t, configs...)...)
+			old := copyOf(t, configs[0].Dir)
+			nodes := start(t, configs...)
+			awaitInSync(t, nodes...)
+			left := size/2 + 1
+			halt(nodes[left:]...)
+			saveTip(t, nodes[0])
+
+			configs[0].Dir = old
+			for i := range left {
+				nodes[i].halt()
+				nodes[i] = start(t, configs[i])[0]
+				expectTip(t, nodes[:left]...)
+			}
+
+			back := start(t, configs[left:]...)
+			expectTip(t, back...)
+			awaitInSync(t, slices.Concat(nodes[:left], back)...)
+		})
+	}
+}
+
+func TestANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *testing.T) {
+	virtual.Test(t, testANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced)
+}
+
+func testANodeThatCrashesLongAfterAnotherHasGoneComesBackAndThatIsReplaced(t *testing.T) {
+	configs := createNoted(t, 3)
+	nodes := start(t, configs...)
+	awaitInSync(t, nodes...)
+	nodes[2].halt()
+	saveTip(t, nodes[0])
+	crash(nodes[1])
+	nodes[1] = start(t, configs[1])[0]
+	expectTip(t, nodes[1])
+
+	successor := Config{Dir: t.TempDir(), Key: testKey, Address: freeAddress(), Peers: configs[0].Peers[:2], Archives: configs[0].Archives}
+	admin := adminOf(t, configs[0])
+	must.Succeed(t, admin.Add(patient(t), successor.Address))
+	must.Succeed(t, admin.Remove(patient(t), configs[2].Address))
+	nodes[2] = start(t, successor)[0]
+	expectTip(t, nodes[2])
+	awaitInSync(t, nodes...)
+}
+
+func TestANodeMayBeRestartedTheMomentAfterAnotherIsCutOff(t *testing.T) {
+	virtual.Test(t, testANodeMayBeRestartedTheMomentAfterAnotherIsCutOff)
+}
+
+func testANodeMayBeRestartedTheMomentAfterAnotherIsCutOff(t *testing.T) {
+	configs := createNoted(t, 3)
+	nodes := startFaulty(t, configs)
+	awaitInSync(t, nodes[0].testNode, nodes[1].testNode, nodes[2].testNode)
+	saveTip(t, nodes[0].testNode)
+	nodes[2].Cut.Store(true)
+	nodes[1].halt()
+	expectTip(t, start(t, configs[1])...)
+}
+
+func TestANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
+	virtual.Test(t, testANodeThatHadStoppedCanStandInAsSoonAsItServes)
+}
+
+func testANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
+	configs := createNoted(t, 3)
+	nodes := start(t, configs...)
+	awaitInSync(t, nodes...)
+	crash(nodes[2])
+	awaitInSync(t, nodes[:2]...)
+	back := start(t, configs[2])[0]
+	crash(nodes[0])
+	saveTip(t, back)
+}
+
+// startInSync returns a leader, and two followers that it waits for.
+func startInSync(t *testing.T) (c *wiredCell, archive *storetest.Archive) {
+	c = startWired(t, 3)
+	return c, c.nodes[0].cfg.Archives[0].(*storetest.Archive)
+}
+
+func TestNothingCommitsWithoutAListedNodeUntilThatIsNoted(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, archive := startInSync(t)
+		archive.Hung.Store(true)
+		crash(c.nodes[2])
+		if c.nodes[0].testWrite(t.Context(), 20*time.Second) == nil {
+			t.Fatal("a write was committed with no note")
+		}
+		archive.Hung.Store(false)
+		must.Succeed(t, c.nodes[0].testWrite(t.Context(), 10*time.Second))
+	})
+}
+
+func TestALeaderGetsPastAClaimThatCameToNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, _ := startInSync(t)
+		leader := c.nodes[0]
+		claimed := must.Get(leader.archives().Claim(t.Context(), leader.outlook().InSync.Book, 0))(t)
+		crash(c.nodes[2])
+		must.Succeed(t, leader.testWrite(t.Context(), 3*time.Second))
+		if notes.BlockOf(leader.etcd.Term()) <= claimed.Highest {
+			t.Error("it went on without a node, in a term that was fenced")
+		}
+	})
+}
+
+func TestArchivesThatAreNotSharedHoldNothingUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := create(t, 3)
+		for i := range configs {
+			configs[i].Archives = []archivelog.Archive{new(storetest.Archive)}
+		}
+		nodes := start(t, configs...)
+		time.Sleep(2 * probeEvery)
+		leader := slices.IndexFunc(nodes, (*testNode).leading)
+		crash(nodes[leader])
+		must.Succeed(t, nodes[(leader+1)%3].testWrite(t.Context(), 3*time.Second))
+	})
+}
+
+func TestDisksInDoubtWaitForAnArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := createNoted(t, 3)
+		nodes := start(t, configs...)
+		time.Sleep(2 * stampEvery)
+		halt(nodes...)
+		archive := configs[0].Archives[0].(*storetest.Archive)
+		archive.Down.Store(true)
+		time.Sleep(limits.StaleAfter + time.Minute)
+		for _, cfg := range configs[1:] {
+			openAside(t, cfg)
+		}
+		opened := launch(t, configs[0])
+		expectWait(t, configs[0], "an archive to answer")
+		archive.Down.Store(false)
+		saveTip(t, opened())
+	})
+}
+
+// A start by two old disks is a limit of the fault model. The third disk then has the only copy of the tip.
+func TestANodeThatIsContradictedStopsAndKeepsItsDisk(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := createNoted(t, 3)
+		nodes := start(t, configs...)
+		awaitInSync(t, nodes...)
+		time.Sleep(time.Second)
+		halt(nodes...)
+		old := []string{copyOf(t, configs[0].Dir), copyOf(t, configs[1].Dir)}
+		faulty := startFaulty(t, configs)
+		third := faulty[2]
+		saveTip(t, third.testNode)
+		third.Cut.Store(true)
+		halt(faulty[0].testNode, faulty[1].testNode)
+		for i, dir := range old {
+			configs[i].Dir = dir
+		}
+		start(t, configs[:2]...)
+		third.Cut.Store(false)
+		eventually(t, "the third to stop", third.forked.Load)
+		third.halt()
+		expectSalvage(t, configs[2], "tip")
+	})
+}
+
+func TestWhichCopiesAreComplete(t *testing.T) {
+	book := notes.Book{Secret: "this", In: 1}
+	all := inSyncSet{book, []uint64{1, 2, 3}}
+	for name, c := range map[string]struct {
+		outlook
+		absent []uint64
+		want   bool
+	}{
+		"listed":                    {outlook{InSync: all}, []uint64{2}, true},
+		"noted":                     {outlook{InSync: all}, []uint64{1}, false},
+		"not yet listed":            {outlook{Proposed: []inSyncSet{all}}, nil, false},
+		"perhaps dropped":           {outlook{InSync: all, Proposed: []inSyncSet{{book, []uint64{2, 3}}}}, nil, false},
+		"another perhaps dropped":   {outlook{InSync: all, Proposed: []inSyncSet{{book, []uint64{1, 3}}}}, nil, true},
+		"perhaps in another book":   {outlook{InSync: all, Proposed: []inSyncSet{{notes.Book{Secret: "next", In: 1}, all.IDs}}}, nil, false},
+		"perhaps no longer a voter": {outlook{InSync: all, Removing: []uint64{1}}, nil, false},
+	} {
+		r := report{ID: 1, Members: []member{{ID: 1}}, history: history{outlook: c.outlook}}
+		if r.complete(book, c.absent) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
+}
+
+func TestASlowFollowerIsLeftOutQuicklyAndTakenBackSlowly(t *testing.T) {
+	g := newGate(1, 1)
+	p := pace{followers: map[uint64]*follower{}}
+	// until lets the second follower trail the first by some ticks.
+	until := func(trails uint64, done func(id uint64) bool) (ticks int) {
+		for ; !done(3) && ticks < 2*mostRest; ticks++ {
+			g.acked[2]++
+			g.acked[3] = max(g.acked[3], g.acked[2]-min(trails, g.acked[2]))
+			p.tick(g, []member{{ID: 2}, {ID: 3}}, leastSlack, func(string) bool { return false })
+		}
+		return ticks
+	}
+	if until(leastSlack, p.lags) < 2*mostRest {
+		t.Fatal("a follower that is only distant is left out")
+	}
+	rested := 0
+	for range 4 {
+		if took := time.Duration(until(leastSlack+2, p.lags)) * signEvery; took > time.Second/2 {
+			t.Fatal("it is left out after", took)
+		}
+		p.leaveOut(3)
+		before := rested
+		rested = until(0, p.keepsUp)
+		if rested < max(2*before, leastRest) || rested > mostRest {
+			t.Fatalf("it rests for %d ticks, after %d", rested, before)
+		}
+	}
+}
