@@ -20,9 +20,6 @@ import (
 	"example.org/wick/lanternpost/sealing"
 )
 
-// ErrAttachmentSize refuses an editor's file. No source meets it.
-var ErrAttachmentSize = errors.New("a file for a source holds 1 byte to 100 MB: send another")
-
 // Accept is the person's yes to the file that the entry at a position offers. Nothing of it is fetched before, and no more than its
 // Size after. It returns at once, and the download resumes after any crash or return. It gives [ErrNoFile] or [ErrVoid].
 func (c *Conversation) Accept(ctx context.Context, position int) error {
