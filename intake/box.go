@@ -204,7 +204,11 @@ func (sh *shard) vacate(box api.SessionID) error {
 	if r != nil {
 		<-r.driver.Stop(driver.ErrRetired)
 	}
-	return sh.reunite(box)
+	packed, err := pager(sh.Range).packed(box)
+	if packed == nil || err != nil {
+		return err
+	}
+	return sh.move(packed, false)
 }
 
 func (sh *shard) readLink(key string) (*api.SessionID, error) {
@@ -215,19 +219,8 @@ func (sh *shard) readLink(key string) (*api.SessionID, error) {
 	return new(api.SessionID(e.Value)), err
 }
 
-// boxOf returns the box of a session that is being loaded, or nil. The box's link has the last word, since a salvage
-// may bring back either.
-func (sh *shard) boxOf(id api.SessionID) (*api.SessionID, error) {
-	box, err := sh.readLink(boxKey(id))
-	if box == nil {
-		return nil, err
-	}
-	holder, err := sh.readLink(holderKey(*box))
-	if holder == nil || *holder != id {
-		return nil, err
-	}
-	return box, sh.reunite(*box)
-}
+// boxOf returns the box of a session that is being loaded, or nil.
+func (sh *shard) boxOf(id api.SessionID) (*api.SessionID, error) { return sh.readLink(boxKey(id)) }
 
 // checkUnlent gives errLent for a box that has a session, or is about to.
 func (sh *shard) checkUnlent(box api.SessionID) error {
@@ -268,7 +261,7 @@ func (sh *shard) tryUpdate(ctx context.Context, id api.SessionID, step func(*dri
 	if holder != nil {
 		return sh.updateHolder(ctx, *holder, id, step)
 	}
-	r, err := sh.loadBy(sh.restoreForCall, id)
+	r, err := sh.load(id)
 	if err != nil {
 		return err
 	}
@@ -298,7 +291,7 @@ func (sh *shard) updateHolder(ctx context.Context, holder, box api.SessionID, st
 	return err
 }
 
-// settleLink waits while a box changes hands. It removes a link to a session whose state a salvage has lost.
+// settleLink waits while a box changes hands. It frees one whose session's state cannot be read.
 func (sh *shard) settleLink(ctx context.Context, box api.SessionID) error {
 	defer sh.reserve(box)()
 	holder, err := sh.readLink(holderKey(box))
@@ -309,5 +302,6 @@ func (sh *shard) settleLink(ctx context.Context, box api.SessionID) error {
 	if err != errLent {
 		return err
 	}
-	return sh.commit(sh.node.ctx, unlink(*holder, box))
+	lost := tomb{cause: session.LostState}
+	return sh.commit(sh.node.ctx, append(unlink(*holder, box), lost.change(box, false)))
 }

@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/rewrite"
 )
 
 // loseKeys deletes some keys from the spool of a node that is stopped, as a salvage leaves them out.
@@ -29,6 +30,24 @@ func loseKeys(t *testing.T, cfg intake.Config, prefix, suffix string) (lost int)
 		}
 	}
 	return lost
+}
+
+// convertSpool puts a stopped node's spool through the converter, as one of the last level whose salvage lost keys.
+func convertSpool(t *testing.T, cfg intake.Config) {
+	ctx := testservice.Context(t)
+	spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(cfg))(t)))(t)
+	defer spool.Close()
+	w := &rewrite.Rewrite{Spool: rewrite.NewMemory(), From: 6}
+	entries, _, err := spool.Range(ctx, "", "", 0)
+	must.Succeed(t, err)
+	for _, e := range entries {
+		w.Spool.Put(e)
+		must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Delete: true}, e.Revision))
+	}
+	must.Succeed(t, w.Convert())
+	for e := range w.Spool.All() {
+		must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Value: e.Value}, 0))
+	}
 }
 
 func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
@@ -55,6 +74,7 @@ func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
 			session.Close()
 			s.Stop(0)
 			loseKeys(t, s.Configs[0], "s/", suffix)
+			convertSpool(t, s.Configs[0])
 			s.Start()
 			add("2")
 			testnet.Eventually(t, "it is packed", func() bool { return s.Nodes[0].Residents() == 0 })
@@ -127,6 +147,7 @@ func TestAPackedSessionIsWholeThoughASalvageHasBroughtBackSomeOfItsKeys(t *testi
 				spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(s.Configs[0]))(t)))(t)
 				do(spool)
 				spool.Close()
+				convertSpool(t, s.Configs[0])
 				s.Start()
 			}
 			testnet.Eventually(t, "it is open", func() bool {

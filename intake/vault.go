@@ -137,25 +137,6 @@ func (r *resident) unpack() error {
 	return nil
 }
 
-// reunite takes a session that has keys out of its vault. Only a salvage leaves one in both places, by
-// undoing part of a move. Its keys would then hide its packed records, and replace them when it is next packed.
-func (sh *shard) reunite(id api.SessionID) error {
-	s, err := pager(sh.Range).packed(id)
-	if s == nil || err != nil {
-		return err
-	}
-	for i, r := range s.Records {
-		e, err := sh.Get(recordKey(id, r.Key))
-		if err != nil {
-			return err
-		}
-		if e.Value != nil { // as readers have it
-			s.Records[i].Value = e.Value
-		}
-	}
-	return sh.move(s, false)
-}
-
 // readVaults calls fn for each record of a table that is in a vault.
 func (n *Node) readVaults(ctx context.Context, table string, fn func(Record)) error {
 	inTable := func(r Record) {

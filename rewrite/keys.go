@@ -15,6 +15,8 @@ const (
 	stateSpace  = "s/" // s/<shard>/<session>/<the state machine's key>
 	tombSpace   = "t/" // t/<session>
 	recordSpace = "r/" // r/<table>/<session><the rest of the record's key>
+	holderSpace = "h/" // h/<box>: the session that is attached to it
+	boxSpace    = "b/" // b/<session>: the box that it is attached to
 	sharedSpace = "e/" // e/<the entry's key>
 
 	daybookSpace = "j/"
@@ -37,6 +39,8 @@ func statePrefix(id ID) string {
 }
 
 func tombKey(id ID) string { return fmt.Sprintf("%s%x", tombSpace, id) }
+
+func holderKey(box ID) string { return fmt.Sprintf("%s%x", holderSpace, box) }
 
 func tableOf(key string) string {
 	table, _, _ := strings.Cut(key, "/")

@@ -10,8 +10,8 @@ import (
 	"errors"
 
 	"example.org/wick"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // ErrUnreserved refuses a file whose parts were given up before it could be filed.
@@ -20,16 +20,16 @@ var ErrUnreserved = errors.New("the file took too long to arrive: send it again"
 // NewAttachment returns the record of a file of which nothing has come. Note a [ChoreReserve] for it before any part is put.
 func NewAttachment(sealed bool) *Document {
 	return &Document{
-		Entry: lanternpost.Entry{Kind: lanternpost.FromEditor, Document: &lanternpost.Document{Sealed: sealed}},
+		Entry: tipline.Entry{Kind: tipline.FromEditor, Document: &tipline.Document{Sealed: sealed}},
 		Parts: &Parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: true},
 	}
 }
 
 // Complete says that the archive has all the parts that [Document.Seal] has given.
-func (d *Document) Complete(hash lanternpost.Hash) {
+func (d *Document) Complete(hash tipline.Hash) {
 	d.Document.Size = d.Document.Saved
 	d.Document.Hash = hash
-	d.Document.Verdict = lanternpost.Verified
+	d.Document.Verdict = tipline.Verified
 	d.Parts.Hashing = nil
 }
 
@@ -51,7 +51,7 @@ func (s *Step) attach(r *Run, record []byte) error {
 	case !s.reserved(d.Parts.Name):
 		return ErrUnreserved
 	case s.Stored+d.stored() > maxStored:
-		return lanternpost.ErrFull
+		return tipline.ErrFull
 	}
 	s.tx.Delete(ChoreTable + d.Parts.Name)
 	d.Position = s.Entries
@@ -66,8 +66,8 @@ func (s *Step) attach(r *Run, record []byte) error {
 }
 
 // HasRecord reports that an entry of the log only marks the place of a document's record: see [Describe].
-func HasRecord(kind lanternpost.Kind, text []byte) bool {
-	return kind == lanternpost.Upload || kind == lanternpost.FromEditor && len(text) == 0
+func HasRecord(kind tipline.Kind, text []byte) bool {
+	return kind == tipline.Upload || kind == tipline.FromEditor && len(text) == 0
 }
 
 func (r *Run) hasRecord() bool { return len(r.Texts) > 0 && HasRecord(r.Kind, r.Texts[0]) }
@@ -104,7 +104,7 @@ func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int
 	d, found := s.findDocument(request.Span.First)
 	offset := request.Fate.Offset + st.Written
 	switch {
-	case !found || d.Kind != lanternpost.FromEditor || d.Parts == nil || s.Void || st.Refused || request.Fate.Offset >= d.Document.Size:
+	case !found || d.Kind != tipline.FromEditor || d.Parts == nil || s.Void || st.Refused || request.Fate.Offset >= d.Document.Size:
 		return errors.Join(s.chargeControl(), s.tx.Reset(st.ID))
 	case done:
 		d.Document.Fetched = true
