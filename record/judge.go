@@ -1008,7 +1008,7 @@ func (c *court) ending(f *file) {
 		if kind, _ := kindOf(a.tok); kind != 0 && !f.began("shred", end.T, a.tok) && !f.began("cancel", end.T, a.tok) {
 			c.hold(has || kind == 'd' && a.pos >= 0, "P12 something that was confirmed is not in its conversation at the end", end, a)
 			if kind == 'r' && !void && last != nil && !last.View.Over {
-				withheld := last.View.NoHistory && f.restored(a.known, end.T) && kept[a.tok].State == "failed" // and editors are told so
+				withheld := last.View.NoHistory && f.restored(a.known, end.T) && kept[a.tok].State == "unknown" // and editors are told so
 				c.hold(seen[a.tok] > 0 || withheld, "P28 a confirmed reply never reached its source", last, a.tok)
 			}
 		}

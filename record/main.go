@@ -377,7 +377,7 @@ func (w *world) drained(p *person) bool {
 	type entry struct{ Text, Delivery string }
 	waits := func(e entry) bool {
 		// P13 asks that "all is delivered". This one was, and only its receipt was lost with the disks. One that no screen has shown still waits.
-		delivered := e.Delivery == "failed" && w.restore && p.leftBehind(pr.view.Load(), tokenOf(e.Text))
+		delivered := e.Delivery == "unknown" && w.restore && p.leftBehind(pr.view.Load(), tokenOf(e.Text))
 		return e.Delivery != "" && e.Delivery != "saved" && !delivered
 	}
 	for _, who := range staff { // the desk must agree that the session runs, and that no reply waits

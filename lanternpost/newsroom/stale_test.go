@@ -59,7 +59,7 @@ func testARestoreGivesBackNoReplyOfAWithheldHistory(t *testing.T) {
 	restore()
 	wantNothingBack(t, r, s)
 	history := must.Get(r.Rooms[0].History(t.Context(), s.ID))(t)
-	if history[1].Delivery != wick.DeliveryFailed || history[2].Kind != lanternpost.Note {
+	if history[1].Delivery != wick.DeliveryUnknown || history[2].Kind != lanternpost.Note {
 		t.Errorf("editors are not told that the reply was not sent: %+v", history)
 	}
 	reply(t, r.Rooms[0], s.ID, "on Monday")

@@ -85,7 +85,7 @@ func (s *Step) WithholdRestored() {
 	s.passOverReplies(end, onDevice)
 }
 
-// passOverReplies sends none of the waiting replies before a number. Those that the returning device has are saved, and the rest have failed.
+// passOverReplies sends none of the waiting replies before a number. Those that the returning device has are saved, and nothing says whether the rest arrived.
 func (s *Step) passOverReplies(end int, onDevice map[int]bool) {
 	ws := s.Withholdings()
 	failed := 0
