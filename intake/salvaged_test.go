@@ -7,13 +7,13 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store/replica"
-	"example.org/wick/rewrite"
 )
 
 // loseKeys deletes some keys from the spool of a node that is stopped, as a salvage leaves them out.

@@ -14,8 +14,8 @@ import (
 	"strings"
 
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/archive"
-	"example.org/wick/rewrite"
 )
 
 // partialSuffix names the copy until it is whole.

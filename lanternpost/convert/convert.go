@@ -13,9 +13,9 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/migrate"
-	"example.org/wick/rewrite"
 )
 
 // Commands is the command line, for package kong.

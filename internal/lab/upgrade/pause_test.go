@@ -23,6 +23,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/child"
 	"example.org/wick/internal/rigs/fixture"
@@ -30,7 +31,6 @@ import (
 	"example.org/wick/internal/rigs/yesterday"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/replica"
-	"example.org/wick/rewrite"
 )
 
 var (

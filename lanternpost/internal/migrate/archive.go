@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 // maxCopying is how many documents are copied at once.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"example.org/wick"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 // dropCopies removes each conversation that a return had copied whole, and had yet to remove. It goes by the earlier

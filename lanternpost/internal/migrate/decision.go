@@ -13,11 +13,11 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 const (

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
@@ -19,7 +20,6 @@ import (
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 var commits = map[int]string{1: fixture.Level1, 2: fixture.Level2, 3: fixture.Level3, 4: fixture.Level4, 5: fixture.Level5, 6: fixture.Level6}

@@ -1,6 +1,6 @@
 package migrate
 
-import "example.org/wick/rewrite"
+import "example.org/wick/internal/command/rewrite"
 
 // stepsTo7 change what a newsroom stored at level 6 or earlier. They run in order, once, on the whole cell in memory.
 //

@@ -14,10 +14,10 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 // The shared entries by which levels 3 to 6 followed restores.

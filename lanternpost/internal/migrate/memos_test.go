@@ -14,13 +14,13 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 // An earlier is a fixture's backup, with a copy of its archive as the newsroom's own.

@@ -18,10 +18,10 @@ import (
 	"slices"
 
 	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 const (

@@ -25,8 +25,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 // tables are those that have a conversation's own records. Parts and chores may be needed by another session's.

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/keystore"
 	"example.org/wick/lanternpost/internal/readers"
 	keylist "example.org/wick/lanternpost/sealing"
-	"example.org/wick/rewrite"
 )
 
 // holdKey had the editors of a restriction that a source's choice of team had lifted. Level 6 kept the earlier notes for those.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 // checkNarrowed fails unless a note and the findings both tell of a change, or neither does and there was none.

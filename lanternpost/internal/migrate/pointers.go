@@ -8,9 +8,9 @@ import (
 	"fmt"
 
 	"example.org/wick"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 const noteApart = "This source's codename already has the conversation %s. They began again without returning to it, so nothing written here can reach them: answer there."

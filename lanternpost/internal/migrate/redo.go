@@ -12,10 +12,10 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 const (

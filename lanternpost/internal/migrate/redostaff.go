@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/keystore"
-	"example.org/wick/rewrite"
 )
 
 // An account is one without its secrets.

@@ -10,11 +10,11 @@ import (
 	"strings"
 
 	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/readers"
-	"example.org/wick/rewrite"
 )
 
 // A thread is a conversation that is neither claiming its codename nor being deleted, as level 5 and later have it.

@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 // convertSpoilt converts a fixture's cells, after a change to one source's conversation. It returns that, and all the findings.

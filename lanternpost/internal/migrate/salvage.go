@@ -5,10 +5,10 @@ package migrate
 
 import (
 	"example.org/wick"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 const noteCopy = "The newsroom's disk was damaged, and has brought back this earlier copy of another conversation. That one has its documents and its older entries. Nothing written here can reach its source."

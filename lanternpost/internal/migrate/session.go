@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/ledger"
-	"example.org/wick/rewrite"
 )
 
 // The records of the table of marks that are none.

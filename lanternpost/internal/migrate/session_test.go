@@ -14,13 +14,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 func frame(kind byte, body ...[]byte) []byte {

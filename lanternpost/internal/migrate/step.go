@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
-	"example.org/wick/rewrite"
 )
 
 // reopen returns a step on a conversation's records. Setting Over has the newsroom end the session, if there still is one.

@@ -10,10 +10,10 @@ import (
 	"strings"
 
 	"example.org/wick"
+	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/rewrite"
 )
 
 // The frames that a source sent, in versions 1 and 2 of the tip line. Each is a kind, a length and a body.
