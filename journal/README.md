@@ -240,6 +240,17 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [planning](planning.md): the runs behind `wick network plan`, and where it is rough.
 - [phones](phones.md): the mobile package, and a changed network.
 
+## Behind the manual
+
+- [attack-figures](attack-figures.md): every attack's runs and controls.
+- [policies](policies.md): the thresholds of the directory and the links, and the rarer cases of sealing and the tip line.
+- [how-the-lab-runs](how-the-lab-runs.md): districts, editors, faults, and each figure of the report.
+- [performance-before-level-7](performance-before-level-7.md): the scenarios' runs up to 34c37f7a.
+- [changes-before-the-first-release](changes-before-the-first-release.md): a line for each fix.
+
+The journal keeps the names of its day: *vigil* is now keepalive, *look in* refill, *errand* control packets, *stake* importance, *rider* piggyback, *inquest* detector,
+*tight* spool full, an authority's *verdict* its assessment, and *make rush* `make stampede`. The store's *rush*, *pages* and *pledges* are gone.
+
 ## Bugs
 
 Each has an entry in [bugs/](bugs/README.md), under its number.
