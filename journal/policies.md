@@ -261,3 +261,23 @@ Each conversation notes the day and its length, which editors see. Its source ge
 [restore.md](../docs/restore.md) says what is never lost, and what a stale restore withholds.
 
 A restore may bring back a deleted conversation whose source has begun again in another cell. So the cell shows its lookup keys to every other, once, and the earlier of two loses the codename. Returns to what came back wait for that. Editors do not.
+## Conversations from before
+
+A newsroom that has run unsealed says so with `converted`. A conversation from then stays unsealed until its source comes with a key, and only the desk's word ties that key to what came before.
+
+The desk can encrypt what it has stored. A **stored** body has format 2: u8(0) ‖ header ‖ Box(`k`, outer ‖ header, u16(length) ‖ text ‖ zeros), with `L("stored")` in HPKE's info.
+It has no signature and no source's wrap. So a return gets a `gap` in its place, and a device keeps what it had.
+
+A plain or stored entry is shown, marked as not sealed, only if all of these hold. Otherwise it is forged.
+
+- The masthead has `converted`. A source is shown that day.
+- No entry of the source's says that the conversation began sealed.
+- A message follows no verified message, and a reply or a note no verified reply.
+
+Voiding may give such a conversation another ID. So while the first two of those hold, an editor's note whose anchor is of another ID counts as stored, and such a share or `audience` entry as `former`.
+An `audience` entry from before the source's key cannot reach the source, so an editor must set the audience again before writing.
+
+**A restriction from before sealing binds the source too.** Unless a device knows that its conversation began sealed, it asks the desk in each run, and seals no message or document until it has the answer.
+While there is no `audience` entry, it seals to recovery and to those present editors whom the desk names. A desk can only narrow the readers by that. Editors' programs share those entries with the accounts that the desk named when they first saw the source's key.
+
+A source from before may choose a team, unless its conversation is restricted. The other editors keep what came before, and the desks give the team's documents to its members alone.
