@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 const (
@@ -77,7 +77,7 @@ func (s *Step) WithholdRestored() {
 	end := s.Out.Saved
 	onDevice := map[int]bool{}
 	for position, r := range s.unfolded() { // no reply that waits is folded
-		if r.Kind == lanternpost.FromEditor && position < s.RestoredAt {
+		if r.Kind == tipline.FromEditor && position < s.RestoredAt {
 			end = max(end, r.Seq+1)
 			onDevice[r.Seq] = includes(ask, r.Entry)
 		}
