@@ -84,6 +84,8 @@ func (*bare) Packets(_ stream.Importance, need int) (float64, float64) {
 	return float64(need), float64(need)
 }
 
+func (*bare) PieceSpan() float64 { return stream.MaxNeed }
+
 func (*bare) RepairSpan() float64 { return stream.MaxNeed }
 
 func (*bare) Retry(_, last time.Time) time.Time { return last.Add(time.Second) }

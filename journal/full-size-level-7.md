@@ -82,3 +82,15 @@ We asked whether the new code writes more than the old. These ran as written, on
 
 The writes are within 2% of the old, and the old code misses `newsday` too on a slow host. That fits [the disk's queue](where-the-time-goes.md), but the hosts differed, so the first pair does not show which commit is quicker.
 The desks took 11% and 20% more cores, and desks and gateways more memory. One run a side cannot tell that from noise.
+
+## At c2cae0f7
+
+Each ran twice, as written. The first pair had a host that took a third or more of the processors, so it shows only what such a machine does. No promise broke in any.
+
+| | `newsday`, starved | `site-lost`, starved | `newsday` | `site-lost` |
+| --- | --- | --- | --- | --- |
+| exit | 3 | 3 | 3 | 3 |
+| reply, p99 | 134, with 17 undelivered | 16 | **2.06** | **4.42,** and the slowest 44, where 30 is the limit |
+| desk, p99 | | | 0.63 | 0.91 |
+| an intake node's most memory, MiB | | 1,586 | 1,281 | 1,522 |
+| host, s | 5,094 | 1,374 | 157 | 83 |

@@ -89,6 +89,17 @@ func (p *Pacer) Rates() (pace.Rates, pace.Level) {
 // Fast reports whether the source's user lets its link be filled.
 func (p *Pacer) Fast() bool { return p.fast }
 
+// Replies returns how many replies a second two gateways pass to a source with this pacing, or zero for any number.
+func (p *Pacer) Replies() int {
+	switch {
+	case p.constant:
+		return int(2 * time.Second / limits.ConstantInterval)
+	case p.fast:
+		return 0
+	}
+	return 2 * pace.GentleReplies
+}
+
 // top returns the highest level that the source's user allows.
 func (p *Pacer) top() pace.Level {
 	if p.fast {

@@ -139,8 +139,9 @@ type body struct {
 	cause  Cause  // the session is over
 	number uint64 // later packets have greater ones
 
-	life   life           // forward only
-	supply *supply.Supply // forward only, and optional
+	life    life           // forward only
+	supply  *supply.Supply // forward only, and optional
+	replies int            // forward only: see [Pacer]
 
 	count    count           // replies only
 	snapshot supply.Snapshot // replies only
@@ -166,9 +167,13 @@ type count struct {
 
 // appendHeader appends all of a body but its frames.
 func (p *body) appendHeader(b []byte, reply bool) []byte {
-	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil, p.unread.waiting, p.unread.cut, p.loss > 0), uint64(p.cause), p.number)
+	paced := !reply && p.replies != gentleReplies
+	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil, p.unread.waiting, p.unread.cut, p.loss > 0, paced), uint64(p.cause), p.number)
 	if p.loss > 0 {
 		b = wire.AppendUints(b, uint64(p.loss))
+	}
+	if paced {
+		b = wire.AppendUints(b, uint64(p.replies))
 	}
 	if p.supply != nil {
 		b = p.supply.Append(b)
@@ -182,14 +187,17 @@ func (p *body) appendHeader(b []byte, reply bool) []byte {
 func parseBody(r *wire.Reader, reply bool) (*body, error) { return parseBodyInto(nil, r, reply) }
 
 func parseBodyInto(blocks []sphinx.Block, r *wire.Reader, reply bool) (*body, error) {
-	var supplied, lossy bool
-	p := new(body)
-	r.Flags(&p.ask, &supplied, &p.unread.waiting, &p.unread.cut, &lossy)
+	var supplied, lossy, paced bool
+	p := &body{replies: gentleReplies}
+	r.Flags(&p.ask, &supplied, &p.unread.waiting, &p.unread.cut, &lossy, &paced)
 	p.cause = Cause(r.Int(int(LostState)))
 	p.number = r.Max(2*maxPacketNumber - 1)
-	r.Require(reply && !supplied || !reply && !lossy)
+	r.Require(reply && !supplied && !paced || !reply && !lossy)
 	if lossy {
 		p.loss = r.Int(100 * maxLoss)
+	}
+	if paced {
+		p.replies = r.Int(maxReplies)
 	}
 	if supplied {
 		p.supply = &supply.Supply{Blocks: blocks}

@@ -16,6 +16,8 @@ type Policy interface {
 	Retry(first, last time.Time) time.Time
 	// RepairSpan says how many bulk symbols get across in the time that one repair takes.
 	RepairSpan() float64
+	// PieceSpan says how many get across in the time that a reader may be left without bytes. Busy streams share those.
+	PieceSpan() float64
 }
 
 // An Importance tells a Policy what a loss would cost.

@@ -19,6 +19,7 @@ const room = 600
 type once struct{}
 
 func (once) Packets(_ Importance, need int) (must, want float64) { return float64(need), float64(need) }
+func (once) PieceSpan() float64                                  { return MaxNeed }
 func (once) RepairSpan() float64                                 { return MaxNeed }
 func (once) Retry(_, last time.Time) time.Time                   { return last.Add(time.Second) }
 

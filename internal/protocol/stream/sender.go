@@ -12,9 +12,10 @@ const (
 	// sessionPieces, a stream may have only fewPieces.
 	sessionPieces = 2 * maxPieces
 	fewPieces     = 2
-	// bulkAhead is how many packets' worth of bulk bytes are cut before they are sent. Cutting late
-	// makes full pieces out of small writes.
-	bulkAhead = MaxNeed
+	// No byte of a piece can be read before the rest. So an answer of over longAnswer symbols begins with a piece of one,
+	// and each further piece is at most growth times all that is under way.
+	longAnswer = 8
+	growth     = 4
 )
 
 // A piece is a run of written bytes that the receiver takes whole.
@@ -23,6 +24,10 @@ type piece struct {
 	attempt attempt
 	have    int // symbols that the receiver last said it had
 	next    int // the index of the next symbol to send
+
+	place  uint64 // its round: streams take turns, and each finishes one piece in its turn
+	short  bool   // it is one symbol, and waits behind no longer piece
+	urgent bool   // it is interactive, or else short and from the intake
 }
 
 func (p *piece) missing() int { return p.need - p.have }
@@ -53,21 +58,25 @@ func (s *sender) cut() (uint64, uint32) {
 	return last.to, last.sum
 }
 
+// long reports whether there is more under way than any message of a conversation.
+func (s *sender) long() bool { return s.log.length() > longAnswer*s.log.mux.symbol }
+
 // blocked reports whether only a wider window can get things moving.
 func (s *sender) blocked() bool {
 	return len(s.pieces) == 0 && s.log.length() > 0 && s.log.start >= s.limit
 }
 
-// plan cuts new pieces, until it has most, and starts the rounds that are due.
-func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol, most int) {
+// plan cuts new pieces of up to longest symbols, until it has most, and starts the rounds that are due.
+func (s *sender) plan(now time.Time, policy Policy, longest, most int) {
 	owed := 0.0
-	// Go through the pieces, and cut more at the end until the bytes run out, or enough bulk is ready.
+	// Go through the pieces, and cut more at the end until the bytes run out, or a piece of bulk is ready.
+	// Cutting late makes full pieces out of small writes.
 	for i := 0; ; i++ {
 		if i == len(s.pieces) {
-			if bulk && owed >= bulkAhead || i >= most {
+			if s.log.id.Bulk() && owed >= float64(longest) || i >= most {
 				return
 			}
-			cut := s.cutPiece(symbol)
+			cut := s.cutPiece(longest)
 			if !cut {
 				return
 			}
@@ -77,12 +86,12 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol, most int)
 			continue
 		}
 		// A bulk piece can afford to be lost if there is enough after it to send while it is repaired.
-		importance := Urgent
-		behind := float64(s.log.end()-p.to) / float64(symbol)
-		if bulk && behind >= policy.RepairSpan() && p.attempt.need == 0 {
+		importance := Last
+		behind := float64(s.log.end()-p.to) / float64(s.log.mux.symbol)
+		if p.urgent {
+			importance = Urgent
+		} else if behind >= policy.RepairSpan() && p.attempt.need == 0 {
 			importance = Steady
-		} else if bulk {
-			importance = Last
 		}
 		p.attempt.plan(now, policy, importance, p.missing())
 		owed += p.attempt.owes(p.attempt.want)
@@ -90,20 +99,32 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol, most int)
 }
 
 // cutPiece adds a piece, if there are bytes for one and the receiver has room for it.
-func (s *sender) cutPiece(symbol int) bool {
+func (s *sender) cutPiece(longest int) bool {
+	m := s.log.mux
 	from, sum := s.cut()
-	to := min(s.log.end(), from+uint64(MaxNeed*symbol))
+	if m.side == Intake && s.long() {
+		longest = min(longest, max(growth*int(from-s.log.start)/m.symbol, 1))
+	}
+	to := min(s.log.end(), from+uint64(longest*m.symbol))
 	if to > s.limit && len(s.pieces) == 0 {
 		to = s.limit // a sliver, but there is nothing else to wait for
 	}
 	if to <= from || to > s.limit {
 		return false
 	}
-	s.pieces = append(s.pieces, piece{shape: shape{
+	p := piece{place: m.served, shape: shape{
 		span: span{from, to},
-		need: (int(to-from) + symbol - 1) / symbol,
+		need: (int(to-from) + m.symbol - 1) / m.symbol,
 		sum:  extend(sum, s.log.slice(from, to)),
-	}})
+	}}
+	p.short = p.need == 1
+	if len(s.pieces) > 0 {
+		before := &s.pieces[len(s.pieces)-1]
+		p.place = max(p.place, before.place+1)
+		p.short = p.short && before.short && to == s.log.end()
+	}
+	p.urgent = !s.log.id.Bulk() || p.short && m.side == Intake
+	s.pieces = append(s.pieces, p)
 	return true
 }
 
