@@ -17,7 +17,7 @@ const (
 	// openingStock is the most blocks that are kept for a reader while it opens. Later it is readerSupply, and only while an answer is due.
 	openingStock = 24
 	// readerSize is about the memory of a Reader that has no block and no stream, and greetingSize that of its stream.
-	readerSize   = 1760
+	readerSize   = 1888
 	greetingSize = 1000
 	// greetingSaves is how many saves a service is taken to make before it answers a source's first bytes. A newsroom makes two.
 	greetingSaves = 2
