@@ -102,10 +102,13 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 	}
 	h := &heard{plain: plain}
 	r := wire.NewReader(plain)
-	var supplied bool
-	r.Flags(&h.ask, &supplied)
+	var supplied, other, paced bool
+	r.Flags(&h.ask, &supplied, &other, &other, &other, &paced)
 	_ = r.Uint()
 	h.number = r.Uint()
+	if paced {
+		_ = r.Uint()
+	}
 	if supplied {
 		h.supply.Parse(r)
 	}

@@ -22,17 +22,20 @@ type transfer struct {
 
 func newTransfer(tb testing.TB, seed uint64, pacing string, loss float64) *transfer {
 	c := lossy().losing(loss)
-	c.gentle, c.constant = pacing != "fast", pacing == "constant"
+	c.gentle = pacing != "fast"
+	c.constant = pacing == "constant"
 	x := &transfer{world: newWorld(tb, seed, c).open(), last: map[stream.ID]time.Time{}}
 	var limiters [2]*rate.Limiter
 	var pulls [2]sim.Link
 	for i := range 2 {
-		limiters[i], pulls[i] = rate.NewLimiter(8, 16), sim.Link{Rate: 4, Depth: 8 * time.Second}
+		limiters[i] = rate.NewLimiter(8, 16)
+		pulls[i] = sim.Link{Rate: 4, Depth: 8 * time.Second}
 	}
 	x.AtGateway = func(block int, deliver func()) {
 		x.reached++
 		i := x.OwnIndex(x.Mint.Specs[block].Path[sim.GatewayTier].Ref)
-		wait, passes := time.Duration(0), pacing == "fast" || limiters[i].AllowN(x.Now, 1)
+		var wait time.Duration
+		passes := pacing == "fast" || limiters[i].AllowN(x.Now, 1)
 		if c.constant {
 			wait, passes = pulls[i].Pass(x.Now)
 		}
@@ -170,8 +173,10 @@ func BenchmarkTransfers(b *testing.B) {
 						began := x.Now
 						x.require(x.until(3*time.Hour, done), "they never came")
 						speeds = append(speeds, float64(c.streams*c.size)/1024/x.Now.Sub(began).Seconds())
-						firsts, silences = append(firsts, x.first.Seconds()), append(silences, x.silence.Seconds())
-						reached, passed = reached+x.reached, passed+x.passed
+						firsts = append(firsts, x.first.Seconds())
+						silences = append(silences, x.silence.Seconds())
+						reached += x.reached
+						passed += x.passed
 					}
 					b.ReportMetric(rank(speeds, 0.5), "KiB/s")
 					b.ReportMetric(rank(firsts, 0.5), "first-s")
