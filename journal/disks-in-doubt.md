@@ -12,6 +12,9 @@
 | 2002 | A node that has a mark sends a relay nothing until it has compared that relay's record. | `TestTheLaterDiskServesAfterAnOldOneWasRefusedLate` |
 | 2207 | A converted disk that gives up writes leaves a file, which fails `/healthz` until an operator removes it. Nobody can tell whether they were confirmed (limit 3), so Wick says that. | `TestAConvertedDiskThatMissedTheFirstStartCatchesUp` |
 
+A false alarm would now stop a whole cell. `TestNoDiskOfACellFailsItsSumAfterACrash` reads 72 copies of running disks, of which 37 were ahead of their sums, and `TestRestartsUnderHurriedProofs -attack 120s` passed once.
+The cost of encoding each record a second time was not measured.
+
 **Options that lost, on paper.**
 
 - *Send no copy without a witness,* which would delete the sums of nodes with peers. A cell with one node gone and one far behind would then wait for an operator, with two sound disks.
