@@ -32,7 +32,7 @@ const (
 	// MaxTerm is later than any.
 	MaxTerm = 1 << (claimBits + drawBits + electionBits + 1)
 
-	// Patience is how long an archive has for one step, of up to two small requests.
+	// Patience is how long an archive has for one request. A note and a probe have the same, so an archive that passes one will do for the other.
 	Patience = 5 * time.Second
 
 	root        = "log/notes/"
@@ -122,6 +122,27 @@ func (b Book) putClaim(ctx context.Context, in archivelog.Archive, block Block) 
 	return in.Put(ctx, b.name(fmt.Sprintf(claimLayout, uint64(block), mathrand.Uint64())), nil)
 }
 
+// timed limits each request to Patience.
+type timed struct{ archivelog.Archive }
+
+func (t timed) Put(ctx context.Context, name string, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	return t.Archive.Put(ctx, name, body)
+}
+
+func (t timed) Get(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	return t.Archive.Get(ctx, name)
+}
+
+func (t timed) List(ctx context.Context, folder, after string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	return t.Archive.List(ctx, folder, after)
+}
+
 // Archives are a cell's, in the order of its settings.
 type Archives []archivelog.Archive
 
@@ -142,8 +163,6 @@ func (as Archives) each(ctx context.Context, places Places, do func(context.Cont
 	if places == 0 || places&^as.all() != 0 {
 		err = errors.New("this node's settings lack an archive that has the cell's notes")
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
-	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for i, in := range as {
@@ -152,7 +171,7 @@ func (as Archives) each(ctx context.Context, places Places, do func(context.Cont
 			continue
 		}
 		asking.Go(func() {
-			failure := do(ctx, place, in)
+			failure := do(ctx, place, timed{in})
 			mu.Lock()
 			defer mu.Unlock()
 			if failure != nil {

@@ -138,6 +138,16 @@ func TestNothingCommitsWithoutAListedNodeUntilThatIsNoted(t *testing.T) {
 	})
 }
 
+func TestAnArchiveThatIsSlowEnoughToBeKeptTakesANote(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, archive := startInSync(t)
+		archive.Delay.Store(int64(notes.Patience - time.Second))
+		time.Sleep(4 * probeEvery)
+		crash(c.nodes[2])
+		must.Succeed(t, c.nodes[0].testWrite(t.Context(), 2*notes.Patience))
+	})
+}
+
 func TestALeaderGetsPastAClaimThatCameToNothing(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, _ := startInSync(t)
