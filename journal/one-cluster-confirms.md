@@ -65,3 +65,6 @@ The records were read, and the seeds not run again to explain them.
 | 71952 | Its record was not kept. Its summary has 17 replies, where the judge wants 20. | Likewise, by the other runs' 132 and 137. That is not shown. |
 
 After those mends 71901 and 71904 were run once each, on three cores, and every promise held. Timing is no part of a seed, so the tests of `fanout` and of the desk's search are the better evidence.
+
+Of two fresh seeds, 81231 `lone-restore` held. 81232 `sick` broke P57, by a fault of the judge's. An editor deleted one document twice, and got 204 both times. The second line rightly says `failed`, since nothing was done, and the judge wanted two that were `done`.
+It now wants a line for each request, and one that is not `failed` for each document. The same record then holds, and breaks P57 again with either of the two lines taken out.

@@ -782,6 +782,7 @@ func (c *court) audit(e *Event) {
 	if !e.good() || !c.inspected || e.List.Warned { // it has named a cell whose lines are missing
 		return
 	}
+	const orTried = ", or tried to"
 	has := map[[3]string]int{}
 	searched := map[string]int{}
 	wordless := map[string]int{} // by editor: the searches whose words are kept from this reader
@@ -791,17 +792,20 @@ func (c *court) audit(e *Event) {
 			done = 0
 		}
 		has[[3]string{line.Editor, line.Action}] += done
+		has[[3]string{line.Editor, line.Action + orTried}]++
 		searched[line.Detail]++
 		if line.Action == "searched" && line.Detail == "" {
 			wordless[line.Editor]++
 		}
 		for _, id := range line.Conversations {
 			has[[3]string{line.Editor, line.Action, id}] += done
+			has[[3]string{line.Editor, line.Action + orTried, id}]++
 			t := c.threads[id]
 			c.hold(t != nil && (len(t.Editors) == 0 || slices.Contains(t.Editors, e.Who)), "P54 the audit log names a conversation that is restricted or gone", e, line)
 		}
 	}
 	want := map[[3]string]int{}
+	shredded := map[string]bool{}
 	for _, r := range c.events {
 		if r.Kind != "editor" || !r.good() || r.T > e.T0 || slices.ContainsFunc(c.restores, func(w wipe) bool { return r.T > w.keeps && r.T0 < w.until }) {
 			continue
@@ -827,10 +831,19 @@ func (c *court) audit(e *Event) {
 		if action == "" {
 			continue
 		}
-		want[[3]string{r.Who, action}]++
+		lines := []string{action + orTried}
+		if r.Op != "shred" || !shredded[r.Toks[0]] { // a second deletion has a line too, which says that it did nothing
+			lines = append(lines, action)
+		}
+		if r.Op == "shred" {
+			shredded[r.Toks[0]] = true
+		}
 		f := c.files[r.Src]
-		if t := c.threads[r.Conv]; f != nil && r.Op != "search" && t != nil && len(t.Editors) == 0 && !f.wiped(e.T) && !f.renamed(e.T) {
-			want[[3]string{r.Who, action, r.Conv}]++
+		for _, line := range lines {
+			want[[3]string{r.Who, line}]++
+			if t := c.threads[r.Conv]; f != nil && r.Op != "search" && t != nil && len(t.Editors) == 0 && !f.wiped(e.T) && !f.renamed(e.T) {
+				want[[3]string{r.Who, line, r.Conv}]++
+			}
 		}
 	}
 	for key, n := range want {
