@@ -7,7 +7,6 @@ import (
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/network/pace"
-	"example.org/wick/internal/protocol/knob"
 	"example.org/wick/internal/protocol/limits"
 )
 
@@ -56,14 +55,10 @@ func (p *Pacer) useSlot(now time.Time) {
 		p.repaidAt = when.Latest(p.repaidAt, now).Add(limits.FavourEvery)
 	}
 	from := when.Latest(p.next, now.Add(-maxCatchUp))
-	early := p.early
 	if p.early {
 		from = from.Add(p.meanGap() / 2)
 	}
 	p.draw(from)
-	if k := knob.Get("second", 0); k > 0 && early {
-		p.next = now.Add(time.Duration(p.rand.Float64() * k * 1e9))
-	}
 }
 
 // bringForward has a quiet source's next slot come within a time. The slot after it is put off by half a gap, so
