@@ -41,8 +41,8 @@ type progress struct {
 	// For how long the node has saved nothing, and for how long sessions have been held back while
 	// no bulk byte came. Both are counted in surveys, so that a wrong clock or a pause cannot add to them.
 	unsaved, still atomic.Int64
-	// For how long most of the last layer has had no link to the node, counted likewise.
-	unreached atomic.Int64
+	// For how long most of the last layer has had no link to the node, and most of the first, counted likewise.
+	unreached, unlinked atomic.Int64
 	// And for how long none of its probes has come back.
 	unlooped atomic.Int64
 	// unheard is the same, but also counts the time in which it could send none.
@@ -68,6 +68,7 @@ func (n *Node) survey() {
 	h.lastTaken = taken
 
 	lengthen(&h.unreached, n.port.Unreached())
+	lengthen(&h.unlinked, n.port.Unlinked())
 	n.probeLayers()
 
 	full := n.store.Full()
@@ -167,6 +168,11 @@ func lengthen(spell *atomic.Int64, goesOn bool) {
 func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()) >= strandedAfter }
 
 func (n *Node) unreached() bool { return time.Duration(n.health.unreached.Load()) >= unreachedAfter }
+
+// cutOff is what the view tells sources and `wick network status`.
+func (n *Node) cutOff() bool {
+	return n.unreached() || time.Duration(n.health.unlinked.Load()) >= unreachedAfter
+}
 
 // stranded returns a check of whether the node is cut off from its cluster,
 // and would swallow its share of every source's packets.

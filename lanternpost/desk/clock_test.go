@@ -1,8 +1,10 @@
 package desk
 
 import (
+	"archive/zip"
 	"bytes"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"net/url"
 	"slices"
@@ -283,6 +285,12 @@ func TestOnlyADateThatWasGuessedIsCalledSo(t *testing.T) {
 			ada.await(page, "Go on", true)
 			ada.await(page, "Dates may be wrong", behind > 0)
 			ada.await(api, `"dates_guessed":true`, behind > 0)
+			var export bytes.Buffer
+			must.Succeed(t, c.all[0].pack(t.Context(), &export, must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t), "ada"))
+			transcript := must.Get(fs.ReadFile(must.Get(zip.NewReader(bytes.NewReader(export.Bytes()), int64(export.Len())))(t), "conversation.txt"))(t)
+			if bytes.Contains(transcript, []byte("dates may be wrong")) != (behind > 0) {
+				t.Errorf("with a clock %v behind, an export says: %s", behind, transcript)
+			}
 			ada.await("/audit", "Date may be wrong", behind > 0)
 			ada.await("/api/audit", `"date_guessed":true`, behind > 0)
 			s = c.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})

@@ -153,7 +153,7 @@ func (d *Desk) reassign(v *visit, h screens.HandOver) (t screens.Tally, err erro
 	case !slices.Contains(r.heirs(audience(h.Key)), h.Heir):
 		return t, screens.BadInput("That editor has no key in the team that the source chose. Choose one of its members.")
 	}
-	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), strandedMethod, audience(h.Key), screens.Patience/2)
+	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.Listed(), strandedMethod, audience(h.Key), screens.Patience/2)
 	if len(silent) > 0 {
 		return t, silent
 	}

@@ -54,7 +54,8 @@ func testNothingPassesOverAWronglyRetiredCellThatIsDown(t *testing.T) {
 	_, looked := mara.program.Look(ctx, screens.Looking{Target: screens.Target{ID: there.ID}})
 	_, surveyed := mara.program.Survey(ctx, window)
 	_, purged := mara.program.Purge(ctx, screens.Purge{Window: window})
-	for name, err := range map[string]error{"a request for its conversation": looked, "a survey": surveyed, "a purge": purged} {
+	handed := mara.handOver("omar", "mara")
+	for name, err := range map[string]error{"a request for its conversation": looked, "a survey": surveyed, "a purge": purged, "a hand-over": handed} {
 		if err == nil || !strings.Contains(err.Error(), "needs cell 1") {
 			t.Errorf("%s gives %v", name, err)
 		}

@@ -84,12 +84,13 @@ func TestALatinWordIsFoundAfterALongVowel(t *testing.T) {
 
 func TestAWordFindsItsPluralAndNoOtherEnding(t *testing.T) {
 	t.Parallel()
-	for _, same := range [][2]string{{"plan", "plans"}, {"plane", "planes"}, {"boss", "bosses"}, {"city", "cities"}, {"tie", "ties"}, {"MP", "MPs"}, {"ley", "leyes"}} {
+	for _, same := range [][2]string{{"plan", "plans"}, {"plane", "planes"}, {"boss", "bosses"}, {"city", "cities"}, {"tie", "ties"}, {"MP", "MPs"}, {"ley", "leyes"}, {"hero", "heroes"}, {"match", "matches"}, {"papel", "papeles"}} {
 		wantFound(t, same[0], "a planet, a cite, "+same[1])
 		wantFound(t, same[1], "a planet, a cite, "+same[0])
 	}
 	for _, apart := range [][2]string{
 		{"plan", "plane"}, {"plans", "plane"}, {"plans", "planes"}, {"car", "care"}, {"los", "loss"}, {"employ", "employee"}, {"Mary", "Marie"}, {"us", "use"}, {"us", "uses"}, {"a", "as"},
+		{"not", "notes"}, {"jam", "James"}, {"rat", "rates"}, {"wag", "wages"}, {"facture", "facturées"},
 	} {
 		for i, typed := range apart {
 			if len(Strike(Parse(typed).Terms, apart[1-i])) == 0 {

@@ -296,6 +296,9 @@ func withoutArticle(word string) string {
 	return word
 }
 
+// beforeEs has the letters after which English or Spanish makes a plural with es. So "notes" is no plural of "not".
+const beforeEs = "bdhijlnorsuxyz"
+
 // isPlural reports whether one word could be the plain plural of another, in English, Spanish or French.
 func isPlural(plural, singular string) bool {
 	if stem, found := strings.CutSuffix(plural, "ies"); found && len(singular) >= shortestRoot && singular == stem+"y" {
@@ -305,7 +308,7 @@ func isPlural(plural, singular string) bool {
 	case found && ending == "s":
 		return len(plural) >= shortestRoot && !strings.HasSuffix(singular, "s")
 	case found && ending == "es":
-		return len(singular) >= shortestRoot && !strings.HasSuffix(singular, "e")
+		return len(singular) >= shortestRoot && strings.IndexByte(beforeEs, singular[len(singular)-1]) >= 0
 	}
 	return false
 }

@@ -204,7 +204,6 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 	return items
 }
 
-// verdictItem stands in for an entry that is not to be trusted.
 // mayRepeat reports that a reply has the words of an earlier one, and that both are from before replies had IDs.
 // Where the history is withheld, the two ends may have no name for such a reply in common.
 func mayRepeat(earlier []lanternpost.Entry, e lanternpost.Entry) bool {
@@ -214,6 +213,7 @@ func mayRepeat(earlier []lanternpost.Entry, e lanternpost.Entry) bool {
 	return old(e) && slices.ContainsFunc(earlier, func(other lanternpost.Entry) bool { return old(other) && bytes.Equal(other.Text, e.Text) })
 }
 
+// verdictItem stands in for an entry that is not to be trusted.
 func verdictItem(l *words.Language, e lanternpost.Entry, r *lanternpost.Readers) (item Item) {
 	switch e.Seal {
 	case sealing.Former:

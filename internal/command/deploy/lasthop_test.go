@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,4 +44,25 @@ func testStatusFailsWhileTheLastHopIsCut(t *testing.T) {
 	})
 	closed.Store("")
 	testnet.Eventually(t, "the status to succeed", func() bool { return deploy.Status(t.Context(), s.Net.NetworkFile, 0, io.Discard) == nil })
+}
+
+func TestStatusFailsWhileADeskCannotReachTheFirstLayer(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := testservice.New(t, testnet.Options{}, intake.Config{})
+		var open atomic.Bool
+		s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if !open.Load() && slices.ContainsFunc(s.Net.Tiers[0], func(relay *testnet.Node) bool { return relay.Address == address }) {
+				return nil, errors.New("a firewall is in the way")
+			}
+			return netio.Dial(ctx, network, address)
+		}
+		s.Start()
+		testnet.Eventually(t, "the status to fail, and say why", func() bool {
+			var out strings.Builder
+			err := deploy.Status(t.Context(), s.Net.NetworkFile, 0, &out)
+			return err != nil && strings.Contains(out.String(), "cannot reach the first")
+		})
+		open.Store(true)
+		testnet.Eventually(t, "the status to succeed", func() bool { return deploy.Status(t.Context(), s.Net.NetworkFile, 0, io.Discard) == nil })
+	})
 }

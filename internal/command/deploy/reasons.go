@@ -78,7 +78,7 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 		return "down", "the authorities still list it, but " + explainSilence(err)
 	}
 	if v.Entry(n.ID).Report.Unreached() {
-		return "cut off", "what sources send does not arrive, since most relays of the last layer cannot reach it: check its firewall, and their links to it"
+		return "cut off", "most relays of the last layer cannot reach it, or it cannot reach the first: check its firewall and those links, and see `wick cluster status`"
 	}
 	if lacking := s.authoritiesLacking(n); lacking != "" {
 		notes = append(notes, "when the gateways last heard, it was not on the roster of "+lacking)

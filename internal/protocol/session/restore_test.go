@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -494,8 +495,12 @@ func TestAReplyFollowsFirstAidThatWasLostWhole(t *testing.T) {
 func TestASourceThatMayHaveMissedItsEndDoesNotGoByWhatItHeardBefore(t *testing.T) {
 	const long = 5 * time.Minute
 	for name, away := range map[string]func(*world){
-		"it was cut off":            func(w *world) { w.source.Reconnected(w.Now) },
-		"the cell lost its blocks":  func(w *world) { w.restartIntake(time.Second); w.run(time.Second + time.Millisecond) },
+		"it was cut off":           func(w *world) { w.source.Reconnected(w.Now) },
+		"the cell lost its blocks": func(w *world) { w.restartIntake(time.Second); w.run(time.Second + time.Millisecond) },
+		"a layer was long down": func(w *world) {
+			w.Crash(1, rand.Perm(w.Width(1)), time.Second, long)
+			w.run(long + time.Millisecond)
+		},
 		"the cell was long stopped": func(w *world) { w.leaveView(long) },
 	} {
 		for seed := range uint64(5) {

@@ -95,16 +95,21 @@ func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Serve
 
 // Trouble says why replies from this node are at risk, or is empty. It is grave if most are being lost now.
 func (s *Server) Trouble() (why string, grave bool) {
-	v := s.View()
 	switch {
-	case v == nil:
+	case s.View() == nil:
 		return "it has no view of the mix network: check its links to the authorities", true
-	case 2*s.Linked() < len(v.Nodes(0)):
+	case s.Unlinked():
 		return "it cannot reach most relays of the first layer: check its links to them", true
 	case !s.Clock().HearsMajority(time.Now()):
 		return "it cannot reach most of the authorities, so its view is going stale: check its links to them", false
 	}
 	return "", false
+}
+
+// Unlinked reports whether this node has no link to most relays of the first layer.
+func (s *Server) Unlinked() bool {
+	v := s.View()
+	return v != nil && 2*s.Linked() < len(v.Nodes(0))
 }
 
 // Unreached reports whether most relays of the last layer have no link to this node, though the view tells them to.

@@ -178,7 +178,11 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	}
 	// A document may finish between the two readings. The first decides, so that all parts of the export agree.
 	documents := map[int]entryJSON{}
-	err := addChat("conversation.txt", fmt.Sprintf("%s (%s)\n", view.Nickname(), view.ID), "", "", func(e entryJSON) string {
+	heading := fmt.Sprintf("%s (%s)\n", view.Nickname(), view.ID)
+	if view.Guessed {
+		heading += "Some dates may be wrong: the newsroom could not check its clock when they were saved.\n"
+	}
+	err := addChat("conversation.txt", heading, "", "", func(e entryJSON) string {
 		if e.Document != nil {
 			documents[e.Position] = e
 		}
