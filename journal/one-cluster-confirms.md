@@ -68,3 +68,6 @@ After those mends 71901 and 71904 were run once each, on three cores, and every 
 
 Of two fresh seeds, 81231 `lone-restore` held. 81232 `sick` broke P57, by a fault of the judge's. An editor deleted one document twice, and got 204 both times. The second line rightly says `failed`, since nothing was done, and the judge wanted two that were `done`.
 It now wants a line for each request, and one that is not `failed` for each document. The same record then holds, and breaks P57 again with either of the two lines taken out.
+
+71903 was run once more with three cores to itself, and ended in 271 s. It broke P28, also by the judge's fault. A reply waited at the backup, and after the stale restore it was withheld, and editors were told, as [restore.md](../docs/restore.md#from-a-stale-copy) says.
+But a reading 2 s after the restore showed it to the judge again, which then took it for a later reply. The exception now goes by the first time that the reply was known in that position. The same record holds, and breaks P28 if that reply's state is changed.

@@ -1021,7 +1021,9 @@ func (c *court) ending(f *file) {
 		if kind, _ := kindOf(a.tok); kind != 0 && !f.began("shred", end.T, a.tok) && !f.began("cancel", end.T, a.tok) {
 			c.hold(has || kind == 'd' && a.pos >= 0, "P12 something that was confirmed is not in its conversation at the end", end, a)
 			if kind == 'r' && !void && last != nil && !last.View.Over {
-				withheld := last.View.NoHistory && f.restored(a.known, end.T) && kept[a.tok].State == "unknown" // and editors are told so
+				// A reading after the restore learns of the same reply again.
+				earlier := slices.ContainsFunc(f.facts, func(b fact) bool { return b.tok == a.tok && b.pos == a.pos && f.restored(b.known, end.T) })
+				withheld := last.View.NoHistory && earlier && kept[a.tok].State == "unknown" // and editors are told so
 				c.hold(seen[a.tok] > 0 || withheld, "P28 a confirmed reply never reached its source", last, a.tok)
 			}
 		}
