@@ -71,3 +71,4 @@ It now wants a line for each request, and one that is not `failed` for each docu
 
 71903 was run once more with three cores to itself, and ended in 271 s. It broke P28, also by the judge's fault. A reply waited at the backup, and after the stale restore it was withheld, and editors were told, as [restore.md](../docs/restore.md#from-a-stale-copy) says.
 But a reading 2 s after the restore showed it to the judge again, which then took it for a later reply. The exception now goes by the first time that the reply was known in that position. The same record holds, and breaks P28 if that reply's state is changed.
+71952 was run once more too, and every promise held.
