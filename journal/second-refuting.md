@@ -1,17 +1,18 @@
 # Refuting what left the list
 
 Someone who wrote none of it tried the rows that left "Lost data" and "Wrong answers" after c2cae0f7. Every node was a process in a network namespace of its own, on two busy cores.
-Old data was stored by the old commit's own programs, and converted by `wick-convert`. Each story ran once.
+Old data was stored by the old commit's own programs, and converted by `wick-convert`. Each story gave one verdict, and those of K27, 221 and 1843 ran again after their mends.
 
 ## The mends
 
 | row | what was tried | verdict |
 | --- | --- | --- |
 | K27 | `plan`, `planes`, `notes` and `jam`, on "I do not have the plane, James". | **Left too soon.** `notes` found "not", and `jam` "James". Now es follows only a letter that takes it in English or Spanish, which loses "álbumes". `cares` still finds "car", so the row is back, in a milder section. |
-| 221 | A silent cut between a lone desk and each outer layer. | From the last, all three checks failed within 12 s. From the first, `/healthz` and `cluster status` failed after 14 s, but **`network status` still passed after 60 s.** The desk now marks its report for that too. |
-| 1843 | A conversation was deleted while its source, for 135 s, was asleep, was cut off, or had no middle layer. | Asleep, it knew in 0.2 s. Cut off, it said "Reaching", and still did after 60 s. **With no layer it then said "Connected" for 53 s.** A view with no path for over a minute now counts as an absence. |
-| K40 | Each place that shows a date, by reading and by a test. | **An export's transcript gave guessed dates as facts.** It now says so. |
-| 2206 | Each caller of `Cells.All`, by reading and by a test. | **A hand-over passed over the retired cell, and reported success.** It now fails, and names the cell. |
+| 221 | A silent cut between a lone desk and each outer layer. | From the last, all three checks failed within 12 s. From the first, `/healthz` and `cluster status` failed after 14 s, but **`network status` still passed after 60 s.** The desk now marks its report for that too, and the command failed after 18 s. |
+| 1843 | A conversation was deleted while its source, for 135 s, was asleep, was cut off, or had no middle layer. | Asleep, it knew in 0.2 s. Cut off, it said "Reaching", and still did after 60 s. **With no layer it then said "Connected" for 53 s.** A view with no path for over a minute now counts as an absence. It says "Reaching" for those 53 s. |
+| 2205 | 18 documents, with the spool a quarter full. | Held. 16 arrived, both ends were told, and the rest came after an answer. |
+| K40 | A desk was started with one authority of three. Exports, by a test. | The API and the audit log marked the dates, and a returning source was told "Date unknown". **An export's transcript gave guessed dates as facts.** It now says so. |
+| 2206 | Two cells, with one retired and down. | A request, a purge, the list and the audit log each named it. **A hand-over passed over the retired cell, and reported success.** It now fails, and names the cell. |
 | 1704 | Seed 0's first story, and five more, under today's checks: with the log, and with a stale copy. | No reply was flagged. One stale story stopped early, since its restore undid a widening that the story went on to rely on. |
 | 1681 | From 5bf3af76: the note's editor outside the team; the team restricting it since; the heir's laptop off throughout. | Held. Nobody had the conversation until the hand-over, and the heir then had the note. A note that was sealed to one editor stays closed, as it should. |
 | 1335 | From 34c37f7a, with the restriction standing, and lifted. | Held, also after the source had written. An outsider who had had the document got 404. |
@@ -19,7 +20,7 @@ Old data was stored by the old commit's own programs, and converted by `wick-con
 | 1642 | From 34c37f7a, with the restriction standing, and lifted. | Held, as its row now says. The safe's hand-over also takes the lifted one from the rest of the team, until its editor lifts it again. |
 | K35 | From 085e5acd, where each desk opened its own twin. | Held. The later kept the ID, and the codename led to it. By reading, of two from one day the earlier may be the one that is kept. |
 | K42 | From 085e5acd, and from 2100203. | Held from level 4. **From level 2 the next holder kept the conversation:** [2480](bugs/bug-2480-a-name-that-changed-hands-under-level-2.md). |
-| 1561 | By reading only. | The readers are right. A document whose deletion left an empty memo comes back with only a note, which is K54. |
+| 1561 | f5749a20 deleted with its bucket down, and went back to 34c37f7a. | Held. After a restore it was set aside, with its readers and a note. By reading, a document whose deletion left an empty memo comes back with only a note, which is K54. |
 
 **465 was rightly moved.** Its wrong answer was the listing, which a purge of the same size no longer shows. The whole attack has not reached its purge since, so its marked test must stay. That purge was not run again here.
 
