@@ -119,3 +119,41 @@ A leader that is cut off must not note the others, or they could not start witho
 9. Start in the block's first term or later, with the best log as the bar.
 
 **An operator's `proceed`** excuses a desk with no note, and starts a majority with no claim. That is plain Raft, and is safe while no disk has gone back.
+
+## What it gave, and what it costs
+
+Real processes on four threads of a busy machine, one run each. The seed is 9001 or 9002. Waits are in seconds, and "before" is from earlier runs of 5bf3af76.
+
+| scenario | before | p99 | slowest | its limits |
+| --- | --- | --- | --- | --- |
+| `silent-desk-then-crash` | never | 4.8 | 7.9 | met |
+| `two-of-three-return`, with 120 s of outage | never | 126 | 128 | met |
+| `two-old-disks` | slowest 91 | 38 | 41 | met |
+| `wipe-and-crash` | slowest 89 | 5.6 | 7.6 | met |
+| `second-desk-blinks` | | 5.1 | 6.7 | met |
+| `rolling-restart` | | 2.1 | 4.5 | met |
+| `sick-leader`, at 0.04 | | 2.0 | 3.9 | met |
+| `worst-minute`, at 0.04 and a short warm-up | | 1.9 | 2.9 | met |
+| `blackout`, likewise | 8.2 at full size | 7.1 | 8.8 | met |
+
+A first run of `two-of-three-return` missed, at 164. It shared its threads with another run and with tests, and its sources fell 18 s behind. Its desks served 5 s after their return.
+
+**`two-old-disks` owes nothing to notes.** The sound desk used to listen for callers for 30 s of its own, after the others had. Each node passes on who has called it, so the longest listener now counts for all.
+
+**A lost desk** pauses writes for 0.38 s, or 0.43 s if it led, in virtual time with an archive 20 ms away.
+
+**Distant desks** pay for the farthest follower. With round trips of 30, 60 and 80 ms, the desk's wait went from 0.16 to 0.20 s at the median, and from 0.48 to 0.51 s at p99. So `three-sites` will probably miss its aim of 0.4 s at full size, which it barely met.
+That is one pair of runs, side by side at 0.04, with 901 replies each. They had nine relays in a layer, so the scenario's fault took a whole layer, and their other figures say nothing.
+
+**The archives** get a put, a listing and a get from each follower every 5 s. Each desk's return leaves an empty object in each, and so does its absence. They are never deleted.
+
+**The servers grew** by about 850 lines, after pledges' 600 had gone.
+
+## Tests
+
+- `TestPairsAndTriplesOfFaults` loses a minority for good, and strikes the rest once or twice. Five of its first eight seeds failed with pledges. Seeds 1 to 100 and 200 to 279 pass.
+- `TestNoStormWithOneOldDiskLosesAWrite` keeps no log, so only notes protect it. Seeds 1 to 60 and 100 to 199 pass. With the notes and the list ignored at a start, 4 of 30 fail.
+  With the gate left open none of 30 did, since the note still follows within half a second. `TestNothingCommitsWithoutAListedNodeUntilThatIsNoted` is for that.
+
+**Not done.** A cold start waits for an archive only if its disks are copied or long idle, so [K14](../docs/known-issues.md) is narrower and still open. To wait always would stop a cell that returns from a power cut before its archives do.
+Its other witness, the signed view, reaches a node only after its spool is open. Bug 1844 was not run again. The larger searches of the model were not run again after it changed.

@@ -1,5 +1,7 @@
 # Waits of a cell that cannot end
 
+[Absence notes](absence-notes.md) have replaced pledges. The code and the models that this entry names are in c2cae0f7.
+
 **The problem.** The outside tests stopped a cell in six ways, each with two or three ordinary faults (1115 to 1119, and 1247). The waits that never ended all guard confirmed writes, so none can be dropped on a guess.
 `model/pledge.pml` asks only whether a write can be lost, and a cell that waits for ever loses none.
 

@@ -1,5 +1,7 @@
 # A second fault, after a site has gone
 
+[Absence notes](absence-notes.md) have replaced pledges. The code and the models that this entry names are in c2cae0f7.
+
 **The problem** ([426](bugs/bug-426-two-of-three-wait-for-the-third.md)). A is gone for good. B is restarted, cleanly, and the cell stops until an operator steps in. That is the main risk in the days after a site is lost.
 The guard must wait, since A and B may have committed something while C was cut off, and B's disk may be from before that. But that argument assumes that B and C do nothing between the two faults.
 

@@ -1,5 +1,7 @@
 # 1672: a clean restart just after another desk's disk hangs stops the cell
 
+**Mended** by [absence notes](../absence-notes.md), in a cell that has an archive: `TestANodeRestartsTheMomentAfterTheDiskOfAnotherHangs`. The rest is from before that.
+
 **This is open.** It is what is left of [1116](bug-1116-a-hung-disk-and-a-restart.md), and 34c37f7a has it too.
 
 **How it showed.** One desk's disk hung, and within about 3 s another was stopped cleanly and started. Nothing was committed in the 120 s that were watched, whether the hung desk led or followed.

@@ -1,5 +1,7 @@
 # 426: two sound nodes of three wait for the third
 
+**Mended** by [absence notes](../absence-notes.md), in a cell that has an archive: `TestPairsAndTriplesOfFaults`. The rest is from before that.
+
 [Pledges](../pledges.md) mend a clean restart, and most crashes. The rest is [a stated limit](../pledges.md#what-is-left-and-why), since no fix can keep promise 11.
 
 **How it showed.** Seed 30012 of the check. One node was killed, to be replaced, and a second crashed for a moment. The two then waited for the first. Promise 13 has no exception for that.
