@@ -65,3 +65,13 @@ func TestThreadsThatGetLittleOfABusyMachineAreNotGivenUp(t *testing.T) {
 		t.Errorf("a lasting queue has %d threads", c.threads)
 	}
 }
+
+func TestTheLimitMakesRoomForMappedFilesAndNeverChokesALargeHeap(t *testing.T) {
+	for _, c := range []struct{ live, log, mapped, want int64 }{
+		{300, 24, 90, 1280}, {620, 256, 90, 1280}, {400, 24, 640, 768}, {400, 24, 2000, 656}, {2000, 24, 90, 3376},
+	} {
+		if got := memoryLimit(c.live<<20, c.log<<20, c.mapped<<20) >> 20; got != c.want {
+			t.Errorf("%+v: the limit is %d MiB", c, got)
+		}
+	}
+}
