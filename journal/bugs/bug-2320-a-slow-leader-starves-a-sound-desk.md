@@ -6,6 +6,6 @@
 
 **The cause.** Not proved. A leader sends no heartbeat while it syncs, and a follower gives up on it within a second, so the sound desk probably has no leader for most of the time. The slow follower's own timer stands still while it syncs.
 
-**To try.** Pass the lead to the quickest disk even when a majority is slow, or send heartbeats from outside etcd's loop.
+**To try.** Send heartbeats from outside etcd's loop. Passing the lead to the sound desk may not do: a vote takes a sync, which is longer than that desk waits for one.
 
 **The test.** None.

@@ -1,0 +1,39 @@
+# Pushing back on replies
+
+## The problem
+
+`overload` offers 1,900 replies a second, over 600 sessions. With everything on three cores, the median waited 37 s, even after [one-sync](one-sync.md).
+
+**The cell waited for reply blocks.** The desks took every write, in under a second, and spent 4,000 blocks a second while the sources opened 1,000. In ten seconds the stocks had gone into that queue.
+Sources then made new blocks only as they got through it, and those went on extra copies and repairs. 64% of the replies starved, and 25 s of a mean reply's 35 was the wait for a copy to leave. No commit was slow enough to count as strain for long.
+
+So the queue may be anywhere on the way, and only acknowledgements show it.
+
+## What was built
+
+`pressure/replies.go` counts each write from its admission to its acknowledgement. [The manual](../docs/services.md#too-many-replies) has the rule.
+
+- **The sign is the share that is on time,** and not a mean delay. It is known 4 s after a write, whether or not that is ever acknowledged.
+- **An outage must not count.** So acknowledgements must have kept coming, at a third of their recent best, ever since the late writes were admitted.
+- **The budget is the rate of acknowledgements, times 4 s.** By Little's law that holds the round trip near 4 s.
+- **No fixed limit would do.** `newsday`'s surge has more in flight than `overload` does, and is no overload.
+- **The refusal is a 503,** which scripts were already told to repeat. A 429 would have stopped them.
+
+Much of the gain is that an editor who is held back sends a batch, whose replies share packets: 1.0 block a reply, against 1.6 while starving and 4 when calm.
+
+## Options
+
+`overload`, seed 113, on three cores of a busy machine, one run each. Waits are in seconds, from the schedule.
+
+| | median | p99 | slowest | starved | an intake node's MiB |
+| --- | --- | --- | --- | --- | --- |
+| no budget | 37.1 | 67.8 | 78.2 | 64% | 861 |
+| a budget, and fewer copies | 11.8 | 42.2 | 56.9 | 0.03% | 454 |
+| and batches earn it a quarter more; those that have had less retry sooner | **9.0** | **30.8** | **41.0** | 0.15% | not noted |
+
+What the fewer copies earn alone was not measured. Two designs lost in the seeded test, and neither was kept as a commit.
+
+- **Steering the budget up and down by the share on time.** The sign comes 4 s late, so the budget fell to its floor while the queue drained, and carried 65% of the capacity.
+- **A fifth more budget for every write.** Light conversations then queued for over 3 s.
+
+At full size, in one run each, no reply of `newsday` was tried twice, and 50 of `site-lost`'s 73,787 were, for any reason.
