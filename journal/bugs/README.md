@@ -698,6 +698,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2105 to 2110](bug-2105-what-the-barrier-missed.md): a withheld history was confirmed before the archives had it, and five more about restores.
 - [2145](bug-626-a-backup-had-a-part-under-another-key.md#2145-it-came-back): a backup replaced a part that an earlier spool in its folder needs.
 - [2165](bug-2165-memory-when-a-site-is-lost.md): an intake node went over its memory when a site was lost.
+- [2320](bug-2320-a-slow-leader-starves-a-sound-desk.md): while two desks have very slow disks, the third's writes are not saved.
 - [2480](bug-2480-a-name-that-changed-hands-under-level-2.md): a name that changed hands under level 1 or 2 keeps its conversations.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.

@@ -15,7 +15,9 @@
 
 **Cost.** On a slow disk, a group that really is lost under one leader is sent again later.
 
-**Open.** The second needs the same patience in `Replica.Try`. For the third, the lab's clock would have to wait for its editors.
+The slowness itself was etcd's, and is mended: see [one-sync](../one-sync.md). A read now takes about one sync.
+
+**Open.** For the third, the lab's clock would have to wait for its editors.
 
 **Wrong guesses.** Running fewer of the lab's runs together did not help, nor did leaving out the detector. Deletions do not force etcd to flush: they are saved as tombstones.
 
