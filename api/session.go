@@ -144,6 +144,7 @@ type sourceEnd interface {
 	Retired(Cell) bool
 	HangUp()
 	Redial()
+	AllowDownload(size int64)
 }
 
 // Close lets go of a source's session: its memory, its connections and its folder. It sends
@@ -157,6 +158,15 @@ func (s *Session) Close() error {
 	<-s.driver().Stop(ErrClosed)
 	end.HangUp()
 	return nil
+}
+
+// AllowDownload says that the person has agreed to receive size more bytes on bulk streams. A source with Fast pacing may then make the
+// reply blocks for those as quickly as its link takes them, some ten times as quickly as otherwise. Call it once for each download, and again with
+// what is left after the next Dial. It may be called within a step. With any other pacing, and at the intake, it does nothing.
+func (s *Session) AllowDownload(size int64) {
+	if end, ok := s.driver().End().(sourceEnd); ok {
+		end.AllowDownload(size)
+	}
 }
 
 // NetworkChanged tells a source that its device has gone to another network, or has woken. It dials its gateways again at once, and sends

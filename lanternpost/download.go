@@ -166,6 +166,7 @@ func (s *step) request(dl *device.Download) error {
 	if _, err := s.tx.Write(stream, format.Encode(s.Request(dl, uint32(stream)))); err != nil {
 		return err
 	}
+	s.tx.Session().AllowDownload(dl.Size - dl.Saved)
 	return s.tx.CloseWrite(stream)
 }
 

@@ -16,6 +16,9 @@ import (
 	"example.org/wick/internal/protocol/driver"
 )
 
+// firstDownload is what a fast session agrees to before any byte has come, since its clients announce no sizes. It is a stream's window.
+const firstDownload = 12 << 20
+
 // A Forwarder gives each connection a stream.
 type Forwarder struct {
 	session  *api.Session
@@ -33,6 +36,7 @@ type Forwarder struct {
 
 // NewForwarder returns one whose streams are of a class, and go to a port unless a connection names its own.
 func NewForwarder(session *api.Session, class api.Class, port uint16) *Forwarder {
+	session.AllowDownload(firstDownload)
 	return &Forwarder{session: session, class: class, port: port, overtime: limits.LastWord}
 }
 

@@ -74,6 +74,7 @@ type Blocks struct {
 	trace       Trace
 	credentials credentials
 	budgets     [len(budgets)]budget
+	agreed      int // blocks for downloads, which have yet to be made
 
 	net       supply.Network
 	mailboxes []Mailbox        // that blocks are made for
@@ -108,10 +109,8 @@ func (b *Blocks) Make(now time.Time, count, blanks int, probe bool) []sphinx.Blo
 		to := b.mailboxFor(n)
 		specs[i] = sphinx.BlockSpec{Path: b.path(n, to.Gateway), Seed: b.credentials.seed(n), To: to.Mailbox, Label: b.credentials.label(n)}
 	}
+	b.charge(count)
 	b.credentials.issue(count, b.net.Expiry())
-	for i := range b.budgets {
-		b.budgets[i].used += float64(count)
-	}
 	blocks, stubs, err := b.mint.NewBlocks(specs[blanks:])
 	if err != nil {
 		return nil

@@ -16,7 +16,8 @@ import (
 const (
 	// blocksPerSecret is how many blocks have their keys from one secret. The next secret is its hash, and
 	// an old one is erased once its blocks are done with, so a stolen one opens no earlier reply.
-	blocksPerSecret = 256
+	blocksPerSecret    = 256
+	blocksPerMilestone = 32 * blocksPerSecret
 	// linger is how long a credential outlives the news that its block has gone.
 	linger = limits.LongestWay
 	// A source that does nothing for longer than longestRest is held up, and its replies may be waiting to be read.
@@ -26,17 +27,25 @@ const (
 // credentials open replies. A block's keys are derived from its number, so all that is kept of
 // each is one bit: whether it can still be opened. They live in memory only.
 type credentials struct {
-	labels cipher.Block
-	secret [32]byte      // of block low; earlier ones are erased
-	low    supply.Number // a multiple of 64
-	live   []uint64      // a bit for each number from low
-	next   supply.Number
+	labels     cipher.Block
+	secret     [32]byte      // of block low; earlier ones are erased
+	low        supply.Number // a multiple of 64
+	live       []uint64      // a bit for each number from low
+	next       supply.Number
+	span       supply.Number // the most from low to next
+	milestones []milestone   // after secret, in order
 
 	expiries []expiry         // oldest first
 	retiring *supply.Snapshot // what it says is gone loses its credential at retireAt
 	expiring supply.Number    // and so do all the blocks below this
 	retireAt time.Time
 	ranAt    time.Time // retire, last
+}
+
+// A milestone is a later secret, kept so that a wide span need not be hashed through for each block.
+type milestone struct {
+	first  supply.Number // of its blocks
+	secret [32]byte
 }
 
 // An expiry is when the keys expire on the paths of all the blocks below a number.
@@ -48,7 +57,7 @@ type expiry struct {
 func newCredentials(secret [32]byte) credentials {
 	key := derive(&secret, 'l', 0)
 	labels, _ := aes.NewCipher(key[:]) // the key's size is right
-	return credentials{labels: labels, secret: derive(&secret, 'e', 0)}
+	return credentials{labels: labels, span: limits.MaxSpan, secret: derive(&secret, 'e', 0)}
 }
 
 // derive is a PRF: its inputs are all of one length, so SHA-256 needs no HMAC around it.
@@ -62,11 +71,19 @@ func derive(secret *[32]byte, purpose byte, n supply.Number) [32]byte {
 
 // secretAt returns the secret that block n's keys are derived from.
 func (c *credentials) secretAt(n supply.Number) [32]byte {
-	secret := c.secret
-	for range n/blocksPerSecret - c.low/blocksPerSecret {
-		secret = derive(&secret, 'e', 0)
+	at := milestone{c.low - c.low%blocksPerSecret, c.secret}
+	for _, m := range c.milestones {
+		if m.first <= n {
+			at = m
+		}
 	}
-	return secret
+	for n-at.first >= blocksPerSecret {
+		at = milestone{at.first + blocksPerSecret, derive(&at.secret, 'e', 0)}
+		if at.first%blocksPerMilestone == 0 {
+			c.milestones = append(c.milestones, at)
+		}
+	}
+	return at.secret
 }
 
 func (c *credentials) seed(n supply.Number) sphinx.Seed {
@@ -97,7 +114,7 @@ func (c *credentials) kill(n supply.Number) { c.live[(n-c.low)/64] &^= 1 << (n %
 
 // room returns how many more blocks can be issued.
 func (c *credentials) room() int {
-	return int(min(limits.MaxSpan-(c.next-c.low), supply.MaxNumber-c.next))
+	return int(min(c.span-(c.next-c.low), supply.MaxNumber-c.next))
 }
 
 // issue makes the next count blocks live until at.
@@ -116,10 +133,10 @@ func (c *credentials) issue(count int, at time.Time) {
 	}
 }
 
-// addWord makes room for 64 more bits. A plain append would overshoot limits.MaxSpan.
+// addWord makes room for 64 more bits. A plain append would overshoot the span.
 func (c *credentials) addWord() {
 	if len(c.live) == cap(c.live) {
-		c.live = append(make([]uint64, 0, min(2*len(c.live)+1, limits.MaxSpan/64)), c.live...)
+		c.live = append(make([]uint64, 0, min(2*len(c.live)+1, int(c.span+63)/64)), c.live...)
 	}
 	c.live = append(c.live, 0)
 }
@@ -158,10 +175,11 @@ func (c *credentials) retire(now time.Time, latest *supply.Snapshot, past time.T
 	c.secret = c.secretAt(low)
 	c.low = low
 	c.live = slices.Clone(c.live[dead:])
+	c.milestones = slices.DeleteFunc(c.milestones, func(m milestone) bool { return m.first <= low })
 }
 
 // size returns the bytes held.
 func (c *credentials) size() int {
 	const fixed = 640 // this struct, and the cipher's key schedule
-	return fixed + 8*cap(c.live) + 32*cap(c.expiries) + 2*supply.MaxSnapshot
+	return fixed + 8*cap(c.live) + 32*cap(c.expiries) + 36*cap(c.milestones) + 2*supply.MaxSnapshot
 }

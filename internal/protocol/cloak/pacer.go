@@ -86,9 +86,6 @@ func (p *Pacer) Rates() (pace.Rates, pace.Level) {
 	return p.rates, p.top()
 }
 
-// Fast reports whether the source's user lets its link be filled.
-func (p *Pacer) Fast() bool { return p.fast }
-
 // Replies returns how many replies a second two gateways pass to a source with this pacing, or zero for any number.
 func (p *Pacer) Replies() int {
 	switch {

@@ -33,6 +33,9 @@ const (
 	ShortRate  = 64
 	LongBurst  = 8192
 	LongRate   = 24
+	// Beyond those, a fast source makes a block for each BytesPerBlock of a download that its person has agreed to.
+	// That is four for each packet of it, of which a loss of a third each way takes three.
+	BytesPerBlock = 880
 	// MaxWork bounds the leading zero bits that a service may demand: about a minute of one core.
 	MaxWork = 28
 )
@@ -54,6 +57,8 @@ const (
 	// MaxSpan bounds the numbers from the oldest live block to the newest, and so the memory for
 	// credentials: 4 KiB. At the bound no block is issued. None is ever evicted.
 	MaxSpan = 32768
+	// DownloadSpan is how far the blocks of agreed downloads may widen that: to 32 KiB, which is three minutes of 1.5 MiB a second.
+	DownloadSpan = 1 << 18
 	// LeaseFor is how long after a save its lease may be used. An owner that was paused and replaced
 	// must not send on blocks that its successor has long since told the source are gone.
 	LeaseFor = 2 * time.Second

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.org/wick/internal/protocol/cloak"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/sim"
 )
@@ -17,6 +19,8 @@ type transfer struct {
 	*world
 	reached, passed int // replies, at the gateways
 	last            map[stream.ID]time.Time
+	downlink        *sim.Link     // of a fast source
+	queues          []float64     // that its replies met there
 	first, silence  time.Duration // until the first byte, and the longest after it
 }
 
@@ -38,6 +42,10 @@ func newTransfer(tb testing.TB, seed uint64, pacing string, loss float64) *trans
 		passes := pacing == "fast" || limiters[i].AllowN(x.Now, 1)
 		if c.constant {
 			wait, passes = pulls[i].Pass(x.Now)
+		}
+		if x.downlink != nil {
+			wait, passes = x.downlink.Pass(x.Now)
+			x.queues = append(x.queues, wait.Seconds())
 		}
 		if passes {
 			x.passed++
@@ -66,6 +74,10 @@ func (x *transfer) move(from stream.Side, bulk bool, streams, size int) (done fu
 		x.last[id] = x.Now
 	}
 	for _, id := range ids {
+		if from == stream.Intake && bulk {
+			x.agreed = true
+			x.source.AllowDownload(int64(size))
+		}
 		x.feed(from, id, size)
 	}
 	return func() bool {
@@ -151,6 +163,60 @@ func TestARequestPassesADownload(t *testing.T) {
 	})
 }
 
+func TestAnAgreedDownloadOutrunsTheBudgetAndSurvivesCrashes(t *testing.T) {
+	t.Parallel()
+	const size = 12_000_000
+	x := newTransfer(t, 1, "fast", 0.1)
+	done := x.move(stream.Intake, true, 1, size)
+	x.run(5 * time.Second)
+	x.crashIntake(2 * time.Second)
+	x.require(x.until(35*time.Second, done), "it has not come")
+	x.run(5 * time.Minute)
+	x.require(x.source.CredentialBytes() < 16<<10, "%d bytes of credentials stay", x.source.CredentialBytes())
+	x.require(x.request(false) < 10*time.Second, "the stock was not made up")
+}
+
+// The service announces a window's worth, again and again, and spends the blocks on replies that bring next to nothing.
+func TestALiarGetsOnlyTheBlocksThatWereAgreedTo(t *testing.T) {
+	for _, c := range []struct {
+		pacing         string
+		agreed, allows int
+	}{{"fast", 0, 0}, {"fast", 2_000_000, 2_000_000 / limits.BytesPerBlock}, {"default", 100_000_000, 0}} {
+		x := newTransfer(t, 1, c.pacing, 0)
+		id := x.chat(true)
+		x.agreed = true
+		x.source.AllowDownload(int64(c.agreed))
+		x.AtGateway = func(block int, deliver func()) {
+			if block%8 == 0 {
+				deliver()
+			}
+		}
+		x.feed(stream.Intake, id, 1<<30)
+		before := x.tally.issued
+		x.run(time.Minute)
+		drawn := x.tally.issued - before
+		x.require(c.allows <= drawn && drawn <= c.allows+cloak.Budget(time.Minute), "%+v: it drew %d blocks", c, drawn)
+	}
+}
+
+func TestADownloadSlowsToItsLink(t *testing.T) {
+	for name, depth := range map[string]time.Duration{"that queues": 8 * time.Second, "that drops": time.Second / 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := newTransfer(t, 1, "fast", 0.1)
+			x.downlink = &sim.Link{Rate: 60, Depth: depth}
+			x.move(stream.Intake, true, 1, 30_000_000)
+			x.run(30 * time.Second)
+			x.reached = 0
+			x.passed = 0
+			x.queues = nil
+			x.run(time.Minute)
+			queue := rank(x.queues, 0.5)
+			x.require(x.passed > 60*40 && x.reached < x.passed*5/4 && queue < 1, "of %d replies %d passed, with a queue of %.1f s", x.reached, x.passed, queue)
+		})
+	}
+}
+
 // BenchmarkTransfers gives the figures of journal/downloads.md, in simulated time. Each iteration has its own seed.
 func BenchmarkTransfers(b *testing.B) {
 	for _, c := range []struct {
@@ -186,6 +252,43 @@ func BenchmarkTransfers(b *testing.B) {
 				})
 			}
 		}
+	}
+}
+
+func BenchmarkFastDownloads(b *testing.B) {
+	for _, c := range []struct {
+		size int
+		loss float64
+		link sim.Link
+	}{
+		{size: 1e6, loss: 0.1}, {size: 5e6, loss: 0.1}, {size: 20e6, loss: 0.1}, {size: 20e6}, {size: 100e6, loss: 0.1},
+		{20e6, 0.1, sim.Link{Rate: 60, Depth: 8 * time.Second}}, {20e6, 0.1, sim.Link{Rate: 60, Depth: time.Second / 4}},
+		{20e6, 0, sim.Link{Rate: 300, Depth: 8 * time.Second}}, {20e6, 0.1, sim.Link{Rate: 300, Depth: time.Second / 10}},
+	} {
+		b.Run(fmt.Sprintf("size=%d,loss=%v,link=%v,depth=%v", c.size, c.loss, c.link.Rate, c.link.Depth), func(b *testing.B) {
+			var speeds, blocks, queues, waste []float64
+			credentials := 0
+			for seed := uint64(0); b.Loop(); seed++ {
+				x := newTransfer(b, seed, "fast", c.loss)
+				if c.link.Rate > 0 {
+					x.downlink = new(c.link)
+				}
+				done := x.move(stream.Intake, true, 1, c.size)
+				began := x.Now
+				x.require(x.until(time.Hour, done), "it never came")
+				speeds = append(speeds, float64(c.size)/1024/x.Now.Sub(began).Seconds())
+				blocks = append(blocks, float64(x.tally.issued*pieceRoom)/float64(c.size))
+				queues = append(queues, rank(append(x.queues, 0), 0.5))
+				waste = append(waste, float64(x.reached)/float64(x.passed))
+				credentials = max(credentials, x.tally.credentialBytes)
+			}
+			b.ReportMetric(rank(speeds, 0.5), "KiB/s")
+			b.ReportMetric(rank(speeds, 0), "least-KiB/s")
+			b.ReportMetric(rank(blocks, 0.5), "blocks/symbol")
+			b.ReportMetric(rank(queues, 0.5), "queue-s")
+			b.ReportMetric(rank(waste, 0.5), "waste")
+			b.ReportMetric(float64(credentials), "credential-bytes")
+		})
 	}
 }
 

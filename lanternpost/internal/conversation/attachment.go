@@ -97,8 +97,8 @@ func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int
 		return format.ErrMalformed
 	}
 	done := st.WriteClosed && st.Saved == st.Written
-	hungry := !st.WriteClosed && st.Written-st.Sent < maxLoad && st.Room >= maxLoad
-	if !done && !hungry && !s.dirty { // as at most acknowledgements
+	hungry := !st.WriteClosed && st.Room >= maxLoad // a fast source makes blocks only for what is written
+	if !done && !hungry && !s.dirty {               // as at most acknowledgements
 		return nil
 	}
 	d, found := s.findDocument(request.Span.First)
