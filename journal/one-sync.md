@@ -33,7 +33,7 @@ With syncs of 300 ms, and about 20 replies a second, the median reply of `slow-d
 | and sign-ins checked ahead | 0.63 | 1.83 | 5.00 |
 | and [commits on every desk](absence-notes.md) | 0.63 | 1.61 | **3.41** |
 
-The last step helps because a follower that the leader did not wait for stayed a round behind, and its own writes took four syncs. `hot-conversation` then had a p99 of 2.26 s.
+Three new seeds then had 3.62, 3.33 and 3.37, and exited 0. The last step helps because a follower that the leader did not wait for stayed a round behind, and its own writes took four syncs. `hot-conversation` then had a p99 of 2.26 s.
 
 **`newsday` at full size still misses 1.95 s** (bug 1990). In one run, on 32 threads whose host kept them waiting 46 s, its p99 was 2.00. The desk's phase had a p90 of 79 ms, against 164, and a mean of 52, against 66.
 But the desks' p99 was 0.54 s, against 0.63, so some stalls remain. We did not find which.

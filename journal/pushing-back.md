@@ -37,3 +37,22 @@ What the fewer copies earn alone was not measured. Two designs lost in the seede
 - **A fifth more budget for every write.** Light conversations then queued for over 3 s.
 
 At full size, in one run each, no reply of `newsday` was tried twice, and 50 of `site-lost`'s 73,787 were, for any reason.
+
+On two cores, with three new seeds, `overload` exited 0 each time. Its medians were 29 to 34 s, and its slowest replies 113 to 121, of 150 allowed.
+
+## Against the goals
+
+600 conversations of 900 each got 240 replies in 41 s, which is 3,500 a second, and the rest chatted. **Other work shared the cores in both runs,** so the capacity itself moved, and neither shows what a quiet machine would.
+
+| | goal | all on three cores | the desks on one core, the rest on three |
+| --- | --- | --- | --- |
+| delivered a second: the mean, and the best 10 s | | 1,410; 2,080 | 1,240; 2,030 |
+| the mean as a share of that | 85% | **67%** | **61%** |
+| a light conversation's p99 | 5 s | **10.0** | **8.1** |
+| and without the first 20 s | | 6.3 | 7.5 |
+| its median in the 15 s after the backlog | as when calm, 0.9 | 0.9 | 0.9, of few |
+
+So the first two goals are missed. The seeded test, whose capacity is steady, meets the first, and the second once the first 20 s have passed. Two things stand in the way.
+
+- **Nothing is refused for the first 5 s,** and what is taken then must drain. A budget that was always on would cut that short, and slow `newsday`'s surge.
+- **A refusal costs a desk much of what a write does:** the request, the call to the owner, a step, and a wait for a commit. With the desks short of time, a request took 1 to 3 s. The node that is asked could remember a refusal until its time.
