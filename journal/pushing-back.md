@@ -50,9 +50,9 @@ On two cores, with three new seeds, `overload` exited 0 each time. Its medians w
 | the mean as a share of that | 85% | **67%** | **61%** |
 | a light conversation's p99 | 5 s | **10.0** | **8.1** |
 | and without the first 20 s | | 6.3 | 7.5 |
-| its median in the 15 s after the backlog | as when calm, 0.9 | 0.9 | 0.9, of few |
+| its median in the 15 s after the backlog | as when calm, 0.9 | about 1.0 | about 1.0, of few |
 
 So the first two goals are missed. The seeded test, whose capacity is steady, meets the first, and the second once the first 20 s have passed. Two things stand in the way.
 
 - **Nothing is refused for the first 5 s,** and what is taken then must drain. A budget that was always on would cut that short, and slow `newsday`'s surge.
-- **A refusal costs a desk much of what a write does:** the request, the call to the owner, a step, and a wait for a commit. With the desks short of time, a request took 1 to 3 s. The node that is asked could remember a refusal until its time.
+- **A refusal costs a desk much of what a write does:** the request, the call to the owner, a step, and a wait for a commit. With the desks short of time, a request took 1 to 3 s. A refusal need not wait for a commit.
