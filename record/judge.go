@@ -791,15 +791,19 @@ func (c *court) audit(e *Event) {
 		if line.Outcome == "failed" { // so it stands for no request that succeeded
 			done = 0
 		}
+		tried := done
+		if line.Action == "deleted a document" && (line.Reason == "" || line.Reason == "It had been deleted already") { // and not a refusal's
+			tried = 1
+		}
 		has[[3]string{line.Editor, line.Action}] += done
-		has[[3]string{line.Editor, line.Action + orTried}]++
+		has[[3]string{line.Editor, line.Action + orTried}] += tried
 		searched[line.Detail]++
 		if line.Action == "searched" && line.Detail == "" {
 			wordless[line.Editor]++
 		}
 		for _, id := range line.Conversations {
 			has[[3]string{line.Editor, line.Action, id}] += done
-			has[[3]string{line.Editor, line.Action + orTried, id}]++
+			has[[3]string{line.Editor, line.Action + orTried, id}] += tried
 			t := c.threads[id]
 			c.hold(t != nil && (len(t.Editors) == 0 || slices.Contains(t.Editors, e.Who)), "P54 the audit log names a conversation that is restricted or gone", e, line)
 		}
@@ -1022,7 +1026,11 @@ func (c *court) ending(f *file) {
 			c.hold(has || kind == 'd' && a.pos >= 0, "P12 something that was confirmed is not in its conversation at the end", end, a)
 			if kind == 'r' && !void && last != nil && !last.View.Over {
 				// A reading after the restore learns of the same reply again.
-				earlier := slices.ContainsFunc(f.facts, func(b fact) bool { return b.tok == a.tok && b.pos == a.pos && f.restored(b.known, end.T) })
+				// But a write that is confirmed again is a new reply, unless the restore surely kept the first.
+				written := slices.ContainsFunc(f.byOp["write"], func(e *Event) bool { return e.T0 == a.from && slices.Contains(e.Toks, a.tok) })
+				earlier := slices.ContainsFunc(f.facts, func(b fact) bool {
+					return b.tok == a.tok && b.pos == a.pos && f.restored(b.known, end.T) && !(written && f.excused(b, end.T))
+				})
 				withheld := last.View.NoHistory && earlier && kept[a.tok].State == "unknown" // and editors are told so
 				c.hold(seen[a.tok] > 0 || withheld, "P28 a confirmed reply never reached its source", last, a.tok)
 			}

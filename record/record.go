@@ -120,8 +120,8 @@ type List struct {
 
 // A Line is one of the audit log.
 type Line struct {
-	Editor, Action, Detail, Outcome string
-	Conversations                   []string
+	Editor, Action, Detail, Outcome, Reason string
+	Conversations                           []string
 }
 
 var (

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
@@ -45,6 +46,7 @@ func testALoneNodeWithAnArchiveOutlivesItsDisk(t *testing.T) {
 }
 
 func TestALoneNodeWithNoArchiveOutlivesDamageToItsSpool(t *testing.T) {
+	refusals := map[string]string{"a bad database": "is damaged", "the last writes cleanly lost": "cluster salvage"}
 	for name, damage := range map[string]func(t *testing.T, member, earlier string){
 		"a bad database": func(t *testing.T, member, _ string) {
 			path := filepath.Join(member, "snap", "db")
@@ -74,11 +76,17 @@ func TestALoneNodeWithNoArchiveOutlivesDamageToItsSpool(t *testing.T) {
 			must.Succeed(t, os.CopyFS(earlier, os.DirFS(member)))
 			s.Start()
 			must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: "order", Value: []byte("paid")}))
+			// The log is as a crash would have left it, with nothing that an orderly stop adds.
+			synctest.Wait()
+			log := filepath.Join(member, "archive")
+			crashed := filepath.Join(t.TempDir(), "archive")
+			must.Succeed(t, os.CopyFS(crashed, os.DirFS(log)))
 			s.Stop(0)
+			must.Succeed(t, os.RemoveAll(log))
+			must.Succeed(t, os.Rename(crashed, log))
 			damage(t, member, earlier)
-			if _, err := intake.Listen(ctx, s.Configs[0]); err == nil {
-				t.Fatal("the spool serves")
-			}
+			_, err := intake.Listen(ctx, s.Configs[0])
+			wantError(t, err, refusals[name])
 
 			must.Succeed(t, salvage.Run(ctx))
 			must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
