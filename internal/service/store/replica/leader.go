@@ -226,7 +226,7 @@ func (k *gatekeeper) leaveOut(g *gate, a absence) error {
 	address := s.addressOf(a.id)
 	waiting := address + " or an archive to answer: nothing is saved without that node until an archive has a note of it. " + orProceed
 	k.stall(began, waiting)
-	fenced, err := s.archives().Note(s.ctx, a.book, g.term, a.id)
+	fenced, err := s.note(wantedNote{a.book, g.term, a.id}, k.helpers(g, a.book))
 	if fenced != 0 { // by a start that came to nothing, unless this node has been replaced
 		claimed, err := s.archives().Claim(s.ctx, notes.Book{Secret: a.book.Secret, In: fenced}, g.term)
 		if now := k.Status(); err == nil && now.RaftState == raft.StateLeader && now.GetTerm() == g.term {
