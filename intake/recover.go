@@ -21,7 +21,7 @@ import (
 var (
 	// ErrNoLog means that no archive has a log of the cell.
 	ErrNoLog = archivelog.ErrEmpty
-	// ErrAlive means that the log is still growing, or the cell's leader answers: see [Recovery.Force].
+	// ErrAlive means that the log is still growing, or a node of the cell answers: see [Recovery.Force].
 	ErrAlive = archivelog.ErrAlive
 	// ErrOldCopy means that the log has writes which [Recovery.Copy] lacks: see [Recovery.GoBack].
 	ErrOldCopy = archivelog.ErrBehind

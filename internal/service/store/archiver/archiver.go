@@ -32,6 +32,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/replica"
 )
@@ -85,6 +86,7 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	if err := a.check(ctx); err != nil {
 		return nil, err
 	}
+	runsMethod.Serve(a.cfg.Methods, func(context.Context, peer.None) (peer.None, error) { return peer.None{}, a.ctx.Err() })
 	grantMethod.Serve(a.cfg.Methods, a.serveGrant)
 	requestMethod.Serve(a.cfg.Methods, a.serveRequest)
 	pruneMethod.Serve(a.cfg.Methods, a.servePrune)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +62,25 @@ func TestARestoreRefusesACellThatIsOnlyCutOffFromItsArchives(t *testing.T) {
 			c.awaitArchived()
 		})
 	}
+}
+
+func TestARestoreRefusesACellWhoseLeaderItCannotReach(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, _ := cutOffCell(t, 3)
+		time.Sleep(time.Second)
+		hidden := story{cell: c}.leader().cfg.Address
+		next := c.successor(1, c.archives...)
+		dial := next.nodes[0].cfg.Dial
+		next.nodes[0].cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == hidden {
+				return nil, errors.New("no route")
+			}
+			return dial(ctx, network, address)
+		}
+		if _, err := next.recover(archiver.Order{Mode: archivelog.Restore}); !errors.Is(err, archivelog.ErrAlive) {
+			t.Fatalf("the restore ends with %v", err)
+		}
+	})
 }
 
 func TestWritesAreConfirmedWhileEitherWitnessVouches(t *testing.T) {

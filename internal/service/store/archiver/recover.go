@@ -20,6 +20,9 @@ import (
 // memberPatience is how long a node of the cell has to say that it still serves.
 const memberPatience = 2 * time.Second
 
+// runsMethod is answered by every node whose spool is open.
+const runsMethod peer.Method[peer.None, peer.None] = "wick.runs/1"
+
 var errHasLog = errors.New("the archives have a log of this cell, so the copy cannot be vouched for")
 
 // An Order says how to rebuild a spool. Package intake describes the fields that it shares.
@@ -159,6 +162,7 @@ func (r *recovery) run(ctx context.Context) error {
 }
 
 // checkNobodyServes asks the members that the spool names, since a cell that is cut off from the archives goes on with a still log.
+// Any one will do, since its leader may be out of reach, or about to be elected.
 func (r *recovery) checkNobodyServes(ctx context.Context) error {
 	was, _ := parseRecord(r.spool.Record()) // the recovery fails for that in the end
 	client, err := replica.NewClient(r.cfg)
@@ -171,10 +175,10 @@ func (r *recovery) checkNobodyServes(ctx context.Context) error {
 	var asking errgroup.Group
 	for _, address := range slices.Concat(was.Members, r.cfg.Peers) {
 		asking.Go(func() error {
-			if _, err := grantMethod.Ask(ctx, client.Apart(address), peer.None{}); err != nil {
+			if _, err := runsMethod.Ask(ctx, client.Apart(address), peer.None{}); err != nil {
 				return nil
 			}
-			return fmt.Errorf("%w: its leader answers at %s", archivelog.ErrAlive, address)
+			return fmt.Errorf("%w: it answers at %s", archivelog.ErrAlive, address)
 		})
 	}
 	return asking.Wait()
