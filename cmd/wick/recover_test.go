@@ -57,7 +57,7 @@ func TestALoneNodeWithNoArchiveOutlivesDamageToItsSpool(t *testing.T) {
 			must.Succeed(t, os.WriteFile(path, db, 0o600))
 		},
 		"the last writes cleanly lost": func(t *testing.T, member, earlier string) {
-			for _, part := range []string{"snap", "wal"} {
+			for _, part := range []string{"snap", "wal", "sum"} {
 				must.Succeed(t, os.RemoveAll(filepath.Join(member, part)))
 				must.Succeed(t, os.Rename(filepath.Join(earlier, part), filepath.Join(member, part)))
 			}

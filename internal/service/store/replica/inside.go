@@ -15,8 +15,10 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 )
@@ -41,7 +43,7 @@ type insides struct {
 }
 
 // reachInto fails unless all that this file expects is there. etcd must not have started.
-func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
+func reachInto(etcd *etcdserver.EtcdServer, doubted chan struct{}) (in insides, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("this version of etcd cannot be embedded (%v): build with the one in go.mod", cause)
@@ -61,6 +63,9 @@ func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
 		storage:       reach[storage.Storage](etcd, "r", "storage"),
 		cluster:       etcd.Cluster().(*membership.RaftCluster),
 	}
+	// etcd would test a write's condition on the disk's word alone: see indexedKV.
+	*reach[mvcc.WatchableKV](etcd, "kv") = indexedKV{etcd.KV(), doubted}
+	*reach[apply.UberApplier](etcd, "uberApply") = etcd.NewUberApplier()
 	// These are found anew at each use.
 	indexSize(etcd)
 	writer := etcd.Backend().BatchTx()
@@ -89,10 +94,10 @@ func (in insides) endLogFile() error {
 
 // indexSize returns how many keys are in memory. The public way is to walk them, during which nothing is applied.
 func indexSize(etcd *etcdserver.EtcdServer) int64 {
-	lock := reach[sync.RWMutex](etcd, "kv", "store", "kvindex", "RWMutex")
+	lock := reach[sync.RWMutex](etcd, "kv", "WatchableKV", "store", "kvindex", "RWMutex")
 	lock.RLock()
 	defer lock.RUnlock()
-	return int64(*reach[int](etcd, "kv", "store", "kvindex", "tree", "length"))
+	return int64(*reach[int](etcd, "kv", "WatchableKV", "store", "kvindex", "tree", "length"))
 }
 
 // openTx returns the transaction of a writer that is locked.

@@ -21,7 +21,7 @@ func TestEtcdIsTheOneThatWasRead(t *testing.T) {
 }
 
 func TestAnEtcdThatLacksSomethingIsRefused(t *testing.T) {
-	if _, err := reachInto(new(etcdserver.EtcdServer)); err == nil || !strings.Contains(err.Error(), "go.mod") {
+	if _, err := reachInto(new(etcdserver.EtcdServer), nil); err == nil || !strings.Contains(err.Error(), "go.mod") {
 		t.Error(err)
 	}
 }
