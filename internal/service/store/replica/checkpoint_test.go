@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -10,10 +11,15 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 // A lazyDisk keeps the writes since its last sync apart, and ends a sync only when it is told to.
@@ -186,4 +192,48 @@ func TestCheckpointsOutlastAGrowingMap(t *testing.T) {
 			t.Fatalf("a reader sees commit %d of %d", got, generation)
 		}
 	}
+}
+
+// A slowFile is slow until a context ends.
+type slowFile struct {
+	syncedFile
+	ctx context.Context
+}
+
+func (f slowFile) Sync() error {
+	when.Sleep(f.ctx, 300*time.Millisecond)
+	return f.syncedFile.Sync()
+}
+
+func slowCheckpoints(t *testing.T, n *testNode) {
+	writer := n.etcd.Backend().BatchTx()
+	writer.LockOutsideApply()
+	defer writer.Unlock()
+	n.awaitCheckpoint()
+	c := n.checkpoints.Load()
+	c.file = slowFile{c.file, t.Context()}
+}
+
+// A database that is behind its sum cannot be held against it, and is called damaged if all that it lacks changed no key.
+func TestNoCrashLeavesADatabaseBehindItsSum(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cfg := lone(t)
+		n := start(t, cfg)[0]
+		time.Sleep(time.Second) // past the first write of its own
+		slowCheckpoints(t, n)
+		saveTip(t, n)
+		n.sumUp(n.Revision())
+		must.Get(n.etcd.Compact(patient(t), &pb.CompactionRequest{Revision: n.Revision()}))(t)
+		for range 20 {
+			time.Sleep(130 * time.Millisecond)
+			crashed := cfg
+			crashed.Dir = t.TempDir()
+			must.Succeed(t, os.CopyFS(datadir.ToMemberDir(crashed.Dir), os.DirFS(datadir.ToMemberDir(cfg.Dir))))
+			if disk := must.Get(readDisk(crashed))(t); disk.Damage != "" {
+				t.Fatal("a sound disk:", disk.Damage)
+			}
+			must.Succeed(t, os.RemoveAll(crashed.Dir))
+			go n.sumUp(0)
+		}
+	})
 }

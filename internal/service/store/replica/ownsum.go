@@ -163,6 +163,7 @@ func (s *Replica) sumUp(compaction int64) {
 		return
 	}
 	defer own.release()
+	s.awaitCheckpoint() // or a crash could leave the file behind its sum, and no longer held against it
 	own.past = last
 	s.applied.forget(own.compacting)
 	if last != nil {
