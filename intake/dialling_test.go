@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -53,7 +54,7 @@ func testAReplacedNodeLearnsOfItWithNoAuthorityAndDialsNoGateway(t *testing.T) {
 
 	for _, other := range slices.Concat(s.Net.Tiers[1:]...) {
 		if uplink.hasDialled(other.Address) {
-			t.Errorf("the node has dialled a %s", other.Role())
+			t.Errorf("the node has dialled a %s", netfile.Role(other.Node))
 		}
 	}
 }

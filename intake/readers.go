@@ -79,7 +79,9 @@ type readerServer struct {
 func (n *Node) serveReaders() {
 	s := &readerServer{Node: n, openings: make(chan *session.ReaderPacket, maxReaderOpenings), ready: make(chan []session.Reply, maxHeldReplies)}
 	saveTime := func() time.Duration { return min(time.Duration(n.readers.saveTime.Load()), longestSave) }
-	s.table = readers.New(readers.Config{Protocol: session.NewReaderConfig(n.protocol, saveTime), Memory: n.cfg.readersMemory(), Send: s.hold})
+	s.table = readers.New(readers.Config{
+		Protocol: session.NewReaderConfig(n.protocol, saveTime), Memory: n.cfg.readersMemory(), QuietSlot: n.port.Network().QuietSlot, Send: s.hold,
+	})
 	allowance := passEvery * time.Duration(min(runtime.GOMAXPROCS(0), readersProcessors)) / readersProcessors
 	for s.await() {
 		began := time.Now()

@@ -10,8 +10,10 @@ const (
 	// packet, and has PingPatience to answer. TCP would not notice a frozen one.
 	quietLimit   = 15 * time.Second
 	PingPatience = 5 * time.Second
-	// After IdleLimit the ping goes alone.
-	IdleLimit = 2 * quietLimit
+	// After idleLimit the ping goes alone.
+	idleLimit = 2 * quietLimit
+	// dozingLimit takes its place for a source that dozes. A gateway that works sends its beacon sooner.
+	dozingLimit = 6 * time.Minute
 	// stalledAfter is longer than the slowest link takes from one echo to the next.
 	stalledAfter = 2 * time.Second
 
@@ -23,6 +25,15 @@ const (
 	// maxEchoes is how many may be awaited. It is more than a link lives without answering.
 	maxEchoes = 256
 )
+
+// IdleLimit returns how long a link may be silent before a ping goes alone. A source that wakes need not ask again:
+// its first packet on each link brings a ping. A WebSocket is never left so long, since proxies drop one that is idle.
+func IdleLimit(dozing, web bool) time.Duration {
+	if dozing && !web {
+		return dozingLimit
+	}
+	return idleLimit
+}
 
 // A Pulse says when to ping one link. It also measures the queue on the way to the gateway, be that in the
 // kernel, a proxy or a modem: while packets follow each other closely, a numbered ping goes among them.

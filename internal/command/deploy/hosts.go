@@ -69,6 +69,9 @@ type hostsFile struct {
 	BucketSite string              `toml:"bucket_site"`
 
 	Hold string `toml:"hold"`
+	// Has idle sessions doze, so that at "5m" one costs a fifteenth of the traffic. Off because each then gives a thirtieth of the
+	// cover. Set it only for a crowd that `wick network plan --quiet-slot` finds large enough. See journal/dozing.md.
+	QuietSlot settings.Duration `toml:"quiet_slot"`
 	// Lets browsers, and sources behind strict firewalls, reach the gateways; the gain was not measured. Off because each gateway then
 	// needs a certificate that browsers trust. Set it to publish the page. See journal/websocket.md.
 	Web bool `toml:"web"`

@@ -12,6 +12,7 @@ import (
 
 	"example.org/wick/internal/command/limits"
 	"example.org/wick/internal/command/netplan"
+	"example.org/wick/internal/command/sizing"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/netfile"
 	"example.org/wick/sphinx"
@@ -36,6 +37,9 @@ func Init(hostsPath, root string, out io.Writer) error {
 	}
 	if err := f.finish(plan, out); err != nil {
 		return err
+	}
+	if slot := plan.Network.QuietSlot; slot > 0 {
+		fmt.Fprintln(out, sizing.CrowdRule(slot))
 	}
 	if root != "" && slices.ContainsFunc(f.hosts.Guests, f.isOwnCell) {
 		fmt.Fprintf(out, "Your other cells' desks need their new keys too: see \"Cells\" in docs/deploy.md.\n")
@@ -95,7 +99,7 @@ func (f *folder) lastPlan() (*netplan.Plan, error) {
 		return nil, fmt.Errorf(`%s: set hold to the mean hold at a relay, such as "450ms"`, f.hostsPath)
 	}
 	if !exists(f.path(netplan.NetworkFile)) && !exists(f.path(netplan.RosterFile)) {
-		return &netplan.Plan{Network: directory.Network{Hold: hold, KeyLifetime: limits.KeyLifetime}}, nil
+		return &netplan.Plan{Network: directory.Network{Hold: hold, KeyLifetime: limits.KeyLifetime, QuietSlot: f.hosts.QuietSlot.Duration}}, nil
 	}
 	last, err := netplan.Load(f.dir)
 	if err != nil {
@@ -103,6 +107,9 @@ func (f *folder) lastPlan() (*netplan.Plan, error) {
 	}
 	if last.Network.Hold != hold {
 		return nil, fmt.Errorf("%s: the network's hold is %v, and another would strand every source; set it back, or start a new network in a new folder", f.hostsPath, last.Network.Hold)
+	}
+	if last.Network.QuietSlot != f.hosts.QuietSlot.Duration {
+		return nil, fmt.Errorf("%s: the network's quiet_slot is %v, and another would strand every source; set it back, or start a new network in a new folder", f.hostsPath, last.Network.QuietSlot)
 	}
 	return last, nil
 }

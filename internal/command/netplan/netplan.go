@@ -96,7 +96,7 @@ func (p *Plan) OfferWeb(gateway link.Key, address string) {
 
 // Write writes both files in dir, unless a node would refuse either.
 func (p *Plan) Write(dir string) error {
-	network, err := p.Network.Marshal()
+	network, err := netfile.MarshalNetwork(&p.Network)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,10 @@ import (
 	"io"
 	"math"
 	"text/tabwriter"
+	"time"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/pace"
 )
 
 const (
@@ -22,6 +24,10 @@ const (
 	measuredReaders = 5_000
 	// A machine should have so many times its mean, for surges and for a slower processor, and twice its memory.
 	headroom = 3
+	// leastCover is the idle packets a second that a dozing crowd must still send: about those of the crowd that the attacks were run on.
+	leastCover = 3_000
+	// upkeep is the share of a reader's cost that no dozing saves: views, and the hourly renewal of its stock and keys.
+	upkeep = 0.1
 	// terabytesAMonth is what one Mbit/s comes to.
 	terabytesAMonth = 1e6 / 8 * 30 * 24 * 3600 / 1e12
 )
@@ -33,6 +39,8 @@ type Shape struct {
 	Relays   int `default:"2" help:"The relays in each layer (${default})."`
 	Gateways int `default:"2" help:"The gateways (${default})."`
 	Desks    int `default:"3" help:"The intake nodes in each cell: 1, 3 or 5 (${default})."`
+
+	QuietSlot time.Duration `help:"The network's quiet_slot, such as 5m, if idle sessions are to doze."`
 }
 
 // A cost is of a machine with nobody on it, and then of each source and each reader that it carries.
@@ -55,11 +63,29 @@ func (s Shape) Cells() int {
 	return int(math.Ceil(max(1, float64(s.Sources)/sourcesInACell, float64(s.Readers)/readersInACell)))
 }
 
+// leastCrowd returns how many sessions a network with this quiet slot must have open at all times.
+func leastCrowd(quietSlot time.Duration) int { return int(leastCover * quietSlot.Seconds()) }
+
+// CrowdRule says that, for an operator.
+func CrowdRule(quietSlot time.Duration) string {
+	return fmt.Sprintf("With a quiet_slot of %v, keep at least %d sessions open at all hours. With fewer, sources are easier to trace than the threat model says.", quietSlot, leastCrowd(quietSlot))
+}
+
+// awake returns the share of a quiet reader's packets that one sends. Dozing saves nothing on a source that is busy.
+func (s Shape) awake() float64 {
+	if s.QuietSlot == 0 {
+		return 1
+	}
+	return upkeep + (1-upkeep)*pace.MinQuietSlot.Seconds()/s.QuietSlot.Seconds()
+}
+
 // Roles returns what each machine uses.
 func (s Shape) Roles() []Role {
 	// use is for machines that each carry a share of everyone.
 	use := func(machines int, share float64, cores, mib, mbit cost) Use {
 		of := func(c cost) float64 { return c.idle + share*(c.source*float64(s.Sources)+c.reader*float64(s.Readers)) }
+		cores.reader *= s.awake()
+		mbit.reader *= s.awake()
 		return Use{machines, of(cores), of(mib), of(mbit)}
 	}
 	desks := s.Cells() * s.Desks
@@ -82,6 +108,8 @@ func (s Shape) check() error {
 		return fmt.Errorf("give --relays and --gateways from 1 to %d", mostNodes)
 	case s.Desks != 1 && s.Desks != 3 && s.Desks != 5:
 		return errors.New("give --desks 1, 3 or 5")
+	case s.QuietSlot != 0 && (s.QuietSlot <= pace.MinQuietSlot || s.QuietSlot > pace.MaxQuietSlot):
+		return fmt.Errorf("give --quiet-slot above %v and at most %v", pace.MinQuietSlot, pace.MaxQuietSlot)
 	case s.Cells() > mostCells:
 		return fmt.Errorf("one service has at most %d cells, for %d sources and %d readers", mostCells, mostCells*sourcesInACell, mostCells*readersInACell)
 	}
@@ -114,6 +142,14 @@ func (s Shape) Report(out io.Writer) error {
 	fmt.Fprintf(out, "\nThe figures are what each machine uses on a busy tip line's steady day, with traffic in its busier direction. Cells: %d.\n", s.Cells())
 	if s.Sources > measuredSources || s.Readers > measuredReaders {
 		fmt.Fprintf(out, "They were measured with up to %d sources and %d readers. Far beyond that, the cores have been out by up to three times.\n", measuredSources, measuredReaders)
+	}
+	if s.QuietSlot == 0 {
+		return nil
+	}
+	fmt.Fprintln(out, "A long outage wakes every dozer, and for a minute or two each then costs what it would with no --quiet-slot.")
+	fmt.Fprintln(out, CrowdRule(s.QuietSlot))
+	if crowd := s.Sources + s.Readers; crowd < leastCrowd(s.QuietSlot) {
+		return fmt.Errorf("%d sessions are too few for that: shorten --quiet-slot, or leave it out", crowd)
 	}
 	return nil
 }

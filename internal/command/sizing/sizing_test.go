@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 )
@@ -55,10 +56,27 @@ func TestThePlanIsWithinAThirdOfTheLabsRuns(t *testing.T) {
 }
 
 func TestAShapeThatCannotBeIsRefused(t *testing.T) {
-	for _, s := range []Shape{{-1, 0, 2, 2, 3}, {0, -1, 2, 2, 3}, {1, 0, 0, 2, 3}, {1, 0, 2, 0, 3}, {1, 0, 2, 2, 2}, {math.MaxInt, 0, 2, 2, 3}, {1, 0, math.MaxInt, 2, 3}} {
+	for _, s := range []Shape{{-1, 0, 2, 2, 3, 0}, {0, -1, 2, 2, 3, 0}, {1, 0, 0, 2, 3, 0}, {1, 0, 2, 0, 3, 0}, {1, 0, 2, 2, 2, 0}, {math.MaxInt, 0, 2, 2, 3, 0}, {1, 0, math.MaxInt, 2, 3, 0}} {
 		if s.Report(io.Discard) == nil {
 			t.Errorf("%+v has a plan", s)
 		}
 	}
-	must.Succeed(t, Shape{0, 0, 1, 1, 1}.Report(io.Discard))
+	must.Succeed(t, Shape{0, 0, 1, 1, 1, 0}.Report(io.Discard))
+}
+
+func TestDozingIsPlannedOnlyForACrowdThatKeepsItsCover(t *testing.T) {
+	awake := Shape{40_000, 960_000, 50, 128, 3, 0}
+	dozing := awake
+	dozing.QuietSlot = 5 * time.Minute
+	must.Succeed(t, dozing.Report(io.Discard))
+	was := awake.Roles()[1]
+	is := dozing.Roles()[1]
+	if is.Mbit > was.Mbit/3 || is.MiB != was.MiB {
+		t.Errorf("a relay uses %+v, and with no dozing %+v", is, was)
+	}
+	for _, s := range []Shape{{40_000, 240_000, 50, 128, 3, 5 * time.Minute}, {1, 1e7, 50, 128, 3, time.Hour}, {1, 1e7, 50, 128, 3, -time.Minute}} {
+		if s.Report(io.Discard) == nil {
+			t.Errorf("%+v passes", s)
+		}
+	}
 }

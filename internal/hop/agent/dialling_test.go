@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 )
 
 func TestEachRoleOpensSocketsOnlyToTheRolesThatItMay(t *testing.T) {
@@ -18,8 +19,8 @@ func TestEachRoleOpensSocketsOnlyToTheRolesThatItMay(t *testing.T) {
 	roles := map[link.Key]string{b.authorities[1].Key(): "authority", {1}: "stranger"}
 	identities := map[string]*link.Identity{"stranger": link.NewIdentity()}
 	for _, n := range b.nodes {
-		roles[n.Identity] = n.Role()
-		identities[n.Role()] = n.identity
+		roles[n.Identity] = netfile.Role(n.Node)
+		identities[netfile.Role(n.Node)] = n.identity
 	}
 	view := b.gateway.view
 	for _, c := range []struct {

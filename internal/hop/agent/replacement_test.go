@@ -155,7 +155,7 @@ func TestReplacementsInTheFile(t *testing.T) {
 	successor := link.NewIdentity()
 	n = must.Get(n.Updated(proposal(n, 1, successor, ids...)))(t)
 	n = must.Get(n.Updated(proposal(n, 0, ids[0], successor, ids[2])))(t) // it only moves
-	text := string(must.Get(n.Marshal())(t))
+	text := string(must.Get(netfile.MarshalNetwork(n))(t))
 	if got := must.Get(directory.ParseNetwork([]byte(text)))(t); fmt.Sprint(got) != fmt.Sprint(n) {
 		t.Errorf("%s came back as %v", text, got)
 	}

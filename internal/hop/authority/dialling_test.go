@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 )
 
 func TestAnAuthorityDialsOnlyAuthoritiesAndGateways(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAnAuthorityDialsOnlyAuthoritiesAndGateways(t *testing.T) {
 	}
 	for _, n := range w.nodes {
 		if may := a.mayDial(n.Identity); may != (n.Tier == directory.GatewayTier) {
-			t.Errorf("whether it may dial a %s is %v", n.Role(), may)
+			t.Errorf("whether it may dial a %s is %v", netfile.Role(n.Node), may)
 		}
 	}
 }

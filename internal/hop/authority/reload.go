@@ -84,7 +84,7 @@ func (a *authority) takeRoster(text []byte) error {
 	for _, s := range a.core.subjects {
 		onPath := s.Tier != directory.IntakeTier
 		if onPath && !slices.ContainsFunc(roster.Nodes, func(n directory.Node) bool { return n.Tier == s.Tier }) {
-			return fmt.Errorf("no node has the role %q, so no packet could pass; add one", s.Role())
+			return fmt.Errorf("no node has the role %q, so no packet could pass; add one", netfile.Role(s.Node))
 		}
 	}
 	a.core.reload(time.Now(), roster)
@@ -102,7 +102,7 @@ func (a *authority) takeNetwork(text []byte) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !file.SameAs(a.network) {
-		return errors.New("it is another network's file: its hold, key_lifetime, rates or first authorities differ; to change an authority, use `wick network replace`")
+		return errors.New("it is another network's file: its hold, key_lifetime, rates, quiet_slot or first authorities differ; to change an authority, use `wick network replace`")
 	}
 	_, err = a.core.follower.Network().Updated(file.Replacements)
 	a.core.follower.Add(a.core.clock.At(time.Now()), directory.Bulletin{Replacements: file.Replacements})

@@ -22,11 +22,12 @@ import (
 type flaw string
 
 const (
-	noFlaw      flaw = ""
-	noGreeting  flaw = "a reader's greeting"
-	shortCount  flaw = "a reader's counting a whole stock"
-	noTicket    flaw = "a reader's ticket"
-	oldestFirst flaw = "a quiet source's being answered on its newest blocks"
+	noFlaw          flaw = ""
+	noGreeting      flaw = "a reader's greeting"
+	shortCount      flaw = "a reader's counting a whole stock"
+	noTicket        flaw = "a reader's ticket"
+	oldestFirst     flaw = "a quiet source's being answered on its newest blocks"
+	onlyReadersDoze flaw = "the same rule of dozing for both"
 )
 
 const (
@@ -58,7 +59,7 @@ type lookalike struct {
 	welcomeAt time.Time
 }
 
-func newLookalike(rng *rand.Rand, reader bool, f flaw) *lookalike {
+func newLookalike(rng *rand.Rand, reader bool, f flaw, quietSlot time.Duration) *lookalike {
 	w := &lookalike{isReader: reader, flaw: f, config: session.IntakeConfig{Capacity: 64, Views: new(session.RecentViews)}}
 	if reader && f == shortCount {
 		w.config.Capacity = 16
@@ -67,6 +68,9 @@ func newLookalike(rng *rand.Rand, reader bool, f flaw) *lookalike {
 		w.config.NetworkTime = func(now time.Time) time.Time { return sim.Genesis.Add(now.Sub(sim.Genesis) / 1000) }
 	}
 	w.World = sim.New(network, rng, w)
+	if reader || f != onlyReadersDoze {
+		w.QuietSlot = quietSlot
+	}
 	w.OnView = func() { w.config.Views.Add(w.Now, w.View) }
 	w.OnView()
 	w.emptyTable()
@@ -83,7 +87,7 @@ func (w *lookalike) runUntil(end float64) {
 
 func (w *lookalike) dial() {
 	random := w.NewRand()
-	c := cloak.New(w.Now, cloak.Config{Mint: &w.Mint, Rand: random})
+	c := cloak.New(w.Now, cloak.Config{QuietSlot: w.QuietSlot, Mint: &w.Mint, Rand: random})
 	source := session.NewSource(w.Now, session.SourceConfig{Service: sim.ServiceKey, Blocks: c.Blocks, Pacer: c.Pacer, Rand: random, Reader: w.isReader})
 	c.Cover(source)
 	w.SetSource(lookalikeEnd{source, c, w})
@@ -135,7 +139,7 @@ func (w *lookalike) replaceOwner() {
 
 func (w *lookalike) emptyTable() {
 	protocol := session.NewReaderConfig(w.config, func() time.Duration { return modelSave })
-	w.table = readers.New(readers.Config{Protocol: protocol, Memory: 1 << 20, Send: w.send})
+	w.table = readers.New(readers.Config{Protocol: protocol, Memory: 1 << 20, QuietSlot: w.QuietSlot, Send: w.send})
 }
 
 func (w *lookalike) restore() {

@@ -42,8 +42,16 @@ var readersScenes = []scene{
 	{"as the network's keys change, and its own", 3600, 4800, func(w *lookalike) { w.Publish() }, oldestFirst},
 }
 
+// dozingScenes go on for longer, since a dozer shows so little in an hour.
+var dozingScenes = append(slices.Clone(readersScenes), scene{from: 4800, to: 18000, happen: func(w *lookalike) {
+	w.After(2400*time.Second, func() {
+		w.Publish()
+		w.RotateKeys()
+	})
+}})
+
 func runReaders(ctx context.Context, s Setting) (findings []Finding, err error) {
-	lives, err := watchLookalikes(ctx, s.Seed, s.size(1000, 8000), noFlaw, len(readersScenes))
+	lives, err := watchLookalikes(ctx, s.Seed, s.size(1000, 8000), noFlaw, readersScenes, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -52,20 +60,19 @@ func runReaders(ctx context.Context, s Setting) (findings []Finding, err error) 
 		if scene.control == noGreeting { // it adds only a few acknowledgements to an opening
 			controls = len(lives[i])
 		}
-		flawed, err := watchLookalikes(ctx, s.Seed, controls, scene.control, i+1)
+		flawed, err := watchLookalikes(ctx, s.Seed, controls, scene.control, readersScenes[:i+1], 0)
 		if err != nil {
 			return nil, err
 		}
 		finding := Finding{What: scene.name, Unit: "AUC", Chance: 0.5, Success: learnAndGuess(lives[i])}
 		findings = append(findings, finding.within(readersAUC, string(scene.control), learnAndGuess(flawed[i])))
 	}
-	whole := slices.Clone(lives[0])
-	for _, later := range lives[1:] {
-		for i := range whole {
-			whole[i].features = slices.Concat(whole[i].features, later[i].features)
-		}
+	findings = append(findings, Finding{What: "from all of that together", Unit: "AUC", Chance: 0.5, Success: learnAndGuess(together(lives))})
+	dozers, err := watchDozers(ctx, s)
+	if err != nil {
+		return nil, err
 	}
-	findings = append(findings, Finding{What: "from all of that together", Unit: "AUC", Chance: 0.5, Success: learnAndGuess(whole)})
+	findings = append(findings, dozers)
 	if s.Short {
 		return findings, nil
 	}
@@ -73,9 +80,38 @@ func runReaders(ctx context.Context, s Setting) (findings []Finding, err error) 
 	return append(findings, openings), err
 }
 
-// watchLookalikes runs n sessions, of which every other one is a reader, through the first scenes. It returns what was seen in each.
-func watchLookalikes(ctx context.Context, seed uint64, n int, f flaw, scenes int) ([][]sample, error) {
-	seen := make([][]sample, scenes)
+// together joins what was seen of each session in all the scenes.
+func together(lives [][]sample) []sample {
+	whole := slices.Clone(lives[0])
+	for _, later := range lives[1:] {
+		for i := range whole {
+			whole[i].features = slices.Concat(whole[i].features, later[i].features)
+		}
+	}
+	return whole
+}
+
+// watchDozers repeats the attack on a network whose idle sessions doze, and returns the best guess.
+func watchDozers(ctx context.Context, s Setting) (Finding, error) {
+	const quietSlot = 5 * time.Minute
+	lives, err := watchLookalikes(ctx, s.Seed, s.size(600, 8000), noFlaw, dozingScenes, quietSlot)
+	if err != nil {
+		return Finding{}, err
+	}
+	flawed, err := watchLookalikes(ctx, s.Seed, s.size(120, 600), onlyReadersDoze, dozingScenes[:1], quietSlot)
+	if err != nil {
+		return Finding{}, err
+	}
+	finding := Finding{What: "with dozing on, from the most telling part of five hours, or from all", Unit: "AUC", Chance: 0.5}
+	for _, seen := range append(lives, together(lives)) {
+		finding.Success = max(finding.Success, learnAndGuess(seen))
+	}
+	return finding.within(readersAUC, string(onlyReadersDoze), learnAndGuess(flawed[0])), nil
+}
+
+// watchLookalikes runs n sessions, of which every other one is a reader, through some scenes. It returns what was seen in each.
+func watchLookalikes(ctx context.Context, seed uint64, n int, f flaw, scenes []scene, quietSlot time.Duration) ([][]sample, error) {
+	seen := make([][]sample, len(scenes))
 	for i := range seen {
 		seen[i] = make([]sample, n)
 	}
@@ -83,8 +119,8 @@ func watchLookalikes(ctx context.Context, seed uint64, n int, f flaw, scenes int
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := 0; i < n && running.Err() == nil; i++ {
 		group.Go(func() error {
-			w := newLookalike(rand.New(rand.NewPCG(seed, uint64(i))), i%2 == 0, f)
-			for number, scene := range readersScenes[:scenes] {
+			w := newLookalike(rand.New(rand.NewPCG(seed, uint64(i))), i%2 == 0, f, quietSlot)
+			for number, scene := range scenes {
 				w.seen = linkTrace{}
 				scene.happen(w)
 				w.runUntil(scene.to)

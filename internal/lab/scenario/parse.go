@@ -106,6 +106,9 @@ func readNetwork(t *table) Network {
 	if t.has("key_lifetime") {
 		n.KeyLifetime = t.positiveDuration("key_lifetime")
 	}
+	if t.has("quiet_slot") {
+		n.QuietSlot = t.positiveDuration("quiet_slot")
+	}
 	n.readSites(t)
 	layers, _ := t.value("relays").([]any)
 	for i := range min(len(layers), len(n.Relays)) {

@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/netfile"
+	"example.org/wick/internal/network/pace"
 	"example.org/wick/sphinx"
 )
 
@@ -36,6 +37,16 @@ func (n *Network) CellNodes() [][]string {
 	return slices.Collect(slices.Chunk(n.Nodes(Intake), n.Intake/max(1, n.Cells())))
 }
 
+// Pacing returns what the network file must say for QuietSlot. Only a slot longer than the default is a matter of dozing.
+func (n *Network) Pacing() (rates pace.Rates, quietSlot time.Duration) {
+	if n.QuietSlot == 0 || n.QuietSlot > pace.MinQuietSlot {
+		return nil, n.QuietSlot
+	}
+	rates = slices.Clone(pace.Default)
+	rates[pace.Quiet] = 1 / n.QuietSlot.Seconds()
+	return rates, 0
+}
+
 // Check reports whether real nodes would start on this network, and if not, which key of [network]
 // is to blame. It shows the nodes' own parsers a file with one more of the settings at each step,
 // so the lab keeps no copy of their limits.
@@ -47,6 +58,10 @@ func (n *Network) Check() (key string, err error) {
 	file.KeyLifetime = n.KeyLifetime
 	if err := checkNetworkFile(file); err != nil {
 		return "key_lifetime", err
+	}
+	file.Rates, file.QuietSlot = n.Pacing()
+	if err := checkNetworkFile(file); err != nil {
+		return "quiet_slot", err
 	}
 	file.Authorities = standIns(2, n.Authorities)
 	if err := checkNetworkFile(file); err != nil {
@@ -83,7 +98,7 @@ func standIns(first, count int) []directory.Peer {
 }
 
 func checkNetworkFile(file directory.Network) error {
-	text, err := file.Marshal()
+	text, err := netfile.MarshalNetwork(&file)
 	if err != nil {
 		return err
 	}

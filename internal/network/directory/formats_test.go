@@ -20,7 +20,13 @@ func TestGoldenNetwork(t *testing.T) {
 		n.Authorities = append(n.Authorities, Peer{fmt.Sprint("192.0.2.2:470", i), link.IdentityFromSeed([32]byte{0xff, i}).Key()})
 	}
 	n.Domains = map[link.Key]Domain{{3}: {Site: "north", Operator: "the-paper"}}
-	for i, sample := range golden.Samples(t, "network", networkFormat, func() []byte { return must.Get(n.Marshal())(t) }) {
+	for i, sample := range golden.Samples(t, "network", networkFormat, func() []byte { panic("write it with netfile.MarshalNetwork") }) {
+		if i == 2 {
+			if must.Get(ParseNetwork(sample))(t).SameAs(n) {
+				t.Error("the signatures do not cover quiet_slot")
+			}
+			n.QuietSlot = 5 * time.Minute
+		}
 		if got := must.Get(ParseNetwork(sample))(t); !got.SameAs(n) || i > 0 && !maps.Equal(got.Domains, n.Domains) {
 			t.Error("it is another network")
 		}

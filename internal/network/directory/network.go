@@ -19,8 +19,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/network/limits"
@@ -39,14 +37,15 @@ const (
 
 // A Network is the public network file: all that a node or a source must be
 // told, and the root of its trust. Everyone must have the same Hold,
-// KeyLifetime, Rates and first authorities, since signatures cover them. It never changes:
+// KeyLifetime, Rates, QuietSlot and first authorities, since signatures cover them. It never changes:
 // a [Replacement] makes a new one.
 type Network struct {
 	Hold        time.Duration // the mean hold at each relay
 	KeyLifetime time.Duration // the length of an epoch
 	Authorities []Peer
-	Gateways    []Peer     // among which a new source chooses; spares come from the View
-	Rates       pace.Rates // at which sources send; nil for the default
+	Gateways    []Peer        // among which a new source chooses; spares come from the View
+	Rates       pace.Rates    // at which sources send; nil for the default
+	QuietSlot   time.Duration // the mean time between a dozing session's packets; zero if none dozes
 	// Web has the WebSocket address of each of Gateways that has one.
 	Web map[link.Key]string
 	// Domains has that of each of Gateways that has one.
@@ -61,20 +60,23 @@ type Peer struct {
 	Identity link.Key `toml:"identity"`
 }
 
-var networkFormat = version.Format{Name: "network file", Newest: 2}
+var networkFormat = version.Format{Name: "network file", Newest: 3}
 
-type networkFile struct {
-	Version     int           `toml:"version"`
-	Hold        duration      `toml:"hold"`
-	KeyLifetime duration      `toml:"key_lifetime"`
-	Rates       []float64     `toml:"rates,omitempty"`
-	Authorities []Peer        `toml:"authority"`
-	Gateways    []gatewayLine `toml:"gateway"`
+// A NetworkFile is a Network as it is written, which package netfile does.
+type NetworkFile struct {
+	Version     int               `toml:"version"`
+	Hold        settings.Duration `toml:"hold"`
+	KeyLifetime settings.Duration `toml:"key_lifetime"`
+	Rates       []float64         `toml:"rates,omitempty"`
+	QuietSlot   settings.Duration `toml:"quiet_slot,omitempty"`
+	Authorities []Peer            `toml:"authority"`
+	Gateways    []GatewayLine     `toml:"gateway"`
 
 	Replacements []Replacement `toml:"replacement,omitempty"`
 }
 
-type gatewayLine struct {
+// A GatewayLine is one of its gateways.
+type GatewayLine struct {
 	Peer
 	Web string `toml:"web,omitempty"`
 	Domain
@@ -95,11 +97,12 @@ func LoadNetwork(path string) (*Network, error) {
 
 // ParseNetwork parses the text of a network file.
 func ParseNetwork(text []byte) (*Network, error) {
-	file := networkFile{KeyLifetime: duration{defaultKeyLifetime}}
+	file := NetworkFile{KeyLifetime: settings.Duration{Duration: defaultKeyLifetime}}
 	if err := settings.DecodeVersioned(text, networkFormat, &file); err != nil {
 		return nil, err
 	}
 	n := &Network{Hold: file.Hold.Duration, KeyLifetime: file.KeyLifetime.Duration, Authorities: file.Authorities, Rates: file.Rates, Replacements: file.Replacements}
+	n.QuietSlot = file.QuietSlot.Duration
 	n.Web = make(map[link.Key]string)
 	n.Domains = make(map[link.Key]Domain)
 	for _, line := range file.Gateways {
@@ -138,6 +141,8 @@ func (n *Network) Check() error {
 		return fmt.Errorf("set hold to the mean hold at a relay, such as \"450ms\", above zero and at most %v", sphinx.MaxHold)
 	case n.KeyLifetime < time.Second || n.KeyLifetime > limits.KeysAhead:
 		return fmt.Errorf("set key_lifetime to between 1s and %v, or leave it out", limits.KeysAhead)
+	case n.QuietSlot != 0 && (n.QuietSlot <= pace.MinQuietSlot || n.QuietSlot > pace.MaxQuietSlot):
+		return fmt.Errorf("set quiet_slot to above %v and at most %v, or leave it out", pace.MinQuietSlot, pace.MaxQuietSlot)
 	case len(n.Authorities) == 0 || len(n.Authorities) > limits.Authorities:
 		return fmt.Errorf("list between 1 and %d [[authority]] tables; three is usual", limits.Authorities)
 	case len(n.Gateways) == 0:
@@ -147,19 +152,6 @@ func (n *Network) Check() error {
 		return err
 	}
 	return n.checkReplacements()
-}
-
-// Marshal returns the text of n's file.
-func (n *Network) Marshal() ([]byte, error) {
-	var gateways []gatewayLine
-	for _, gateway := range n.Gateways {
-		gateways = append(gateways, gatewayLine{gateway, n.Web[gateway.Identity], n.Domains[gateway.Identity]})
-	}
-	oldest := 1 // that can say it all
-	if len(n.Domains) > 0 {
-		oldest = 2
-	}
-	return toml.Marshal(networkFile{oldest, duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, gateways, n.Replacements})
 }
 
 // Authority returns the place of an identity among the authorities, or -1.
@@ -189,6 +181,9 @@ func (n *Network) id() Hash {
 	for _, a := range n.Founding().Authorities {
 		b = append(b, a.Identity[:]...)
 	}
+	if n.QuietSlot > 0 {
+		b = binary.BigEndian.AppendUint64(b, uint64(n.QuietSlot))
+	}
 	return sha256.Sum256(b)
 }
 
@@ -212,12 +207,6 @@ type Node struct {
 // Peer returns what it takes to dial the node.
 func (n Node) Peer() Peer { return Peer{n.Address, n.Identity} }
 
-// Roles are the tiers' names in a roster file.
-var Roles = []string{"relay:1", "relay:2", "relay:3", "gateway", "intake"}
-
-// Role returns the name of the node's tier, as a roster file has it.
-func (n Node) Role() string { return Roles[n.Tier] }
-
 // CheckPeers returns an error unless each peer has an address, and an identity of its own.
 func CheckPeers(peers []Peer) error {
 	taken := make(map[link.Key]bool)
@@ -231,13 +220,4 @@ func CheckPeers(peers []Peer) error {
 		taken[p.Identity] = true
 	}
 	return nil
-}
-
-type duration struct{ time.Duration }
-
-func (d duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-func (d *duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
 }

@@ -1,10 +1,6 @@
 package mixnet
 
-import (
-	"slices"
-
-	"example.org/wick/sphinx"
-)
+import "example.org/wick/sphinx"
 
 const (
 	// MaxStubs is how many a link may have with its gateway: more than half of the largest stock.
@@ -30,18 +26,4 @@ func StubsFrame(stubs []Stub) []byte {
 		body = append(body, s.Label[:]...)
 	}
 	return body[:StubsFrameSize]
-}
-
-// ParseStubs reads a FrameStubs, and reports whether it is one.
-func ParseStubs(body []byte) (stubs []Stub, ok bool) {
-	if len(body) != StubsFrameSize {
-		return nil, false
-	}
-	for entry := range slices.Chunk(body, stubSize) {
-		stub := sphinx.Stub(entry)
-		if stub != (sphinx.Stub{}) {
-			stubs = append(stubs, Stub{stub, sphinx.Label(entry[len(stub):])})
-		}
-	}
-	return stubs, true
 }

@@ -23,6 +23,12 @@ import (
 
 var rosterFormat = version.Format{Name: "roster", Newest: 2}
 
+// Roles are the tiers' names in a roster file.
+var Roles = []string{"relay:1", "relay:2", "relay:3", "gateway", "intake"}
+
+// Role returns the name of a node's tier, as a roster file has it.
+func Role(n directory.Node) string { return Roles[n.Tier] }
+
 // A Roster is the authorities' file of the nodes that may join. Everyone else
 // learns it from the View.
 type Roster struct {
@@ -71,13 +77,13 @@ func ParseRoster(text []byte) (*Roster, error) {
 	taken := make(map[sphinx.NodeID]bool)
 	var peers []directory.Peer
 	for _, line := range file.Nodes {
-		node := directory.Node{ID: line.ID, Tier: slices.Index(directory.Roles, line.Role), Address: line.Address, Identity: line.Identity, Cell: line.Cell}
+		node := directory.Node{ID: line.ID, Tier: slices.Index(Roles, line.Role), Address: line.Address, Identity: line.Identity, Cell: line.Cell}
 		service, err := hex.DecodeString(line.Service)
 		switch {
 		case taken[node.ID]:
 			return nil, fmt.Errorf("two nodes have the id %d; give each its own", node.ID)
 		case node.Tier < 0:
-			return nil, fmt.Errorf("node %d: set role to one of %s", node.ID, strings.Join(directory.Roles, ", "))
+			return nil, fmt.Errorf("node %d: set role to one of %s", node.ID, strings.Join(Roles, ", "))
 		case node.Tier == directory.IntakeTier && (err != nil || len(service) != len(node.Service)):
 			return nil, fmt.Errorf("node %d: set service to the service's public key, in hex", node.ID)
 		case node.Tier != directory.IntakeTier && line.Service != "":
@@ -115,11 +121,28 @@ func (r *Roster) Marshal() ([]byte, error) {
 		file.Version = 2
 	}
 	for _, n := range r.Nodes {
-		line := rosterLine{ID: n.ID, Role: n.Role(), Peer: n.Peer(), Cell: n.Cell, Domain: r.Domains[n.Identity]}
+		line := rosterLine{ID: n.ID, Role: Role(n), Peer: n.Peer(), Cell: n.Cell, Domain: r.Domains[n.Identity]}
 		if n.Tier == directory.IntakeTier {
 			line.Service = hex.EncodeToString(n.Service[:])
 		}
 		file.Nodes = append(file.Nodes, line)
+	}
+	return toml.Marshal(file)
+}
+
+// MarshalNetwork returns the text of n's file, in the oldest version that can say it all.
+func MarshalNetwork(n *directory.Network) ([]byte, error) {
+	file := directory.NetworkFile{Version: 1, Rates: n.Rates, Authorities: n.Authorities, Replacements: n.Replacements}
+	file.Hold.Duration = n.Hold
+	file.KeyLifetime.Duration = n.KeyLifetime
+	file.QuietSlot.Duration = n.QuietSlot
+	for _, gateway := range n.Gateways {
+		file.Gateways = append(file.Gateways, directory.GatewayLine{Peer: gateway, Web: n.Web[gateway.Identity], Domain: n.Domains[gateway.Identity]})
+	}
+	if n.QuietSlot > 0 {
+		file.Version = 3
+	} else if len(n.Domains) > 0 {
+		file.Version = 2
 	}
 	return toml.Marshal(file)
 }
@@ -134,7 +157,7 @@ func Update(path string, n *directory.Network) error {
 	if err != nil || updated == old {
 		return err
 	}
-	text, err := updated.Marshal()
+	text, err := MarshalNetwork(updated)
 	if err != nil {
 		return err
 	}

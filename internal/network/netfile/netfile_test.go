@@ -1,8 +1,10 @@
 package netfile
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +24,7 @@ func TestFiles(t *testing.T) {
 		Hold: time.Second, KeyLifetime: time.Hour, Rates: []float64{0.1, 2, 12, 48}, Web: map[link.Key]string{key(2): "wss://g/"},
 		Authorities: []directory.Peer{{Address: "a:1", Identity: key(1)}}, Gateways: []directory.Peer{{Address: "g:1", Identity: key(2)}},
 	}
-	text, _ := network.Marshal()
+	text, _ := MarshalNetwork(network)
 	if got, err := directory.ParseNetwork(text); err != nil || fmt.Sprint(got) != fmt.Sprint(network) {
 		t.Errorf("%s came back as %v, %v", text, got, err)
 	}
@@ -73,6 +75,15 @@ func TestGoldenRoster(t *testing.T) {
 	for i, sample := range golden.Samples(t, "roster", rosterFormat, func() []byte { return must.Get(roster.Marshal())(t) }) {
 		if got := must.Get(ParseRoster(sample))(t); !slices.Equal(got.Nodes, roster.Nodes) || i > 0 && !maps.Equal(got.Domains, roster.Domains) {
 			t.Errorf("the roster is %+v", got)
+		}
+	}
+}
+
+func TestANetworkIsWrittenInTheOldestVersionThatSaysItAll(t *testing.T) {
+	for _, version := range []string{"1", "2", "3"} {
+		sample := must.Get(os.ReadFile("../directory/testdata/golden/network." + version))(t)
+		if text := must.Get(MarshalNetwork(must.Get(directory.ParseNetwork(sample))(t)))(t); !bytes.Equal(text, sample) {
+			t.Errorf("version %s became:\n%s", version, text)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Rates are in packets a second, from the slowest up. A [Level] is a place among them.
@@ -15,10 +16,11 @@ type Rates []float64
 type Level int
 
 const (
-	Quiet     Level = iota
-	Talking         // in conversation
-	Racing          // the copies of a message leave so close together that the fastest counts
-	Uploading       // the first of one or more, among which the congestion test chooses
+	Dozing Level = iota - 1 // has no place among the rates: a network's quiet slot gives its own
+	Quiet
+	Talking   // in conversation
+	Racing    // the copies of a message leave so close together that the fastest counts
+	Uploading // the first of one or more, among which the congestion test chooses
 )
 
 // Default serves a network whose file names no rates. It must not be changed.
@@ -37,6 +39,9 @@ const (
 	// A quiet source's probes need slots, and it pays for them for as long as it is open.
 	minQuiet = 0.1
 	maxQuiet = 2
+	// A dozing session is slower than any quiet one, and has some slots in which to renew its stock each hour.
+	MinQuietSlot = 10 * time.Second
+	MaxQuietSlot = 15 * time.Minute
 	// Every receipt and every message is followed by seconds at the talking rate.
 	minTalking = 1
 	maxRacing  = 32

@@ -21,10 +21,11 @@ var constantRates = slices.Repeat(pace.Rates{1 / limits.ConstantInterval.Seconds
 
 // A Pacer draws a source's slots.
 type Pacer struct {
-	rand     *rand.Rand
-	constant bool
-	fast     bool
-	rates    pace.Rates
+	rand      *rand.Rand
+	constant  bool
+	fast      bool
+	rates     pace.Rates
+	quietSlot time.Duration // the mean gap of a session that dozes; zero if none may
 
 	level    pace.Level
 	stepDown time.Time // zero while the level is needed
@@ -72,11 +73,20 @@ func (p *Pacer) bringForward(now time.Time, within time.Duration) {
 }
 
 func (p *Pacer) meanGap() time.Duration {
+	if p.Dozing() {
+		return p.quietSlot
+	}
 	return time.Duration(float64(time.Second) / p.rates[p.level])
 }
 
-// Level returns the level at which slots are now drawn.
-func (p *Pacer) Level() pace.Level { return p.level }
+// Level returns the level at which slots are now drawn, or would be but for dozing.
+func (p *Pacer) Level() pace.Level { return max(p.level, pace.Quiet) }
+
+// Dozes reports whether the network has idle sessions doze.
+func (p *Pacer) Dozes() bool { return p.quietSlot > 0 }
+
+// Dozing reports whether this one does now.
+func (p *Pacer) Dozing() bool { return p.level == pace.Dozing }
 
 // Rates returns how many messages a second can leave at each level, and the highest level that the source's user allows.
 func (p *Pacer) Rates() (pace.Rates, pace.Level) {
@@ -127,8 +137,11 @@ func (p *Pacer) Pace(now time.Time, least pace.Level, backlog float64, ceiling p
 	if p.level > ceiling {
 		p.take(now, ceiling) // and there it lingers
 	}
-	needed := min(least, ceiling)
-	for needed < ceiling && backlog > p.rates[needed]*drainWithin {
+	needed := min(max(least, pace.Quiet), ceiling)
+	if least == pace.Dozing && p.Dozes() && backlog == 0 {
+		needed = pace.Dozing
+	}
+	for backlog > 0 && needed < ceiling && backlog > p.rates[needed]*drainWithin {
 		needed++
 	}
 	if needed > pace.Racing && p.level > needed {
@@ -162,7 +175,7 @@ func (p *Pacer) take(now time.Time, level pace.Level) {
 
 func (p *Pacer) linger(now time.Time) {
 	switch p.level {
-	case pace.Talking:
+	case pace.Quiet, pace.Talking:
 		p.stepDown = now.Add(p.exponential(limits.LingerTalking))
 	case pace.Racing:
 		p.stepDown = now.Add(p.exponential(limits.LingerRacing))

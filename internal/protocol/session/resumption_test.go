@@ -127,7 +127,7 @@ var stalls = map[string]stall{
 }
 
 // stalled returns a world that has just been mended, and whether its stalled message has arrived.
-func (s stall) stalled(t *testing.T, seed uint64, c conditions, busy bool) (w *world, arrived func() bool) {
+func (s stall) stalled(t testing.TB, seed uint64, c conditions, busy bool) (w *world, arrived func() bool) {
 	w = newWorld(t, seed, c).open()
 	id := w.chat(false)
 	w.run(w.Uniform(0, 2*time.Minute))

@@ -33,6 +33,7 @@ type Conditions struct {
 	Sites            int           // from 2 to 9, or 0 for none; each tier's nodes are dealt to them in turn
 	Hold             time.Duration // the mean at each relay
 	KeyLifetime      time.Duration
+	QuietSlot        time.Duration // for each source's cloak
 	Loss             float64       // at each of four hops
 	ListedLoss       float64       // what the view says of a whole path
 	Duplicate        float64       // the chance of a second copy: more than the replay filters would let through

@@ -42,6 +42,7 @@ type Options struct {
 	Gateways    int           // 2 if zero
 	Hold        time.Duration // 5 ms if zero
 	KeyLifetime time.Duration // an hour if zero
+	QuietSlot   time.Duration // no session dozes if zero
 	Loss        float64       // the share of packets that each relay and gateway drops
 
 	// Sites, unless it is zero, is how many the nodes of each tier are dealt to.
@@ -180,7 +181,7 @@ func (n *Net) complete(v *directory.View) bool {
 func New(dir string, o Options) (*Net, error) {
 	n := &Net{NetworkFile: filepath.Join(dir, netplan.NetworkFile), options: o, dir: dir}
 	n.SetLoss(o.Loss)
-	n.plan.Network = directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour)}
+	n.plan.Network = directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour), QuietSlot: o.QuietSlot}
 	n.host = loopback.NewHost()
 
 	relays := cmp.Or(o.Relays, 2)

@@ -31,6 +31,7 @@ type Config struct {
 	Memory    int64         // for the spool's index and the streams together
 	LeastWork int           // the operator's price, in bits
 	Hold      time.Duration // the network's, by which timeouts are stretched
+	QuietSlot time.Duration // the network's, or zero
 }
 
 // A Standing is what the service thinks of a session.

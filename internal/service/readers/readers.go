@@ -18,6 +18,8 @@ import (
 const (
 	// ForgetAfter is how long a silent reader is kept: some ten probes.
 	ForgetAfter = 7 * time.Minute
+	// One that dozes is kept for forgetSlots longer. Loss empties those for one in a hundred, which its ticket then brings back.
+	forgetSlots = 7
 	// The last part in overflowShare of the memory goes to newcomers in turn. So a flood pushes out only those who came during it.
 	overflowShare = 8
 	// entrySize is about what the Table adds to a reader's own memory.
@@ -28,6 +30,8 @@ const (
 type Config struct {
 	Protocol *session.ReaderConfig
 	Memory   int // bytes
+	// QuietSlot is the network's, or zero.
+	QuietSlot time.Duration
 	// Send is to send replies, once hold has passed.
 	Send func(replies []session.Reply, hold time.Duration)
 }
@@ -146,7 +150,7 @@ func (t *Table) flush(now time.Time, net supply.Network, e *entry) {
 	if len(replies) > 0 {
 		t.config.Send(replies, hold)
 	}
-	forgetAt := e.heard.Add(ForgetAfter)
+	forgetAt := e.heard.Add(ForgetAfter + forgetSlots*t.config.QuietSlot)
 	if e.reader.Finished(now) || when.Due(forgetAt, now) {
 		t.remove(e)
 		return

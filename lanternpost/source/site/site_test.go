@@ -13,6 +13,7 @@ import (
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -27,7 +28,7 @@ func networkFile(t *testing.T, web ...string) []byte {
 		network.Gateways = append(network.Gateways, directory.Peer{Address: "gateway:1", Identity: identity})
 		network.Web[identity] = address
 	}
-	return must.Get(network.Marshal())(t)
+	return must.Get(netfile.MarshalNetwork(&network))(t)
 }
 
 func TestOnlyTheIndexDependsOnTheNetwork(t *testing.T) {
