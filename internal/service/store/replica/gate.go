@@ -25,10 +25,11 @@ type gate struct {
 	excused map[absence]bool
 
 	acked, told map[uint64]uint64 // by follower
+	heard       map[uint64]bool   // the followers that have answered since the last tick
 }
 
 func newGate(term, self uint64) *gate {
-	return &gate{term: term, self: self, excused: map[absence]bool{}, acked: map[uint64]uint64{}, told: map[uint64]uint64{}}
+	return &gate{term: term, self: self, excused: map[absence]bool{}, acked: map[uint64]uint64{}, told: map[uint64]uint64{}, heard: map[uint64]bool{}}
 }
 
 // awaited yields each note that the leader would need to go on alone.
@@ -95,6 +96,9 @@ type follower struct {
 	strikes int
 	calm    int // ticks since it had half of mostStrikes
 	rest    int
+	// The followers that have answered since it has had mostStrikes. Unless they make a majority, it may be the leader that is cut off.
+	witnesses map[uint64]bool
+	lags      bool // they do
 }
 
 // tick lets one signEvery pass. A follower that is gone gets no slack.
@@ -102,7 +106,7 @@ func (p *pace) tick(g *gate, followers []member, slack int, gone func(address st
 	p.majority = slices.Insert(p.majority[:min(len(p.majority), mostSlack)], 0, g.majorityHas(followers))
 	maps.DeleteFunc(p.followers, func(id uint64, _ *follower) bool { return !isVoter(id, followers) })
 	for _, m := range followers {
-		f := cmp.Or(p.followers[m.ID], &follower{rest: leastRest / 2})
+		f := cmp.Or(p.followers[m.ID], &follower{rest: leastRest / 2, witnesses: map[uint64]bool{}})
 		p.followers[m.ID] = f
 		was := f.strikes
 		switch has := g.acked[m.ID]; {
@@ -113,6 +117,11 @@ func (p *pace) tick(g *gate, followers []member, slack int, gone func(address st
 		default:
 			f.strikes = max(f.strikes-1, 0)
 		}
+		maps.Copy(f.witnesses, g.heard)
+		if f.strikes < mostStrikes {
+			clear(f.witnesses)
+		}
+		f.lags = 2*len(f.witnesses) >= len(followers)
 		f.calm++
 		if f.strikes > was && f.strikes >= mostStrikes/2 || f.strikes == mostStrikes || g.acked[m.ID] == 0 {
 			f.calm = 0
@@ -120,12 +129,13 @@ func (p *pace) tick(g *gate, followers []member, slack int, gone func(address st
 			f.rest = leastRest / 2
 		}
 	}
+	clear(g.heard)
 }
 
 // lags reports whether a follower should be left out.
 func (p *pace) lags(id uint64) bool {
 	f := p.followers[id]
-	return f != nil && f.strikes == mostStrikes
+	return f != nil && f.lags
 }
 
 // leaveOut lengthens a follower's rest.

@@ -49,12 +49,18 @@ func (k *gatekeeper) Step(ctx context.Context, m *raftpb.Message) error {
 		k.s.stopAtFork(twoHistories(k.s.addressOf(m.GetFrom()), k.s.cfg.Address))
 		return ErrStopped
 	}
-	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 {
+	if m.GetType() != raftpb.MsgAppResp && m.GetType() != raftpb.MsgHeartbeatResp {
 		return k.Node.Step(ctx, m)
 	}
 	k.mu.Lock()
 	g := k.gate
+	if g.term == m.GetTerm() {
+		g.heard[m.GetFrom()] = true
+	}
 	k.mu.Unlock()
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 {
+		return k.Node.Step(ctx, m)
+	}
 	if g.term != m.GetTerm() {
 		var err error
 		g, err = k.refresh()

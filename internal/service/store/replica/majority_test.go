@@ -249,6 +249,7 @@ func TestASlowFollowerIsLeftOutQuicklyAndTakenBackSlowly(t *testing.T) {
 	until := func(trails uint64, done func(id uint64) bool) (ticks int) {
 		for ; !done(3) && ticks < 2*mostRest; ticks++ {
 			g.acked[2]++
+			g.heard[2] = true
 			g.acked[3] = max(g.acked[3], g.acked[2]-min(trails, g.acked[2]))
 			p.tick(g, []member{{ID: 2}, {ID: 3}}, leastSlack, func(string) bool { return false })
 		}
@@ -269,4 +270,17 @@ func TestASlowFollowerIsLeftOutQuicklyAndTakenBackSlowly(t *testing.T) {
 			t.Fatalf("it rests for %d ticks, after %d", rested, before)
 		}
 	}
+}
+
+// Under load one follower often lacks the last entry. A note against it would keep the two from starting without the leader.
+func TestALeaderThatIsCutOffNotesNobody(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, _ := startInSync(t)
+		c.part(c.nodes[0], c.nodes[2])
+		c.nodes[0].testWrite(t.Context(), signEvery/5)
+		c.vanish(c.nodes[0])
+		crash(c.nodes[1])
+		time.Sleep(2 * time.Second)
+		expectReturn(t, c.nodes[1])
+	})
 }
