@@ -57,3 +57,22 @@ func TestAnOutageMakesASourceSendNothing(t *testing.T) {
 		t.Errorf("it sent %+v, and not %+v", flickering, calm)
 	}
 }
+
+// Half of a layer is dead and the rest passes nothing, so each message takes many blocks, and the source counts on them all.
+func TestABurstThatBeginsInAnOutageLeavesHalfAStockForItsEnd(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, gentle()).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		w.WatchForOutages()
+		w.Crash(1, w.Rand.Perm(w.Relays)[:w.Relays*5/9], time.Second, time.Minute)
+		w.Degrade(1, w.Rand.Perm(w.Relays), 1, time.Minute)
+		w.run(15 * time.Second)
+		for range 8 {
+			w.say(stream.Intake, id, 500)
+			w.run(600 * time.Millisecond)
+		}
+		w.run(30 * time.Second)
+		w.require(w.intake.Stock() >= w.config.Capacity/outageShare, "%d blocks are left", w.intake.Stock())
+	}
+}
