@@ -10,6 +10,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -100,4 +101,37 @@ func testAReplyFollowsAnOutageOfTheRelaysThatNoViewShows(t *testing.T) {
 	broken.Store(false)
 	must.Succeed(t, stream.SetReadDeadline(time.Now().Add(testservice.Patience)))
 	must.Get(io.ReadFull(stream, make([]byte, 1)))(t)
+}
+
+// A gateway that is evicted keeps its links, but the replies that end at it are lost all the same.
+func TestASourceRenewsItsStockOnceItsGatewaysAreBackInTheView(t *testing.T) {
+	virtual.Test(t, testASourceRenewsItsStockOnceItsGatewaysAreBackInTheView)
+}
+
+func testASourceRenewsItsStockOnceItsGatewaysAreBackInTheView(t *testing.T) {
+	var evicted atomic.Bool
+	evict := func(_ link.Key, entries []directory.Entry, _ map[link.Key]*directory.Descriptor) {
+		for i := range entries {
+			if evicted.Load() && entries[i].Tier == directory.GatewayTier {
+				entries[i].Status = directory.Probation
+			}
+		}
+	}
+	s := testservice.Start(t, testnet.Options{Authorities: 3, Liars: 3, Lie: evict}, intake.Config{})
+	var issued atomic.Int64
+	config := s.Source()
+	config.Trace = &wick.Trace{Issued: func(wick.SessionID, wick.IssuedBlock) { issued.Add(1) }}
+	session := must.Get(s.Dial(config))(t)
+	testnet.Eventually(t, "a stock", func() bool { return session.Status().Stock >= 48 })
+	time.Sleep(time.Minute)
+
+	evicted.Store(true)
+	testnet.Eventually(t, "no gateway", func() bool { return session.Status().Gateways == 0 })
+	before := issued.Load()
+	evicted.Store(false)
+	testnet.Eventually(t, "a gateway", func() bool { return session.Status().Gateways > 0 })
+	time.Sleep(10 * time.Second)
+	if made := issued.Load() - before; made < 24 {
+		t.Errorf("the source made %d blocks", made)
+	}
 }
