@@ -53,6 +53,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [refills](refills.md): after a lost site, quiet sources refill in place of cover while their surviving blocks can call for more.
 - [unseen-loss](unseen-loss.md): both ends send more when half of the listed relays are dead, within bounds that a crowd can bear.
 - [recovery](recovery.md): four causes of long waits after correlated loss; a signed outage beat a signed counter, a loss that the loops measure, and trials of poor nodes.
+- [a-burst-on-a-thinned-stock](a-burst-on-a-thinned-stock.md): after a lost site, a burst of sealed replies needs a supply; three rules that bring it sooner, and why a larger budget does not fit.
 - [websocket](websocket.md): the whole link runs inside, and the gateway's one loop reads it, so every limit holds.
 - [ping](ping.md): measured loss and delay match the arithmetic.
 
