@@ -235,6 +235,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [dialling-by-role](dialling-by-role.md): how a replaced desk learns of it without a gateway, and whom each role may dial.
 - [refusing-old-disks](refusing-old-disks.md): how the relays' watermarks stop a cell that has gone back, and never a sound one.
 - [smaller-servers](smaller-servers.md): what each server linked and never ran, and how little there was to delete.
+- [cutting-the-cell](cutting-the-cell.md): silent cuts, power cuts and old disks against notes and the lease, on the real programs.
 - [disks-in-doubt](disks-in-doubt.md): every copy must add up to its own sum.
 - [fault-model](fault-model.md): the rule by which a known issue becomes a limit, each candidate's argument, and the attempt to refute it.
 - [refused-work](refused-work.md): the fixes and failing seeds of work that did not land.

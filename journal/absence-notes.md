@@ -99,7 +99,7 @@ Three planted bugs are no longer bugs, and went: a note that serves the next ter
 
 **Wrong guesses.** The log's reader took any term above 2^32 for damage, so the first cell that had jumped could not restart. The converter's weighing of terms would have overflowed too.
 A leader that was being stopped took its cancelled probe for an outage of the archives, and proposed the empty list, which left it incomplete. The seeded test found the first and the last.
-A leader that is cut off must not note the others, or they could not start without it. So a desk is late only by what a majority has.
+A leader that is cut off must not note the others, or they could not start without it. So a desk is late only by what a majority has, and [only while a majority still answers](cutting-the-cell.md).
 
 ## The rules for a server
 

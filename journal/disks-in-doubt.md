@@ -23,7 +23,7 @@ The cost of encoding each record a second time was not measured.
 
 The two tests of a dispute now take the wrong copy's sum away first, since it would otherwise settle the matter. They check what they did.
 
-**Proposed as limits,** and not yet challenged:
+**Proposed as limits,** and [since challenged](cutting-the-cell.md#the-limits):
 
 | row | limit | argument | how it might be refuted |
 | --- | --- | --- | --- |

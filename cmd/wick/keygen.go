@@ -21,6 +21,7 @@ func (c *keygenCmd) Run() error {
 		if err == nil {
 			fmt.Println(address)
 			fmt.Fprintf(os.Stderr, "That is the address for sources. The roster takes it as: service = \"%x\"\n", address[:])
+			fmt.Fprintf(os.Stderr, "Keep a spare of %s in another place: without it the address ends.\n", c.File)
 		}
 		return err
 	}

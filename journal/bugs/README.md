@@ -278,7 +278,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [649](bug-649-a-salvage-can-forget-a-restriction.md): a salvage can still show a restricted conversation to other editors.
 - [650](bug-650-a-frozen-session-had-the-only-copy.md): after a salvage, a frozen session was purged though it had the only copy.
 - [651](bug-651-a-vault-lost-between-two-splits.md): a salvage dropped the only copy of a packed session.
-- [655](bug-655-a-node-is-started-on-an-unfinished-copy.md): a node that is started on an unfinished copy of its disk spoils it (open).
+- [655](bug-655-a-node-is-started-on-an-unfinished-copy.md): a node that is started on an unfinished copy of its disk spoils it (a limit).
 - [660](bug-660-a-backup-of-a-disk-that-was-put-back.md): the backup of a disk that was put back destroyed a later one.
 - [661](bug-661-status-hid-the-longer-log.md): status did not say which survivor had the latest write.
 - [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md): a node that waited spoilt a disk that was being copied back.
