@@ -40,6 +40,8 @@ type Rewrite struct {
 	Era uint64
 	// Cells is how many are converted together, as those of one backup are.
 	Cells int
+	// ListedCells is how many the service's keys list as serving.
+	ListedCells int
 	// PackTables are those that a session in a vault may gain, and stay there.
 	PackTables []string
 	// Findings say what the steps could not put right, each in a sentence for the operator.

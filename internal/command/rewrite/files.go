@@ -12,6 +12,7 @@ import (
 	"example.org/wick/api"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/peer"
@@ -62,7 +63,8 @@ func begin(node intake.Config) (w *Rewrite, cfg replica.Config, err error) {
 	}
 	cfg, err = spoolconfig.Of(node)
 	cfg.Log = slog.New(slog.DiscardHandler)
-	return &Rewrite{Spool: NewMemory(), Cells: 1, Now: time.Now(), Revocations: int(keys.Charter.Revocations)}, cfg, err
+	listed := len(keys.Charter.Cells.Numbers(charter.Serving))
+	return &Rewrite{Spool: NewMemory(), Cells: 1, ListedCells: listed, Now: time.Now(), Revocations: int(keys.Charter.Revocations)}, cfg, err
 }
 
 // Backup writes a converted copy of the backup of one cell, or of the zip file of several. convert is called for each, as by [Disk].

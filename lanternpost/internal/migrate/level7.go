@@ -8,6 +8,5 @@ import "example.org/wick/internal/command/rewrite"
 // conversation as it is today. So a step must leave alone a record that already has the present layout.
 var stepsTo7 = []rewrite.Step{
 	{Level: 7, Name: "repair conversations", Do: repairConversations},
-	{Level: 7, Name: "name shared accounts", Do: nameSharedAccounts},
 	{Level: 7, Name: "warn of an old backup", Do: warnOfBackup},
 }

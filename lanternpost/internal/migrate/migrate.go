@@ -18,6 +18,7 @@
 //	mend.go     what a salvage has left out or put back
 //	memos.go    what was taken away since a backup: redo.go, redostaff.go and decision.go, on the records of step.go
 //	narrow.go   conversations whose readers are in doubt
+//	holders.go  names that have changed hands, by auditlog.go
 package migrate
 
 import (
@@ -49,7 +50,7 @@ func Steps(ctx context.Context, archive *Archive, memos *Memos) []rewrite.Step {
 	}, stepsTo7, []rewrite.Step{
 		{Level: 7, Name: "heed memos", Do: func(w *rewrite.Rewrite) error { return memos.heed(ctx, w) }},
 		{Level: 7, Name: "compare old IDs", Do: compareLegacyIDs},
-		{Level: 7, Name: "narrow readers", Do: narrowReaders},
+		{Level: 7, Name: "narrow readers", Do: func(w *rewrite.Rewrite) error { return memos.partHolders(ctx, w) }},
 		{Level: 7, Name: "drop memos' records", Do: dropMemoRecords},
 	})
 }

@@ -34,7 +34,7 @@ const (
 type narrowing struct {
 	*conversation.Step
 	stored *rewrite.Stored
-	// successors are as [untaggedSuccessors] returns them.
+	// successors are as [Memos.findSuccessors] returns them.
 	successors map[string]time.Time
 	keys       *keylist.List // or nil
 	changed    bool
@@ -53,8 +53,7 @@ var narrowings = []struct {
 		"These conversations were restricted or assigned to a name that has had an earlier holder, who may have been meant. Each has lost that name."},
 }
 
-func narrowReaders(w *rewrite.Rewrite) error {
-	successors := untaggedSuccessors(w)
+func narrowReaders(w *rewrite.Rewrite, successors map[string]time.Time) error {
 	keys := latestKeyList(w)
 	named := make([][]string, len(narrowings))
 	err := w.EachSession(func(s *rewrite.Stored) error {
@@ -138,15 +137,15 @@ func latestKeyList(w *rewrite.Rewrite) *keylist.List {
 	return list
 }
 
-// dropSuccessors leaves to a name's later holder only what is dated after they had joined.
+// dropSuccessors leaves to a name's later holder only what is dated after the earlier one had left.
 func (n *narrowing) dropSuccessors() (dropped bool) {
-	for name, joined := range n.successors {
-		if n.Opened.After(joined) {
+	for name, left := range n.successors {
+		if n.Opened.After(left) {
 			continue
 		}
 		var last restriction
 		json.Unmarshal(n.stored.Get(restrictionKey), &last) // there may be none
-		if slices.Contains(n.Editors, name) && !last.Time.After(joined) {
+		if slices.Contains(n.Editors, name) && !last.Time.After(left) {
 			n.keepTo(slices.DeleteFunc(n.Editors, func(editor string) bool { return editor == name }))
 			dropped = true
 		}
@@ -159,16 +158,4 @@ func (n *narrowing) dropSuccessors() (dropped bool) {
 		delete(n.ReadTo, name)
 	}
 	return dropped
-}
-
-// untaggedSuccessors returns the names whose present holder has the same ID as an earlier one, and a time by which each had joined.
-func untaggedSuccessors(w *rewrite.Rewrite) map[string]time.Time {
-	joined := map[string]time.Time{}
-	for key := range w.Entries("account/") {
-		a := entryOf[account](w, key)
-		if !a.Removed && a.Removals > 0 && a.Tag == "" && a.enrolled().After(joined[a.Name]) {
-			joined[a.Name] = a.enrolled()
-		}
-	}
-	return joined
 }

@@ -192,13 +192,6 @@ func (b *thread) leftItsTeam() bool {
 	return chosen && len(audiences) > 0 && format.Team(audiences[len(audiences)-1]) == readers.AllEditors
 }
 
-// nameSharedAccounts names those that an earlier release did not tell from an earlier holder of the name.
-func nameSharedAccounts(w *rewrite.Rewrite) error {
-	report(w, "These editors' names had earlier holders, whose lines in the audit log look like the present holder's. "+
-		"To part the two, remove the account, and invite its holder again:", slices.Collect(maps.Keys(untaggedSuccessors(w))))
-	return nil
-}
-
 // warnOfBackup says what a restore cannot learn from the archive, since the release that ran after the backup left no memo of it.
 func warnOfBackup(w *rewrite.Rewrite) error {
 	switch {

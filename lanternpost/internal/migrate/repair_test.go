@@ -118,7 +118,7 @@ func TestANameWithAnEarlierHolderAndAnOldBackupAreReported(t *testing.T) {
 		m.PutEntry("account/"+name, fmt.Appendf(nil, `{"Name":%q%s}`, name, account))
 	}
 	must.Succeed(t, convert(m))
-	if len(m.Findings) != 4 || !strings.HasSuffix(m.Findings[0], ":\n    untagged") || !strings.Contains(m.Findings[1], "seal-stored") {
+	if len(m.Findings) != 4 || !strings.HasSuffix(m.Findings[3], ":\n    untagged") || !strings.Contains(m.Findings[0], "seal-stored") {
 		t.Errorf("the findings are %q", m.Findings)
 	}
 }
