@@ -30,6 +30,9 @@ func (n *Node) openShelf() error {
 	if err != nil {
 		return err
 	}
+	if len(n.cfg.Archives)+len(n.cfg.ArchiveDirs) == 0 {
+		n.log.Warn("this cell has no archive, so if all its disks were put back to a copy, it may be serving without later writes: set archive_dirs, which would show that")
+	}
 	n.protocol.Era = n.store.Era()
 	n.shelf, err = shelf.Open(shelf.Config{
 		Dir: filepath.Join(n.cfg.Dir, "shelf"), Places: supply.Places(n.protocol.Capacity), Size: session.ShelvedSize,
