@@ -7,5 +7,6 @@ The second `lena` gets 200 for that conversation, and the converter names no acc
 
 **Cause.** `untaggedSuccessors` goes by an account's `Removals`, which came with level 3. Before that a new account overwrote the record of the removal.
 
-**What could end it.** The audit log has "removed an account" with the name, for a year. Most of it is in bundles, which the converter would have to open.
-To doubt every account from before level 3 would take each editor off every conversation that began before their last invitation, and a later level does not say which accounts are that old.
+**Fix.** The converter [reads the audit log](../last-rows.md#names-that-changed-hands-2480-k42), which has each removal for a year.
+
+**Test.** `TestANameThatOnlyTheLogShowsToHaveChangedHandsLosesItsConversations`.
