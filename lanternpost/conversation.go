@@ -80,6 +80,7 @@ type Conversation struct {
 	patience time.Duration // see firstPatience; under swap
 	move     atomic.Pointer[move]
 	stranded atomic.Bool // a return has left a cell that was down
+	allowed  atomic.Pointer[allowance]
 
 	mu      sync.Mutex
 	feeding feederState

@@ -140,6 +140,7 @@ func (s *step) download() (err error) {
 
 // tendDownload reports whether the newsroom has cut the download short.
 func (s *step) tendDownload(dl *device.Download) (cut bool, err error) {
+	s.allow(dl)
 	if !dl.Asked {
 		return false, s.request(dl)
 	}
@@ -157,7 +158,21 @@ func (s *step) tendDownload(dl *device.Download) (cut bool, err error) {
 	return false, nil
 }
 
-// request is the only place where a file is asked for. The person has agreed to it, and dl.Size-dl.Saved bytes are to come.
+// An allowance names a download that a dialled session has been told of.
+type allowance struct {
+	session *wick.Session
+	file    string
+}
+
+// allow tells the session, once, how much of a download is to come. A stream outlasts its Dial, and what that was told does not.
+func (s *step) allow(dl *device.Download) {
+	next := allowance{s.tx.Session(), dl.File}
+	if last := s.c.allowed.Swap(&next); last == nil || *last != next {
+		next.session.AllowDownload(dl.Size - dl.Saved)
+	}
+}
+
+// request is the only place where a file is asked for. The person has agreed to it.
 func (s *step) request(dl *device.Download) error {
 	stream, err := s.tx.Open(wick.Bulk)
 	if err != nil {
@@ -166,7 +181,6 @@ func (s *step) request(dl *device.Download) error {
 	if _, err := s.tx.Write(stream, format.Encode(s.Request(dl, uint32(stream)))); err != nil {
 		return err
 	}
-	s.tx.Session().AllowDownload(dl.Size - dl.Saved)
 	return s.tx.CloseWrite(stream)
 }
 

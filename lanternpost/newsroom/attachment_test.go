@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
@@ -106,5 +107,22 @@ func TestADamagedFileFailsOpenlyAndCanBeFetchedAgain(t *testing.T) {
 		awaitFile(t, s, 0, "the source is told that the archive has lost it", failed)
 		s.Say("the session goes on")
 		must.Succeed(t, s.WaitSent(t.Context()))
+	})
+}
+
+// A source's agreement is kept only in memory, and it may choose speed once the download has begun.
+func TestADownloadIsFastAfterItsFolderIsOpenedAgain(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		s := r.Begin()
+		must.Succeed(t, attach(t.Context(), r.Rooms[0], s, io.LimitReader(rand.Reader, 4<<20)))
+		awaitFile(t, s, 0, "it is offered", offered)
+		must.Succeed(t, s.Accept(t.Context(), 0))
+		s.Resume()
+		began := time.Now()
+		awaitFile(t, s, 0, "it has come", func(d *lanternpost.Document) bool { return d.Fetched })
+		if took := time.Since(began); took > 12*time.Second { // the ordinary budget has too few blocks for that
+			t.Errorf("it took %v", took)
+		}
 	})
 }

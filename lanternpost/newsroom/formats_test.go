@@ -35,10 +35,12 @@ func TestGoldenSubmission(t *testing.T) {
 		Asker: golden.Filled[conversation.Asker](), Key: "audit", Value: []byte("line"),
 		Messages: []Message{{ID: "1", Author: "ana", Text: []byte("thanks")}, {ID: "2", Text: []byte("a note"), Note: true}, golden.Filled[Message]()},
 	}
-	sub.Messages[2].Attachment = nil // the sample is from before there were any
-	for _, sample := range golden.Samples(t, "submission", version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, sub))(t) }) {
-		if got := must.Get(peer.Parse[conversation.Submission](sample))(t); !reflect.DeepEqual(got, sub) {
-			t.Errorf("the submission is %+v", got)
+	for name, attachment := range map[string][]byte{"submission": nil, "submission-of-a-file": []byte("a file's record")} {
+		sub.Messages[2].Attachment = attachment
+		for _, sample := range golden.Samples(t, name, version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, sub))(t) }) {
+			if got := must.Get(peer.Parse[conversation.Submission](sample))(t); !reflect.DeepEqual(got, sub) {
+				t.Errorf("the %s is %+v", name, got)
+			}
 		}
 	}
 	refused, _ := refusalOf(ErrIDTaken)
