@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/bundle"
@@ -21,7 +22,9 @@ import (
 // What a source is told before fetching a file, and before saving one.
 var (
 	FetchRisk = words.New("Fetching keeps it inside Lanternpost, encrypted. Whoever runs your network can see a download and its size, and a large one can help a newsroom to confirm a guess at your internet address.")
-	SaveRisk  = words.New("A file on your device can give you away. Once it is saved, your codename does not protect it, and erasing the conversation does not remove it. It may be marked as yours, and opening it may tell someone where you are. Open it only offline, on a device that your employer does not control.")
+	// FasterRisk goes with the choice of fast pacing, for a [File] that is Slow.
+	FasterRisk = words.New("Fetching faster can fill your connection, which lets a newsroom that has a guess at your internet address confirm it. Your own documents then go faster too.")
+	SaveRisk   = words.New("A file on your device can give you away. Once it is saved, your codename does not protect it, and erasing the conversation does not remove it. It may be marked as yours, and opening it may tell someone where you are. Open it only offline, on a device that your employer does not control.")
 )
 
 // A File says what can be done with one that the editors have offered.
@@ -30,6 +33,8 @@ type File struct {
 	Fetchable bool // see [Client.FetchFile]
 	Fetching  bool
 	Fetched   bool // see [Client.OpenFile]
+	// Slow says that it is still to come, and that fast pacing would save minutes.
+	Slow bool
 	// Forecast says how long fetching will take.
 	Forecast string
 }
@@ -44,7 +49,9 @@ func (c *Client) describeFile(item *Item, e lanternpost.Entry, now time.Time) {
 		item.Size = l.Size(d.Size)
 	}
 	item.File = File{Offered: true, Fetchable: !d.Accepted && !d.Deleted, Fetching: d.Accepted && !d.Fetched, Fetched: d.Fetched}
-	item.File.Forecast = l.Say("Fetching will take about {time}, or longer on a slow connection or device. It goes only while Lanternpost is open.", l.Span(c.timeToFetch(d.Size)))
+	pacing, takes := c.timeToFetch(d.Size)
+	item.File.Slow = pacing == wick.Stepped && takes >= longUpload && (item.File.Fetchable || item.File.Fetching)
+	item.File.Forecast = l.Say("Fetching will take about {time}, or longer on a slow connection or device. It goes only while Lanternpost is open.", l.Span(takes))
 	switch {
 	case d.Fetched:
 		item.Tone = Good
@@ -62,11 +69,17 @@ func (c *Client) describeFile(item *Item, e lanternpost.Entry, now time.Time) {
 	}
 }
 
-func (c *Client) timeToFetch(size int64) time.Duration {
-	if o := c.current(); o != nil && o.settings.Constant {
-		return timeAt(constantSpeed, size)
+// fetchSpeed is the default's, in bytes a second. The gateways pass less on the way down than up: see journal/downloads.md.
+const fetchSpeed = 42 << 10
+
+func (c *Client) timeToFetch(size int64) (wick.Pacing, time.Duration) {
+	switch o := c.current(); {
+	case o != nil && o.settings.Constant:
+		return wick.Constant, timeAt(constantSpeed, size)
+	case o != nil && o.fast:
+		return wick.Fast, timeAt(fastSpeed, size)
 	}
-	return timeAt(steppedSpeed, size)
+	return wick.Stepped, timeAt(fetchSpeed, size)
 }
 
 // FetchFile is the source's yes to the file of an [Item]. Show [FetchRisk] first.

@@ -104,6 +104,8 @@ func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int
 	d, found := s.findDocument(request.Span.First)
 	offset := request.Fate.Offset + st.Written
 	switch {
+	case s.Stored > 2*maxStored:
+		return format.ErrMalformed
 	case !found || d.Kind != tipline.FromEditor || d.Parts == nil || s.Void || st.Refused || request.Fate.Offset >= d.Document.Size:
 		return errors.Join(s.chargeControl(), s.tx.Reset(st.ID))
 	case done:
@@ -133,6 +135,8 @@ func (dl *Download) Starts() (starts []int64) {
 
 // Feed writes those parts, unless the stream has changed since. With none, the archive has lost them, and the stream is reset.
 func (s *Step) Feed(dl Download, parts []byte) error {
+	s.Stored += int64(len(parts)) // or a source could ask and reset for ever, at a packet for each load
+	s.dirty = true
 	st, open := s.tx.Stream(dl.Stream)
 	if !open || st.Reset || st.Refused || st.Written != dl.Written || s.over() {
 		return nil

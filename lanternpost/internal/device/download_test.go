@@ -143,7 +143,12 @@ func (w *world) feed(box wick.SessionID, dl *conversation.Download) {
 		return
 	}
 	w.require(w.files.agreed[agreement{held.phone, held.pipes[dl.Stream].wanted}], "%+v leaves with no yes", dl.Document)
-	w.step(box, func(s *conversation.Step) { w.must(s.Feed(*dl, w.files.archive[dl.Document.Parts.Name])) })
+	w.step(box, func(s *conversation.Step) {
+		parts := w.files.archive[dl.Document.Parts.Name]
+		before := s.Stored
+		w.must(s.Feed(*dl, parts))
+		w.require(s.Stored == before+int64(len(parts)), "a source can have the archive read for nothing")
+	})
 }
 
 func (p *phone) download(d *device.Device) {

@@ -48,6 +48,9 @@ func (t *terminal) fetchFile(ctx context.Context, typed string) error {
 	}
 	t.say("\n" + item.Name + ", " + item.Size)
 	t.say(source.FetchRisk.In(t.Language) + " " + item.File.Forecast)
+	if item.File.Slow {
+		t.say(t.Say("To get it faster, at a risk, type /fast."))
+	}
 	if yes, err := t.confirm(ctx, t.Say("Fetch it?")); !yes {
 		return err
 	}
