@@ -493,3 +493,21 @@ func TestNoBlockKeepsToOneSite(t *testing.T) {
 		t.Errorf("blocks take %d paths of the 48 that are allowed", len(paths))
 	}
 }
+
+func TestMemoryHoldsAgainstALiarWhateverWasAgreedTo(t *testing.T) {
+	p := newPair(64)
+	p.Pacer.fast = true
+	p.AllowDownload(1 << 40)
+	for range 400 {
+		for p.issue(17) != nil {
+		}
+		p.Observe(p.now, &supply.Snapshot{Capacity: limits.MaxCapacity, Held: upTo(0, supply.MaxNumber)})
+		p.now = p.now.Add(time.Second)
+	}
+	if issued := len(p.specs); issued != limits.DownloadSpan || p.CredentialBytes() > 64<<10 {
+		t.Errorf("%d blocks and %d bytes", issued, p.CredentialBytes())
+	}
+	if err := p.open(0); err != nil {
+		t.Errorf("the oldest live credential: %v", err)
+	}
+}
