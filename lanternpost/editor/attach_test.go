@@ -150,6 +150,7 @@ func TestAFileIsRefusedOrDeletedWithItsReason(t *testing.T) {
 		mara.call(204, "DELETE", fmt.Sprint(path(s), "/documents/", position), nil)
 		mara.reads(s, "hello", "document", "sign it", "no") // nothing is missing
 		mara.lists("q=form")
+		mara.call(404, "GET", fmt.Sprint(path(s), "/documents/", position), nil)
 		w.awaits("the source is told", func() bool { return s.Accept(t.Context(), offer.Position) == lanternpost.ErrNoFile })
 		history := must.Get(w.returns(s, 1).History(t.Context()))(t)
 		if d := history[position].Document; !d.Deleted || d.Name != "" || slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return e.Order != 0 }) {

@@ -34,7 +34,7 @@ func (p *Program) Document(ctx context.Context, part screens.Part) (lanternpost.
 			switch {
 			case it.Kind == lanternpost.Unavailable:
 				return unavailable("The place where documents are kept is down. Try again; if this goes on, tell your operator.")
-			case it.File == nil:
+			case it.File == nil || it.erased():
 				return screens.ErrNoPage
 			case !c.thread.Revise(it.Verdict).Good() && !(it.attached() && it.signed()):
 				return errUnverified

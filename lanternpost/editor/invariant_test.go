@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	mathrand "math/rand/v2"
 	"net/url"
@@ -217,6 +218,15 @@ func (s *saga) checkFiles() {
 			status, got, _ := l.try("GET", fmt.Sprint(path(s.source), "/documents/", e.Position), nil)
 			if reads := slices.Contains(s.readers(), account); reads != (status == 200) || reads && !bytes.Equal(got, bytesOf(e.ID)) {
 				s.t.Fatalf("%s is given %d %q for %q, whose readers are %v", account, status, got, e.ID, s.readers())
+			}
+			var stored []byte
+			_, content, err := l.desks.Document(l.context(), screens.Part{Target: screens.Target{ID: s.source.ID}, Position: e.Position})
+			if err == nil {
+				stored = must.Get(io.ReadAll(content))(s.t)
+				content.Close()
+			}
+			if (err == nil) != slices.Contains(s.readers(), account) || bytes.Contains(stored, bytesOf("")) {
+				s.t.Fatalf("the desk gives %s %q and %v for %q, whose readers are %v", account, stored, err, e.ID, s.readers())
 			}
 		}
 	}
@@ -627,7 +637,13 @@ func TestWhoMayReadAtADesk(t *testing.T) {
 			s.random.Shuffle(len(acts), func(i, j int) { acts[i], acts[j] = acts[j], acts[i] })
 			acts = slices.Insert(slices.Insert(acts, 3+seed%5, "file"), 12+seed%7, "file")
 			talkative := seed%4 == 3
+			story := s.random
+			aside := mathrand.New(mathrand.NewPCG(uint64(seed), 76)) // for files, so that they change no other act's draws
 			for _, do := range acts {
+				s.random = story
+				if do == "file" {
+					s.random = aside
+				}
 				s.act(do)
 				if s.restored {
 					s.converse()
@@ -637,6 +653,7 @@ func TestWhoMayReadAtADesk(t *testing.T) {
 					s.converse()
 				}
 			}
+			s.random = story
 			s.converse()
 			s.rest()
 		})

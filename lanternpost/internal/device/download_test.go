@@ -125,9 +125,10 @@ func (p *phone) sayYes(position int) {
 	})
 }
 
-// pry asks for the bytes of a source's own document, as whoever has stolen its codename might.
+// pry asks for the bytes of a source's own document, or of any once it has voided, as whoever has stolen its codename might.
 func (p *phone) pry(position int) {
-	if d := p.load(); position < d.Entries && d.Entry(position).Document != nil && d.Stage == device.Ready && !p.session.overFor {
+	d := p.load()
+	if position < d.Entries && (d.Entry(position).Document != nil || d.Voided()) && d.Stage == device.Ready && !p.session.overFor {
 		p.ask(format.State{Span: format.Span{First: d.Entry(position).ID, Count: 1}})
 	}
 }
@@ -145,6 +146,7 @@ func (w *world) feed(box wick.SessionID, dl *conversation.Download) {
 	w.require(w.files.agreed[agreement{held.phone, held.pipes[dl.Stream].wanted}], "%+v leaves with no yes", dl.Document)
 	w.step(box, func(s *conversation.Step) {
 		parts := w.files.archive[dl.Document.Parts.Name]
+		w.require(!s.Void, "a void codename is sent a file")
 		before := s.Stored
 		w.must(s.Feed(*dl, parts))
 		w.require(s.Stored == before+int64(len(parts)), "a source can have the archive read for nothing")
