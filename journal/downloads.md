@@ -63,4 +63,13 @@ The source used to keep 192 blocks ahead of the stock, and send each supply thre
 The first rate is asked for blind, for one round trip, so a slow link is flooded for some seconds. On such a link the default is the better choice.
 Cutting the rate again for each second that a queue lasted left it at its floor for a minute. It now halves once, and goes back to four fifths of what the link carried.
 
+On real processes a file's time runs from the editor's sending it, so it also has the upload, the offer and the request. These ran at 284cc3ad, on 32 threads whose host took some of their time.
+
+| | KiB/s | |
+| --- | --- | --- |
+| `downloads.toml`, six files of 20 MB | 1,086; the slowest tenth 1,051 | exit 0. Replies beside them had a p99 of 2.0 s. |
+| two files of 20 MB, 20 sessions, six such runs side by side | 939 and 912 | Under the target. A third seed drew no file. |
+| two of 100 MB, likewise | 1,424 and 1,344 | 29 KB of credentials |
+| one of 20 MB on two busy threads, before the last changes to the rate | 898 | |
+
 **What stands in the way.** Of 20 MB's 15 s, about 2 pass before the first streamed block is spent, and 3 after the last. For 100 MB it is the window of 12 MiB, once in 5 s.
