@@ -253,6 +253,9 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [attack-figures](attack-figures.md): every attack's runs and controls.
 - [policies](policies.md): the thresholds of the directory and the links, and the rarer cases of sealing and the tip line.
+- [shorter-manual](shorter-manual.md): how the manual lost two fifths of its words, and what the first pass dropped by mistake.
+- [session-policy](session-policy.md): the thresholds of supply, repair, pacing, admission and a sick desk.
+- [resumption-bounds](resumption-bounds.md): the stages behind promise 5's bounds, and the simulation's figures.
 - [how-the-lab-runs](how-the-lab-runs.md): districts, editors, faults, and each figure of the report.
 - [performance-before-level-7](performance-before-level-7.md): the scenarios' runs up to 34c37f7a.
 - [changes-before-the-first-release](changes-before-the-first-release.md): a line for each fix.
