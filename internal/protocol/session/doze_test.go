@@ -2,12 +2,14 @@ package session
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/sim"
 )
 
@@ -180,6 +182,36 @@ func BenchmarkDozersResume(b *testing.B) {
 				waits = append(waits, w.Now.Sub(mended).Seconds())
 			}
 			slices.Sort(waits)
+			b.ReportMetric(waits[len(waits)/2], "p50-s")
+			b.ReportMetric(waits[len(waits)*99/100], "p99-s")
+		})
+	}
+}
+
+// BenchmarkAnOpeningsCost has all that a session sends and is sent from its start until it dozes.
+func BenchmarkAnOpeningsCost(b *testing.B) {
+	for _, loss := range []float64{0, 0.1, 0.2} {
+		b.Run(fmt.Sprint("loss=", loss), func(b *testing.B) {
+			var all tally
+			var waits []float64
+			for seed := uint64(0); b.Loop(); seed++ {
+				c := dozing().losing(loss)
+				c.early = true
+				w := newWorld(b, seed, c)
+				w.require(w.until(time.Hour, w.source.Welcomed), "no welcome came")
+				chat := must.Get(w.source.Streams.Open(false))(b)
+				w.write(stream.Source, chat, 320)
+				w.require(w.until(time.Hour, func() bool { return w.ends[stream.Intake].ledger(chat.ID()).saved.read > 0 }), "no greeting came")
+				w.firstReply(chat.ID())
+				waits = append(waits, w.Now.Sub(sim.Genesis).Seconds())
+				w.require(w.until(time.Hour, w.source.pacer.Dozing), "it never dozed")
+				all.add(w.tally)
+			}
+			slices.Sort(waits)
+			each := func(count int) float64 { return float64(count) / float64(len(waits)) }
+			b.ReportMetric(each(all.slots), "packets")
+			b.ReportMetric(each(all.slots-all.forward), "cover")
+			b.ReportMetric(each(all.spent[ForData]+all.spent[ForRepair]+all.spent[ForControl]), "replies")
 			b.ReportMetric(waits[len(waits)/2], "p50-s")
 			b.ReportMetric(waits[len(waits)*99/100], "p99-s")
 		})
