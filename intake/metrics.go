@@ -66,7 +66,7 @@ func (n *Node) register(r prometheus.Registerer) {
 	flag("holds_root", "1 if this node holds the service's root key, so that its theft could not be undone.", n.keyring.keys.HoldsRoot)
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.limit) })
-	gauge("readers", "Readers that this node serves, and has heard in the last seven minutes.", func() int64 { return int64(n.Readers()) })
+	gauge("readers", "Readers that this node serves, and has heard in the last seven minutes and seven quiet slots.", func() int64 { return int64(n.Readers()) })
 	gauge("readers_memory_bytes", "The memory that they take.", n.readers.memory.Load)
 	counter("readers_evicted_total", "Readers dropped for lack of memory, until their next packet.", &n.readers.evicted)
 	counter("readers_dropped_total", "Readers' packets dropped because readers had used their share of the processors.", &n.readers.dropped)

@@ -47,7 +47,7 @@ const (
 // roles are the tiers' names in a stanza.
 var roles = []string{"relay:1", "relay:2", "relay:3", "gateway", "intake", "authority"}
 
-var hostsFormat = version.Format{Name: "list of hosts", Newest: 2}
+var hostsFormat = version.Format{Name: "list of hosts", Newest: 3}
 
 // hostName admits names and IPv4 addresses, and nothing that a shell or a path would misread.
 var hostName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*$`)

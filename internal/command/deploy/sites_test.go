@@ -1,10 +1,12 @@
 package deploy
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/netplan"
@@ -81,6 +83,24 @@ func TestALayoutThatOneSitesLossWouldStopIsNamed(t *testing.T) {
 		}
 		if !strings.Contains(said, want) || strings.Count(said, "Warning") != 1 {
 			t.Errorf("want only %q, and got:\n%s", want, said)
+		}
+	}
+}
+
+func TestAQuietSlotIsSetOnceAndComesWithItsRule(t *testing.T) {
+	t.Parallel()
+	dir, said, err := initSites(t, "hold =", "quiet_slot = '5m'\nhold =")
+	if err != nil || !strings.Contains(said, "at least 900000 sessions") || must.Get(netplan.Load(dir))(t).Network.QuietSlot != 5*time.Minute {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	hosts := filepath.Join(dir, hostsName)
+	must.Succeed(t, os.WriteFile(hosts, []byte(threeSites), 0o600))
+	if err := Init(hosts, "", io.Discard); err == nil || !strings.Contains(err.Error(), "quiet_slot is 5m") {
+		t.Errorf("with it taken out: %v", err)
+	}
+	for wrong, cause := range map[string]string{"'1s'": "quiet_slot", "'1h'": "quiet_slot", "'-5m'": "quiet_slot", "'five'": "quiet_slot", "300": "missing unit"} {
+		if _, _, err := initSites(t, "hold =", "quiet_slot = "+wrong+"\nhold ="); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("with %s: %v", wrong, err)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (s *Source) mayDoze(now time.Time, a agenda, c supply.Conditions) bool {
 		return false
 	}
 	owes := s.control.left > 0 || s.receipts > 0 || s.prepared != nil || a.feeding > quiet
-	if v := &s.keepalive; owes || v.knocks > 0 || v.unsure || v.missed {
+	if v := &s.keepalive; owes || v.knocks > 0 || v.unsure {
 		return false
 	}
 	lasts, until := s.supplier.Lasts(now)

@@ -124,6 +124,22 @@ func TestACommonFaultWakesFewDozers(t *testing.T) {
 	}
 }
 
+// Nothing answers a source whose stock is full, so it cannot wait for word that it has missed no farewell.
+func TestACrowdDozesAgainAfterItsServiceWasAway(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, dozing()).open()
+		w.run(5 * time.Minute)
+		w.ServiceAway++
+		w.Publish()
+		w.run(2 * time.Minute)
+		w.ServiceAway--
+		w.Publish()
+		w.run(3 * time.Minute)
+		w.require(w.source.pacer.Dozing(), "it is still awake")
+	}
+}
+
 // Promise 5 counts slots, so its bounds hold as they stand. What a source is told of wakes it.
 func TestADozerResumesWithinTheHardBound(t *testing.T) {
 	for name, s := range stalls {
