@@ -73,3 +73,28 @@ On real processes a file's time runs from the editor's sending it, so it also ha
 | one of 20 MB on two busy threads, before the last changes to the rate | 898 | |
 
 **What stands in the way.** Of 20 MB's 15 s, about 2 pass before the first streamed block is spent, and 3 after the last. For 100 MB it is the window of 12 MiB, once in 5 s.
+
+## On real processes
+
+Through `wick-connect`, `wick serve` and `wick-lab up` with its defaults, from 130 s after the network's start. The default was measured at 32acd49a, and the fast pacing with only Lanternpost changed since.
+All had four cores, which a full run of the tests shared. Each figure is from one run, unless it gives several.
+
+| default pacing | no loss | 10% a hop | target |
+| --- | --- | --- | --- |
+| blocks spent on 3 MB, for each reply that arrived | 1.00 | 1.57, where the loss alone makes 1.52 | 1.1 with no loss |
+| first byte of 1 MB, from the connection; median and slowest of seven | 1.6; 3.3 s | 1.6; 2.4 s | 4 |
+| longest silence of 8 streams of 700 KB, down | 6.7 s | **10.6 s** | 10 |
+| and up | 4.7 s | 7.4 s | 10 |
+| 1 KB beside a download; median and slowest of 147 and of 186 | 1.8; 3.6 s | 1.6; 2.7 s | 5 |
+| 3 MB, KiB/s | 45 | 40 | |
+
+Blocks are the intake's count. Replies are the bytes that the source's links brought, at about 3,940 each. Two of the eight streams passed 10 s, as in the simulation. Eight streams were not run at the other pacings.
+Eight downloads at once all came whole, and a server with nginx's patience gave up on none of three in 200 s.
+
+| 20 MB with `--fast`, KiB/s | no loss | 10% a hop | slowest 1 KB beside it |
+| --- | --- | --- | --- |
+| three runs | 1,020; 1,051; 1,084 | 1,181; 1,204; 1,234 | |
+| over 20 Mbit/s | 970 | 908 | 2.5; 2.6 s |
+| over 2 Mbit/s | 144 | 136 | **10.9; 9.8 s** |
+
+The links were shaped by `tbf`, with 200 ms of queue. At 2 Mbit/s the slowest request was the second or third, which fits the blind start. From the fifth on, none took over 4.7 s.
