@@ -12,7 +12,7 @@ Two writers and a reader used each desk, and two sources chatted. After each sto
 | 2500 | The leader alone was cut off from the archives, and a follower went silent. The cell stopped until the cut was mended, though the other follower reached both archives. The lead could not pass either. | The followers make a note that is overdue. The same story then serves in 0.7 s. | `TestADeskIsLeftOutThoughTheLeaderAloneIsCutOffFromTheArchives` |
 | 2501 | A cell was cut off from its archives, and `restore` reached both followers but not the leader. It restored over them, and **57 confirmed replies were lost.** | Any running node's answer refuses the restore. | `TestARestoreRefusesACellWhoseLeaderItCannotReach` |
 | 2502 | The leader was cut off from its peers, and one of those restarted. The leader noted the other, which lacked only the entry in flight, so the two waited for an operator: 3 times in 4. | A note is due only once a majority has answered the leader since. The two then served 8 times in 8. | `TestALeaderThatIsCutOffNotesNobody` |
-| K32 | With one bad bit in a record's revision, a running node **confirmed a write that the others refused.** With one in its version, it served a state without a confirmed write. This was shown in one process, by rewriting the record. | Both numbers are read from etcd's index. That is a second look-up for each read, whose cost was not measured. | `TestABadBitInARecordsRevisionGivesNoWrongAnswerBeforeTheNextProof` |
+| K32 | With one bad bit in a record's revision, a running node **confirmed a write that the others refused.** With one in its version, it served a state without a confirmed write. This was shown in one process, by rewriting the record. | Both numbers are read from etcd's index. That is a second look-up. Among 20,000 keys, three times each by turns on a busy machine, a read went from 5.3-5.7 to 6.9-7.1 µs, and each key of a range from 1.4 to 1.6-1.7. | `TestABadBitInARecordsRevisionGivesNoWrongAnswerBeforeTheNextProof` |
 
 The seeded tests had missed 2502. It needs one follower to be an entry ahead of the other at the moment of the cut, as is usual under real load.
 
