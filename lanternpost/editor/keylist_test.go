@@ -142,7 +142,7 @@ func testAnAccountThatIsRemovedAtADeskLosesItsKey(t *testing.T) {
 
 func TestAnAccountThatADeskLacksIsNotTakenForRemoved(t *testing.T) {
 	roster := screens.Roster{"omar": {ID: "omar", Removed: true}, "lena": {ID: "lena~20B"}}
-	for account, want := range map[string]bool{"omar": true, "omar~A": false, "lena": true, "lena~30A": false, "lena~20B": false, "kim": false} {
+	for account, want := range map[string]bool{"omar": true, "omar~A": false, "lena": true, "lena~10A": true, "lena~20A": true, "lena~30A": false, "lena~20B": false, "kim": false} {
 		if wasRemoved(roster, account) != want {
 			t.Errorf("%s is taken for removed: %t", account, !want)
 		}
