@@ -4,8 +4,10 @@ package attack
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
@@ -37,5 +39,48 @@ func TestAServiceCannotNameASourcesGateways(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Two gateways leave the view together for eight seconds. They are both of a source's, or at most one of them.
+func TestAServiceCannotTellWhoseGatewaysBothLeftTheView(t *testing.T) {
+	if known.Bug(t, "2630", "the service tells them apart") {
+		return
+	}
+	const away = 8
+	samples := must.Get(crowd(t.Context(), 1, 400, terms{}, func(i int, w *world) sample {
+		s := sample{sought: i%2 == 0}
+		both := func(places []int) bool {
+			return slices.Contains(places, w.Own[0].Place) && slices.Contains(places, w.Own[1].Place)
+		}
+		leaving := w.Rand.Perm(gatewayCount)[:2]
+		for both(leaving) != s.sought {
+			leaving = w.Rand.Perm(gatewayCount)[:2]
+		}
+		w.at(outageAt, func() { w.Crash(gatewayTier, leaving, time.Millisecond, away*time.Second) })
+		w.runUntil(outageAt + outageSeen)
+		for _, n := range outageFeatures(w.heard, outageAt+away) {
+			s.features = append(s.features, small(n))
+		}
+		return s
+	}))(t)
+	if area := learnAndGuess(samples); area > outageAUC {
+		t.Errorf("the service tells them apart, with an AUC of %.2f", area)
+	}
+}
+
+func TestAnOutageDuringAnOpeningDoesNotTellAReaderFromASource(t *testing.T) {
+	if known.Bug(t, "2631", "a gateway tells them apart") {
+		return
+	}
+	outage := scene{to: 200, happen: func(w *lookalike) {
+		w.After(3*time.Second, func() {
+			w.WatchForOutages()
+			w.Degrade(1, w.Rand.Perm(layerWidth), 1, 30*time.Second)
+		})
+	}}
+	lives := must.Get(watchLookalikes(t.Context(), 1, 800, noFlaw, []scene{outage}, 0))(t)
+	if area := learnAndGuess(lives[0]); area > readersAUC {
+		t.Errorf("a gateway tells them apart, with an AUC of %.2f", area)
 	}
 }
