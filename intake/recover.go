@@ -21,7 +21,7 @@ import (
 var (
 	// ErrNoLog means that no archive has a log of the cell.
 	ErrNoLog = archivelog.ErrEmpty
-	// ErrAlive means that the log is still growing, or a node of the cell answers or is listed as working: see [Recovery.Force].
+	// ErrAlive means that the log is still growing, or a node of the cell answers: see [Recovery.Force].
 	ErrAlive = archivelog.ErrAlive
 	// ErrOldCopy means that the log has writes which [Recovery.Copy] lacks: see [Recovery.GoBack].
 	ErrOldCopy = archivelog.ErrBehind
@@ -83,7 +83,6 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 			return Recovered{}, err
 		}
 	}
-	order.CheckStopped = func(ctx context.Context) error { return cfg.checkUnlisted(ctx, spool.Service) }
 	order.Restore = func(ctx context.Context, stream io.Reader) error { return r.restore(ctx, spool, stream) }
 	origin, err := archiver.Recover(ctx, spool, order)
 	return recovered(origin), err

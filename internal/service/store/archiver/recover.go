@@ -35,8 +35,6 @@ type Order struct {
 	Whole    bool
 	AsBackup bool // of a rehearsal: its stream is a backup of the cluster, and no recovery's spool
 	Progress func(done, total int)
-	// CheckStopped, if set, may refuse a restore just before its first claim.
-	CheckStopped func(context.Context) error
 	// Restore makes a spool from a stream, as [replica.Restore] does. It is called again if the log is pruned under the recovery.
 	Restore func(context.Context, io.Reader) error
 }
@@ -153,11 +151,6 @@ func (r *recovery) run(ctx context.Context) error {
 		}
 		if r.claimed != (archivelog.Era{}) && r.Mode == archivelog.Restore && listened.Before(r.claimedAt) {
 			listened = r.claimedAt.Add(archivelog.Outwait) // the cell woke just before the claim
-		}
-		if r.Mode == archivelog.Restore && r.CheckStopped != nil && r.claimed == (archivelog.Era{}) && step.Claim != r.claimed {
-			if err := r.CheckStopped(ctx); err != nil {
-				return err
-			}
 		}
 		if err := r.claim(ctx, step.Claim); err != nil {
 			return err
