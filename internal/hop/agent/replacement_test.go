@@ -168,7 +168,7 @@ func TestReplacementsInTheFile(t *testing.T) {
 			t.Errorf("took an edited file:\n%s", edited)
 		}
 	}
-	if _, err := directory.ParseNetwork([]byte("version = 3\nnovelty = true")); !errors.Is(err, version.ErrNewer) {
+	if _, err := directory.ParseNetwork([]byte("version = 99\nnovelty = true")); !errors.Is(err, version.ErrNewer) {
 		t.Errorf("a newer file: got %v", err)
 	}
 }
