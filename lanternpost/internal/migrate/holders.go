@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"example.org/wick/internal/command/rewrite"
-	"example.org/wick/lanternpost/desk/screens"
 )
 
 const (
 	actionRemove = "removed an account"
 	// earlierTag is in no account's ID, so desks show a line that has it as a removed editor's.
-	earlierTag = screens.TagMark + "earlier"
+	earlierTag = "~earlier"
+	// outcomeFailed is the audit log's word for an act that did nothing.
+	outcomeFailed = "failed"
 	// maxUnfolded bounds the lines that leave bundles. Each takes a key of the spool's until the desks have folded it again.
 	maxUnfolded = 200_000
 )
@@ -64,7 +65,7 @@ func (m *Memos) findSuccessors(ctx context.Context, w *rewrite.Rewrite) map[stri
 		for _, value := range part.lines {
 			line := decodeLine(value)
 			name := line.Detail
-			if line.Action == actionRemove && line.Outcome != screens.OutcomeFailed && line.Time.Before(invited[name]) && line.Time.After(removed[name]) {
+			if line.Action == actionRemove && line.Outcome != outcomeFailed && line.Time.Before(invited[name]) && line.Time.After(removed[name]) {
 				removed[name] = line.Time
 			}
 		}
