@@ -36,3 +36,9 @@ A bundle with such a line is unfolded into the spool, so the archive is still on
 | what is left of 2108, and a cell that stalls again and again | Stands, by limits 3 and 4 | The cell is silent to all while `restore` asks, or `restore` reaches no gateway, and it then cannot reach the archives. If the authorities kept the claim, that would end only the minutes until the new desk starts, and not when they are down. `restore` says so as it ends. |
 | 2127 | Stands, by limits 1 and 3 | The write was on three disks. To wait for a slow archive would hold every reply up, and the cell must still go on once it takes that archive for down. `/healthz` fails meanwhile, and `restore` says when the log ends. |
 | K6 | Stands, by limit 2 | A log of its own would go back with the cell's disks, so three nodes gain nothing by one. Wick knows of no other disk. Relays could keep their watermarks on disk, which was not built: it would leave the writes that no packet followed, and those older than three key lifetimes. A node with no archive now warns at each start. Its test wants that warning, where it wanted a new era that no witness could justify. |
+
+## Two verdicts taken back
+
+- **2108.** Reading the view had `restore` dial gateways from a desk's machine, which no desk may do, and the test of dialling failed. It is reverted (8d0f3c61), and the row is back.
+  The view could come from the authorities, or from the operator's machine, as the root key does. Neither was built.
+- **K6.** A second reader found that its new test wanted only a warning which every such start prints. A warning is no fix for a default, so the row and its marked test are back.
