@@ -38,6 +38,7 @@ type town struct {
 type fakeGateway struct {
 	pipes   chan net.Conn
 	frozen  atomic.Bool
+	paused  atomic.Bool // as frozen, but it answers all once it goes on, as a real one would
 	stopped atomic.Bool // it refuses connections
 	links   atomic.Int64
 	pulls   atomic.Int64
@@ -94,6 +95,9 @@ func emptyTown(t *testing.T, layers ...int) *town {
 				g.links.Add(1)
 				g.latest.Store(c)
 				for kind, body, err := c.Receive(); err == nil; kind, body, err = c.Receive() {
+					for g.paused.Load() {
+						time.Sleep(10 * time.Millisecond)
+					}
 					switch {
 					case g.frozen.Load() || w.offline.Load():
 					case kind == mixnet.FrameHello:

@@ -40,18 +40,18 @@ func TestASilentGatewayDoesNotPassForAQueueOnTheSourcesOwnLink(t *testing.T) {
 			return first
 		}
 		upload()
-		w.gateways["a:1"].frozen.Store(true)
+		w.gateways["a:1"].paused.Store(true)
 		upload()
 		if lag := w.client.Lag(time.Now()); lag > 0 || sentBy() {
 			t.Errorf("with one gateway silent the lag is %v, or packets go to it", lag)
 		}
-		w.gateways["b:1"].frozen.Store(true)
+		w.gateways["b:1"].paused.Store(true)
 		upload()
 		if lag := w.client.Lag(time.Now()); lag < time.Second {
 			t.Errorf("with both silent the lag is %v", lag)
 		}
-		w.gateways["a:1"].frozen.Store(false)
-		w.gateways["b:1"].frozen.Store(false)
+		w.gateways["a:1"].paused.Store(false)
+		w.gateways["b:1"].paused.Store(false)
 		w.after(time.Minute)
 		if !sentBy() {
 			t.Error("a gateway that answers again is not used")
