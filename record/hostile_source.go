@@ -107,7 +107,7 @@ func (w *world) tap(p *person) (entries []filed, welcome []byte, identity sealin
 	must(err)
 	chat.SetDeadline(time.Now().Add(time.Minute))
 	const (
-		version = 3
+		version = 5
 		returns = 1
 	)
 	chat.Write(append(frame(helloFrame, []byte{version, returns}, proof, [2 + 16]byte{}), frame(askFrame)...))
