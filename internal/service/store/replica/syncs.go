@@ -22,9 +22,8 @@ const hearingShare = 32
 // A timedLog is etcd's log on the disk, and times each write that is synced.
 type timedLog struct {
 	storage.Storage
-	term            atomic.Uint64             // the latest that it has been given to save
-	since           atomic.Pointer[time.Time] // when it was, until that is done
-	awaitCheckpoint func()
+	term  atomic.Uint64             // the latest that it has been given to save
+	since atomic.Pointer[time.Time] // when it was, until that is done
 
 	mu     when.Mutex
 	began  time.Time // of the write that is under way, or zero
@@ -49,12 +48,6 @@ func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error 
 		defer func() { l.end(time.Now()) }()
 	}
 	return l.Storage.Save(state, entries)
-}
-
-// SaveSnap lets etcd drop the log up to a point, so the database's file must have come that far.
-func (l *timedLog) SaveSnap(snapshot *raftpb.Snapshot) error {
-	l.awaitCheckpoint()
-	return l.Storage.SaveSnap(snapshot)
 }
 
 func (l *timedLog) noteProgress(state *raftpb.HardState, entries []*raftpb.Entry) {
