@@ -3,11 +3,17 @@ package main
 import "slices"
 
 // bySource returns the lines with each conversation under its source's name, whichever end wrote them. An ID must
-// belong to one source. A source must keep its ID, unless the newsroom may have lost the conversation.
+// belong to one source. A source must keep its ID, unless an editor had deleted that conversation, or the newsroom may have lost it.
 func (v *verdict) bySource(lines []line, mayBeginAgain bool) []line {
 	owners := map[string]string{}
-	ids := map[string]string{} // each source's latest
-	unwelcomed := 0            // strangers, each of whom may have left one empty conversation
+	ids := map[string]string{}    // each source's latest
+	unwelcomed := 0               // strangers, each of whom may have left one empty conversation
+	deleted := map[string]int64{} // when, by ID
+	for _, l := range lines {
+		if l.Kind == erased {
+			deleted[l.Text] = l.At
+		}
+	}
 	for _, l := range lines {
 		if l.Kind == knocked {
 			unwelcomed++
@@ -19,7 +25,9 @@ func (v *verdict) bySource(lines []line, mayBeginAgain bool) []line {
 		if owner, taken := owners[l.Text]; taken && owner != name {
 			v.breaks(truthful, "the ID %s was given to both %s and %s", l.Text, owner, name)
 		}
-		if id, has := ids[name]; has && id != l.Text && !mayBeginAgain {
+		id, has := ids[name]
+		wasDeleted := deleted[id] != 0 && deleted[id] < l.At
+		if has && id != l.Text && !wasDeleted && !mayBeginAgain {
 			v.breaks(tipsKept, "%s: the codename has led to both %s and %s", name, id, l.Text)
 		}
 		owners[l.Text] = name

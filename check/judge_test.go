@@ -222,3 +222,22 @@ func TestEachStrangerWhoWasNeverWelcomedExcusesOneEmptyConversation(t *testing.T
 		t.Errorf("%q are left to be judged", judged)
 	}
 }
+
+func TestOnlyAnEarlierDeletionOfItsConversationExcusesANewID(t *testing.T) {
+	source := &process{End: sourceEnd}
+	for _, c := range []struct {
+		deleted string
+		at      int64
+		excused bool
+	}{{"old", 2, true}, {"old", 4, false}, {"other", 2, false}} {
+		v := newVerdict()
+		v.bySource([]line{
+			{Who: source, At: 1, Kind: named, Conversation: "02", Text: "old"},
+			{Who: source, At: 3, Kind: named, Conversation: "02", Text: "new"},
+			{Who: source, At: c.at, Kind: erased, Text: c.deleted},
+		}, false)
+		if excused := len(v.broken[tipsKept]) == 0; excused != c.excused {
+			t.Errorf("%+v: excused is %v", c, excused)
+		}
+	}
+}
