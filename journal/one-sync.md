@@ -12,7 +12,7 @@ With syncs of 300 ms, and about 20 replies a second, the median reply of `slow-d
 ## What was built
 
 - **Checkpoints in the background** (`replica/checkpoint.go`). bbolt writes a commit's pages and does not sync. The page that names the commit stays in memory until another goroutine has synced the rest. The file is always a sound database, a moment old.
-  Only etcd's snapshot, after which it drops log, and a lone node's confirmation wait for it. It reaches into three more private fields of bbolt.
+  Only etcd's snapshot, after which it drops log, the disk's sum and a lone node's confirmation wait for it. It reaches into three more private fields of bbolt.
 - **One round at a time** (`replica/gather.go`). The leader holds writes until its last entries are committed, or for as long as its own sync took. With quick disks that is no wait.
 - **A sign-in that was slow to check is checked ahead** for 20 s. It is trusted for no longer than before.
 
@@ -38,9 +38,24 @@ Three new seeds then had 3.62, 3.33 and 3.37, and exited 0. The last step helps 
 **`newsday` at full size still misses 1.95 s** (bug 1990). In one run, on 32 threads whose host kept them waiting 46 s, its p99 was 2.00. The desk's phase had a p90 of 79 ms, against 164, and a mean of 52, against 66.
 But the desks' p99 was 0.54 s, against 0.63, so some stalls remain. We did not find which.
 
+## Under power cuts
+
+Someone who did not write it tried real desks on ext4 images, under editors' and sources' writes. Syncs took up to 300 ms, or hung. A random share of the unsynced pages was written back, and then the file system was shut down.
+
+| | result |
+| --- | --- |
+| 56 cuts of a lone desk; 76 of one desk or of all three, ten of them as one caught up. In 100 of those, etcd took a snapshot every 20 entries. | Nothing confirmed was lost or moved, no read was stale, and no disk was called damaged. |
+| `overload`, with a higher rate, and one, three and one desks killed in it | 165,792 replies, of which 51,559 were tried again. Each arrived once, and in order. |
+| The check's seeds 21, 26, 28, 30, 2001, 2004, 30001 to 30003 and 60001 | They passed. |
+| Its seed 20095 | The judge was wrong. Four passers-by were deleted, their machines restarted, and the same codenames began again. It now excuses a new ID only after that conversation's deletion. |
+
+**Bug 2610, found by reading, and mended.** The disk's sum was synced at once, and the database that it summed a moment later. So a crash could leave the database behind its sum, and it was then not held against it.
+If all that it lacked changed no key, as a compaction does, a lone desk's sound disk was called damaged. The sum now waits for the checkpoint (`TestNoCrashLeavesADatabaseBehindItsSum`). Sixteen real cuts had not met it.
+
+Another version of bbolt fails `TestEtcdIsTheOneThatWasRead`. The editors' program was not tried under overload. A repeat of a reply that was saved can be refused as busy too; its ID still keeps it from going twice.
+
 ## Left
 
-- **etcd's snapshot,** every 2,000 entries, stops a node's applying for up to four syncs of the database and three of the log. That is likely the tail in both scenarios. It could be saved from another goroutine, though etcd holds the log's lock meanwhile.
 - **`very-slow-disks`** went from 73 s to 22 at p99, against a limit of 8 ([2320](bugs/bug-2320-a-slow-leader-starves-a-sound-desk.md)).
 - **Requests of one conversation in flight together.** They share a commit if they come together, or as a batch. To keep their order, each would have to name the one before. It would save an editor about one sync.
 

@@ -128,8 +128,50 @@ Two scenarios with faults ran on the same machine ([their figures](full-size-lev
 | `site-lost` | 97 | 218 | 4,378 | 1,137 | 186 | 48 | 81 |
 | `no-quorum` | 2 | 41 | 24,004 | 517 | 74 | 1 | 1 |
 
+## With the database synced in the background
+
+**The desks' CPU has no top to mend.** One profile of all three, at 650 replies a second among 1,500 sessions, on six busy cores. The rows overlap.
+
+| | share of 40 s |
+| --- | --- |
+| system calls | 16% |
+| sessions' passes and saves | 14% |
+| editors' requests, at the desk that takes them | 12% |
+| allocating; collecting | 11%; 5% |
+| etcd's applying; its streams; its log; its database's commits | 7%; 6%; 2%; 2% |
+| the scheduler | 8% |
+| reading a conversation's open page again, for each reply | 3% |
+| the archive's log | 2% |
+| the disks' sums; **of that, encoding each record again** | 1.8%; **0.6%** |
+
+So nothing was changed for it, and 0.75 ms a reply is not met. That still takes requests that go straight to the owner, and followers that only keep a log. Neither was built.
+
+**etcd's snapshot is now saved in the background** (`replica/snapshots.go`). It comes every 2,000 entries, on all desks together, and applying waited for its checkpoint. With database syncs of 300 ms, in virtual time, writes waited 500 ms, and now under the test's 200.
+**On a real disk no gain could be told from the host's noise.** These runs have three of `newsday`'s surges among 10,000 sessions, on 32 threads and one disk, in turn. Their drain of 6 s left some 230 items under way.
+
+| | desks' p99, s | replies' p99 | host, s |
+| --- | --- | --- | --- |
+| before | 0.180, 0.128, 0.759 | 1.92, 1.89, 2.18 | 61, 2, 155 |
+| after | 0.127, 0.124, **12.7** | 1.89, 1.90, **over the drain** | 37, 4, 747 |
+| after, with log files of 64 MB; not kept | 0.131 | 1.88 | 92 |
+
+In the worst run the host took up to half of the machine. In the two with a quiet host, no save of the log took over 50 ms.
+
+`newsday` itself, once, after: **a p99 of 2.02 s, so it still misses 1.95,** and no other limit. The desks' p99 was 0.38 s, their slowest 0.71, and the host's wait 192 s. Each desk printed what took over 50 ms:
+
+| all three desks | times | over 200 ms | longest, s |
+| --- | --- | --- | --- |
+| a save of the log | 255 | 28 | 0.65 |
+| one that began a new file | 20 | 1 | 0.22 |
+| writing a commit's pages | 1 | 0 | 0.07 |
+| a checkpoint, for which a cell's commits no longer wait | 183 | 46 | **8.2** |
+
+A snapshot would have waited for such a checkpoint, which is why the change was kept. **What is left is the log's own sync,** probably in the same queue as before, and a commit waits for the slowest of three.
+Writing the log directly might pass that queue. It was not tried.
+
 ## Wrong guesses
 
+- **That etcd's snapshot was the tail.** With it, three stalls of at most 130 ms showed, in the worst of three runs.
 - **That one of the day's changes had done it.** Four good runs and four bad ones, sorted by commit, looked like proof.
 - **That it was the huge pages.** The first run without them had a desks' p99 of 0.25 s, between runs of 0.58 and 1.27. It had only had a quicker host.
 - **That a disk which is half idle is not the limit.**
