@@ -7,12 +7,18 @@ import (
 	"context"
 
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 type indexedKV struct {
 	mvcc.WatchableKV
-	doubted chan struct{} // is signalled if the disk differs
+	*retelling
+}
+
+// Restore takes a database that the leader has sent.
+func (kv indexedKV) Restore(b backend.Backend) error {
+	return kv.WatchableKV.Restore(retoldBackend{b, kv.retelling})
 }
 
 func (kv indexedKV) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {

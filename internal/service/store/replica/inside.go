@@ -13,6 +13,7 @@ import (
 	"unsafe"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/pkg/v3/schedule"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
@@ -40,6 +41,8 @@ type insides struct {
 	storage *storage.Storage
 	// The public view of the members does not say which have been removed.
 	cluster *membership.RaftCluster
+	// etcd would tell a watch that is behind whatever the disk says.
+	retelling *retelling
 }
 
 // reachInto fails unless all that this file expects is there. etcd must not have started.
@@ -62,9 +65,14 @@ func reachInto(etcd *etcdserver.EtcdServer, doubted chan struct{}) (in insides, 
 		logMu:         reach[sync.RWMutex](etcd, "r", "storage", "mux"),
 		storage:       reach[storage.Storage](etcd, "r", "storage"),
 		cluster:       etcd.Cluster().(*membership.RaftCluster),
+		retelling:     &retelling{store: etcd.KV(), doubted: doubted},
 	}
+	(*reach[schedule.Scheduler](etcd.KV(), "store", "fifoSched")).WaitFinish(0) // a compaction that was cut short has resumed, and uses the backend
+	disk := reach[backend.Backend](etcd.KV(), "store", "b")
+	*disk = retoldBackend{*disk, in.retelling}
+	indexOf(etcd.KV())
 	// etcd would test a write's condition on the disk's word alone: see indexedKV.
-	*reach[mvcc.WatchableKV](etcd, "kv") = indexedKV{etcd.KV(), doubted}
+	*reach[mvcc.WatchableKV](etcd, "kv") = indexedKV{etcd.KV(), in.retelling}
 	*reach[apply.UberApplier](etcd, "uberApply") = etcd.NewUberApplier()
 	// These are found anew at each use.
 	indexSize(etcd)
@@ -98,6 +106,18 @@ func indexSize(etcd *etcdserver.EtcdServer) int64 {
 	lock.RLock()
 	defer lock.RUnlock()
 	return int64(*reach[int](etcd, "kv", "WatchableKV", "store", "kvindex", "tree", "length"))
+}
+
+// indexOf returns what a store's index says of a key's version at any revision since the last compaction. The store's revision must be locked.
+func indexOf(store mvcc.WatchableKV) (versionAt func(key []byte, revision int64) int64, compacted int64) {
+	v := field(store, "store", "kvindex")
+	index := reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem().Interface().(interface {
+		Get(key []byte, revision int64) (modified, created mvcc.Revision, version int64, err error)
+	})
+	return func(key []byte, revision int64) int64 {
+		_, _, version, _ := index.Get(key, revision) // fails, with zero, only if the key is absent
+		return version
+	}, *reach[int64](store, "store", "compactMainRev")
 }
 
 // openTx returns the transaction of a writer that is locked.

@@ -74,6 +74,7 @@ func (s *Replica) Leader() (address string, changed <-chan struct{}) {
 
 // events calls visit for every change from a revision on, in order, and some whole revisions at a time. It ends with an error.
 func (s *Replica) events(ctx context.Context, from int64, visit func([]*mvccpb.Event) error) error {
+	misread := s.inside.retelling.sinceNow()
 	stream := s.etcd.Watchable().NewWatchStream()
 	defer stream.Close()
 	_, err := stream.Watch(ctx, clientv3.AutoWatchID, []byte{0}, []byte{0xff}, from)
@@ -84,6 +85,9 @@ func (s *Replica) events(ctx context.Context, from int64, visit func([]*mvccpb.E
 		case <-s.ctx.Done():
 			return ErrStopped
 		case r := <-stream.Chan():
+			if err := misread(); err != nil {
+				return err
+			}
 			if r.CompactRevision != 0 {
 				return ErrCompacted
 			}

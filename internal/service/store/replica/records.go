@@ -321,11 +321,12 @@ func survives(l, next link, compaction int64) bool {
 
 // checkChain checks that a key's versions count up from one, and that only a key that is there is deleted.
 func (x *examination) checkChain(l, next link, compacting int64) {
-	follows := next.version == l.version+1 || next.version == 0 && l.version > 0
-	if next.revision > compacting && !follows {
+	if next.revision > compacting && !follows(l.version, next.version) {
 		x.found(fmt.Errorf("a record of revision %d does not follow from the one before", next.revision))
 	}
 }
+
+func follows(version, next int64) bool { return next == version+1 || next == 0 && version > 0 }
 
 // A part is the links of some trees' sound records, from the last to the first, and the first damage among them.
 type part struct {
