@@ -16,6 +16,17 @@ Two writers and a reader used each desk, and two sources chatted. After each sto
 
 The seeded tests had missed 2502. It needs one follower to be an entry ahead of the other at the moment of the cut, as is usual under real load.
 
+## A watch that catches up
+
+etcd tells a watch that is behind from the disk. With one bad record, such a watch was given a wrong revision, was told that the wrong key had gone, or **missed a write with no error.**
+The archive's log is fed by one. A check of each event would not do, since etcd drops a record whose key or revision is not one that was asked for.
+
+So `retold.go` checks the whole stretch where etcd reads it. No ID may be missing, and each revision must take its keys from the versions that the index had to those that it has.
+A bad stretch ends the node's watches, and has its copy examined. The test is `TestAWatchThatCatchesUpIsToldTheTruthOrFails`.
+
+The cost is two look-ups in the index for each record that a watch catches up on; it was not timed. A node that stopped during a compaction now finishes that before it starts.
+The index cannot say what came before the compacted revision, so a deletion there could not be checked. There is none: a compaction is always at a test write.
+
 ## What held
 
 No other story lost a confirmed write, served an old state, or confirmed on two sides. Most ran once.
@@ -39,7 +50,7 @@ By reading, `proceed` leaves no note. If a disk then goes back to before it, onl
 | --- | --- | --- |
 | 655 | Stands | A new command would not stop anyone from using `cp`. The original is unharmed, and `status` says to copy it again. |
 | 261 | Stands | The archives, the relays and the operator's folder are all asked. The authorities would be one more witness, which can be lost too. Without `--new`, `install.sh` stops and says to restore. |
-| K32 | Refuted | See above. Only the time to find damage that nothing reads is a limit. The row stays for a watch that catches up from the disk. |
+| K32 | Refuted | See above. Only the time to find damage that nothing reads is a limit. A watch that catches up from the disk is [checked too](#a-watch-that-catches-up). |
 | K107 | Refuted | The sound copy's own sum is a witness. It was not built: with one disk damaged and one empty, an operator must act anyway. |
 | K17 | Refuted | Nothing makes or checks the root's spare. `keygen` did not even ask for one, and now does. |
 

@@ -26,3 +26,26 @@ The record has an excuse for 1459, which did not apply here. Why is not known.
 **Fix.** None. Sending the replies could show them to a codename whose owner has withheld the history.
 
 **Test.** None but that run.
+
+## Since memos went
+
+Seeds 79016 (`restore`) and 79019 (`upgrade-restore`) break P13 in the same way, each by one reply, which editors see as *Not confirmed*.
+`WithholdRestored` passes over such replies on purpose, at the first return after a stale restore. In 79016 no screen had shown the reply.
+In 79019 the returning device had it. But it was written by 085e5acd, so its ID follows from its text, and the device does not name it.
+
+**Why they cannot be sent.** Take two stories with the same backup, in which a reply waits. Then every disk and archive is lost.
+
+1. The source stays away until after the restore, and returns with its codename.
+2. The source returns, reads the reply, withholds its history or voids its codename, and wipes its device. After the restore, someone who has forced the codename returns with it.
+
+The restored newsroom is in the same state in both, and is sent the same return. P13 wants the reply sent in the first, and the source's choice forbids it in the second.
+Every witness of the choice is gone (limits 1 and 2), so one of them must give way. An editor can write a reply again, and is told to. Nothing takes back a reply that was shown.
+
+| way out | why not |
+| --- | --- |
+| Send them if the device says that it never chose | The forced device says so too. |
+| Let the device name a reply from before level 5 | An answer would let whoever has the codename test guesses at a withheld text. It would mend only the receipt. |
+| Send them to a device that proves it was there before the backup | This looks safe, since a codename alone could not. It needs a secret of each device's in the spool, and does nothing for a source that returns by its codename alone. Not built. |
+| Let an editor send them again with one click | This is safe, but it is still the editor's act, so P13 is as before. Not built. |
+
+For a return by codename alone this is proposed as a limit. Nobody has yet tried to refute it, so the row stays, and `record` is unchanged.
