@@ -58,3 +58,4 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 | 1460 | Most tests that run a cell run under the race detector only in `make test-races`, and several tests of mended bugs only in `make known-bugs`. | |
 | 2542 | The record's `cells-mirror` strikes an archive once any cell has refilled the other, and so can destroy both copies (seed 79017). | |
 | 2543 | The record can empty a desk's folder while something still writes there, and then has no verdict (seed 79015). | |
+| 2545 | The record's `hostile` cannot play its tricks on a source. Its stand-in begins on a new spool, which is refused, since the first layer remembers the real one (seed 79091). | |

@@ -4,7 +4,7 @@ Someone who wrote none of the code ran the real programs, on a few processors of
 
 ## The record and the check
 
-A number in brackets is the seed whose shape that one has.
+A number in brackets is the seed whose shape that one has. Of 20 runs of the record with a restore, 13 held. Seed 79031, `sealing`, was stopped for want of time. The shapes that are named nowhere below were not run, and they are most of the check's.
 
 | code | judge | seeds that held |
 | --- | --- | --- |
@@ -13,18 +13,22 @@ A number in brackets is the seed whose shape that one has.
 | 0ae199d2 | record | 79018 `lone-restore` |
 | aab3a5ff | record | 79020 `cells-restore`, 79021 `restore`, 79022 `lone-restore`, 79023 `recent-upgrade`, 79026 `sealed-restore` |
 | aab3a5ff | check | 28593 (33), 28599 (39), 28620 (60), 28638 (2003), 28641 (2006), 28651 (2016), 60091 |
-| 50ffff86 | record | 79028 `twins`, 79030 `lone-restore`, 79033 `cells-restore`, 79034 `sealed-restore` |
-| 50ffff86 | check | 28584 (24), 28586 (26), 28597 (37), 28613 (53), 28642 (2007) |
+| 50ffff86 | record | 79027 `cells-chores`, 79028 `twins`, 79030 `lone-restore`, 79032 `full`, 79033 `cells-restore`, 79034 `sealed-restore`, 79035 `cells` |
+| 50ffff86 | check | 28584 (24), 28586 (26), 28591 (31), 28595 (35), 28597 (37), 28600 (40), 28611 (51), 28613 (53), 28625 (1005), 28640 (2005), 28642 (2007), 28646 (2011), 28650 (2015), 28652 (2017), 30095, 30097, 90079 |
 
 **These failed, and stay failed.**
 
 | seed, shape and code | what showed | why |
 | --- | --- | --- |
+| 79090 `recent-upgrade-restore`, 50ffff86 | P14: a sound disk was called damaged | [2544](bugs/bug-2544-a-converted-disk-called-damaged.md) |
+| check 28594 (34), 50ffff86 | the cell did not serve again | [2546](bugs/bug-2546-a-restored-cell-waits-for-removed-nodes.md) |
+| check 28629 (1009) and 28647 (2012), 50ffff86 | stalls, and unfinished audits. In the first, saved entries that the audit did not find | Not known: [2547](bugs/bug-2547-two-cells-stood-still.md) |
 | 79016 `restore`, 0ae199d2; 79025 `cells-restore`, aab3a5ff; 79029 `restore`, 50ffff86 | P13: one source never finished | 1841. The archives were lost too, and a reply that waited at the backup was never sent. |
 | 79019 `upgrade-restore`, 0ae199d2 | the same | 1841 again, but the returning device had the reply among its 32 newest. `newestReplies` leaves out those from before level 5, so the desk says *Not confirmed*. |
 | 79017 `cells-mirror`, 0ae199d2 | P12, P13, P38, P40, P49, P66: five segments were in neither archive | **We think the recorder wrong (2542).** It strikes again once `mark/0` is back, which the first cell to finish writes. Cell 0 was paused, and had not refilled the emptied archive when a third of the other was damaged. It logged "filled" 30 s later, and no read had failed before that blow. It should wait for every cell's mark. |
 | 79015 `sealed-restore`, 080d820c | no verdict: the recorder could not remove a stopped desk's folder | Something wrote there meanwhile (2543). The first backup was due, and writes to that folder, but this is not proved. |
 | 79024 `hostile`, aab3a5ff | no verdict: the desk aborted the recorder's own session | The recorder still said that it spoke version 3 of the tip line. It now says 5. |
+| 79091 `hostile`, 50ffff86 with that change | P100, on a source, its honest control too. It was stopped after two such tricks | The stand-in never served (2545). The tricks on the editors' program were all caught. |
 | 79011 `cells-upgrade-restore`, 080d820c | out of time at 745 s. What was recorded breaks P13 and P49, and nothing else | Searches took 20 to 28 s in the last inspection, and calls to a bucket on the same machine timed out. That began when the tester added five more programs and a build to the same processors. |
 
 ## The reproductions
@@ -74,3 +78,4 @@ The shorter manual had dropped sixteen sentences that still hold, and they are b
 | --- | --- |
 | the record's P57 and P28, in 284cc3ad | Stricter, by reading. Each only takes cases out of an excuse. |
 | `TestANodeSaysSoIfNothingCanShowThatItsDiskWasPutBack` | **Less strict** than K6's marked test, which it replaced. That wanted the entry or a new era. This wants a warning that every start with no archive gives, whatever became of the disk. The marked test is back. |
+| `TestUpgradeToTheNextLevel`, in da88da77 | As strict about data. It now ends a `passed-over` alarm on any desk, where only each cell's last can rightly have one, so it would miss a false alarm. |

@@ -702,6 +702,9 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2480](bug-2480-a-name-that-changed-hands-under-level-2.md): a name that changed hands under level 1 or 2 keeps its conversations.
 - [2540](bug-2540-two-old-disks-start-without-the-third.md): two old disks start without the third, which has later writes.
 - [2541](bug-2541-a-desk-and-the-archives-at-once.md): a desk and the archives, lost at once, stop the cell.
+- [2544](bug-2544-a-converted-disk-called-damaged.md): a converted disk was called damaged.
+- [2546](bug-2546-a-restored-cell-waits-for-removed-nodes.md): a restored cell waited for nodes that had been removed.
+- [2547](bug-2547-two-cells-stood-still.md): two runs of two cells stood still.
 - [2594 and 2595](bug-2594-what-files-for-sources-left.md): an agreement that cannot be taken back, and an editor's file that starts again.
 - [2630 and 2631](bug-2630-two-leaks-in-recovery.md): a renewal shows whose two gateways left the view, and an outage tells a reader's opening from a source's.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
