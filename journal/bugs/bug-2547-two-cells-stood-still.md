@@ -9,7 +9,7 @@ The editor was then neither drained nor audited, and the judge also found 188 ca
 
 In both, the editor's downloads of documents were timing out at the end.
 
-**Cause.** Not known.
+**Cause.** For the newcomers, we think the check wrong. One that we followed had a session in the sound cell after 3 s, and was welcomed when cell 0 came back. `check/tips.go` does not set `Config.Fresh`, and since d3b7c48a such a beginning waits for every cell. The rest is not known.
 
 **Fix.** None.
 
