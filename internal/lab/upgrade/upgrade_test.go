@@ -100,8 +100,9 @@ func TestUpgradeToTheNextLevel(t *testing.T) {
 	// Two desks may have started before the third was converted, whose alarm an operator must then end. The load's check shows
 	// that nothing confirmed went with it.
 	eventually(t, "any alarm of a disk that came late to be ended", func() error {
-		for _, d := range s.desks {
-			os.Remove(filepath.Join(d.intake.Dir, "passed-over"))
+		for cell := range cells {
+			last := s.desks[(cell+1)*nodesPerCell-1]
+			os.Remove(filepath.Join(last.intake.Dir, "passed-over"))
 		}
 		_, err := s.cluster(new, "status")
 		return err
