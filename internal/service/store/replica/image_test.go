@@ -174,3 +174,36 @@ func testADamagedDiskOrBackupIsNotConverted(t *testing.T) {
 		}
 	}
 }
+
+// An election makes a log longer and no revision later. So the copy that is sent may be of an earlier revision than a node's own.
+func TestAConvertedDiskIsNotDamagedByACopyOfAnEarlierRevision(t *testing.T) {
+	virtual.Test(t, testAConvertedDiskIsNotDamagedByACopyOfAnEarlierRevision)
+}
+
+func testAConvertedDiskIsNotDamagedByACopyOfAnEarlierRevision(t *testing.T) {
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	era := nodes[0].Era()
+	saveTip(t, nodes[0])
+	haltAtLevel(t, earlierLevel, nodes...)
+	for _, cfg := range configs {
+		im, entries, err := readToConvert(cfg)
+		must.Succeed(t, err)
+		if im.rank() == 1 {
+			im.disk.Last.Term++
+			im.disk.Last.Index++
+		}
+		must.Succeed(t, im.ReplaceDisk(slices.Values(entries)))
+		im.Close()
+	}
+	for range 2 {
+		nodes = start(t, configs...)
+		expectOneConversion(t, era, nodes...)
+		halt(nodes...)
+	}
+	for _, cfg := range configs {
+		if aside := asideIn(cfg.Dir); len(aside) != 1 {
+			t.Errorf("%s has set aside more than its original: %v", cfg.Address, aside)
+		}
+	}
+}

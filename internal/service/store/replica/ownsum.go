@@ -180,6 +180,16 @@ func (s *Replica) adoptSum(agreed *ownSum) {
 	}
 }
 
+// dropConvertedSum forgets a sum that the converter made. It is of this disk alone, and not the past of a database that is sent.
+func (s *Replica) dropConvertedSum() error {
+	converted := s.standing.Load().Conversion.Index
+	if sum := s.ownSum.Load(); sum == nil || converted == 0 || sum.Applied != converted {
+		return nil
+	}
+	s.ownSum.Store(nil)
+	return durable.RemoveAll(sumPath(s.cfg.Dir))
+}
+
 // sumAtRest sums up the database that etcd has closed.
 func (s *Replica) sumAtRest() {
 	s.sumMu.Lock() // a call from the leader may not have ended

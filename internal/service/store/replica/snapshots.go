@@ -17,6 +17,7 @@ type snapshotter struct {
 	storage.Storage
 	applied         func() uint64
 	awaitCheckpoint func()
+	replacing       func() error // is called before the leader's database takes the place of the node's own
 	log             *zap.Logger
 
 	saving     when.Mutex // held until a snapshot is saved, so that they keep their order
@@ -28,6 +29,9 @@ func (l *snapshotter) SaveSnap(snapshot *raftpb.Snapshot) error {
 	l.saving.Lock()
 	if snapshot.GetMetadata().GetIndex() > l.applied() {
 		defer l.saving.Unlock()
+		if err := l.replacing(); err != nil {
+			return err
+		}
 		return l.save(snapshot)
 	}
 	l.background.Store(snapshot)

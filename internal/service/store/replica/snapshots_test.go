@@ -34,7 +34,7 @@ func (l toldLog) Close() error                      { return l.tell("close") }
 func TestOnlyTheLeadersSnapshotIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := toldLog{told: make(chan string, 20)}
-		l := &snapshotter{Storage: log, applied: func() uint64 { return 5 }, awaitCheckpoint: func() {
+		l := &snapshotter{Storage: log, applied: func() uint64 { return 5 }, replacing: func() error { return nil }, awaitCheckpoint: func() {
 			time.Sleep(time.Second)
 			log.tell("checkpoint")
 		}}
