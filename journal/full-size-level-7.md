@@ -94,3 +94,45 @@ Each ran twice, as written. The first pair had a host that took a third or more 
 | desk, p99 | | | 0.63 | 0.91 |
 | an intake node's most memory, MiB | | 1,586 | 1,281 | 1,522 |
 | host, s | 5,094 | 1,374 | 157 | 83 |
+
+## With absence notes
+
+Each ran once, as written, on 32 threads. Nothing was undelivered, and no promise broke. "Host" is how long the machine waited for its host.
+
+| | commit | exit | reply: p99; slowest | desk, p99 | starved | network's cores | an intake node, MiB | host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `newsday` | 245961a1 | 3 | **2.11;** 5.4 | 0.51 | 0.1% | **6.56** | 1,310 | 157 |
+| `site-lost` | 245961a1 | 3 | **6.62;** 26.8 | 2.14 | 1.3% | 8.17 | 1,499 | 659 |
+| `blackout` | 64675ddd | 3 | **8.83; 18.0** | 5.71 | 3.3% | 6.26 | 1,124 | 81 |
+| `worst-minute` | 64675ddd | 0 | 2.32; 6.6 | 0.49 | 0.2% | 6.25 | 1,348 | 6 |
+
+On calmer hosts, and at earlier commits of the same rules, `newsday` had a p99 of 2.00 and 2.02 s, and `site-lost` exited 0 with 3.88 s. The later commits have no calm run of `site-lost`, so a regression there is not ruled out.
+`blackout` filled the machine (97% busy). Its slowest reply was 11.1 s at 1219e94b, so that miss is new.
+
+Where a reply's time went in that `newsday`, in ms. The least is [as it was counted](where-the-time-goes.md): 390, and 660 at p99.
+
+| phase | median | p90 | p99 | mean | mean of the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| at the editor | 1 | 40 | 226 | 14 | 61 |
+| the desk and its commit | 48 | 163 | 314 | 64 | 114 |
+| until the winning copy left | 0 | 295 | 782 | 79 | 420 |
+| its three holds | 618 | 1,117 | 1,683 | 667 | 1,668 |
+| links, ticks and queues | 176 | 239 | 306 | 177 | 187 |
+| the source's save | 2 | 33 | 107 | 10 | 24 |
+
+The desks used 1.90 cores computing and 0.75 in the kernel, and 1.74 threads waited for a core. The slowest replies are still those whose quick copies were lost.
+
+The small scenarios of faults in a cell ran on seeds 9311 and 9312 at e1f65fe8, four threads each, beside [their first seed](absence-notes.md).
+
+| p99; slowest | 9311 | 9312 |
+| --- | --- | --- |
+| `silent-desk-then-crash` | 5.1; 7.4 | 5.8; 7.2 |
+| `wipe-and-crash` | 5.4; 8.2 | 5.4; 9.0 |
+| `two-old-disks` | 38; 41 | 37; 41 |
+| `two-of-three-return`, after 120 s down | 128; 131 | 127; 130, and **exit 3** |
+
+That last left one item undelivered. A second run of the seed did too: an upload of 5 MB, which had only 70 s after the desks returned.
+
+## The tests on two cores
+
+At c2cae0f7 they took 137 minutes, and no test failed. But 17 packages of the tests in virtual time never ran, since the build cache was cleared under them. So it is not a pass.
