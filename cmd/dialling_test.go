@@ -19,6 +19,7 @@ func TestNoServerDialsButByItsRolesEndpoint(t *testing.T) {
 	allowed := []string{
 		"internal/hop/node/node.go", "internal/hop/agent/agent.go", "internal/hop/authority/authority.go", // give the rules
 		"internal/hop/line/line.go", "internal/service/gateways/gateways.go", // are among those ways
+		"internal/hop/agent/inquiry.go", // dials only the authorities
 	}
 	servers := regexp.MustCompile(`^(intake|internal/(hop|service)|lanternpost/(desk|newsroom|archive|remind)|cmd/(lanternpost-desk|wick-node))/`)
 	root := must.Get(filepath.Abs(".."))(t)

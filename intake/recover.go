@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/archivelog"
@@ -21,7 +23,7 @@ import (
 var (
 	// ErrNoLog means that no archive has a log of the cell.
 	ErrNoLog = archivelog.ErrEmpty
-	// ErrAlive means that the log is still growing, or a node of the cell answers: see [Recovery.Force].
+	// ErrAlive means that the log is still growing, a node of the cell answers, or the authorities hear one or cannot be asked: see [Recovery.Force].
 	ErrAlive = archivelog.ErrAlive
 	// ErrOldCopy means that the log has writes which [Recovery.Copy] lacks: see [Recovery.GoBack].
 	ErrOldCopy = archivelog.ErrBehind
@@ -83,9 +85,25 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 			return Recovered{}, err
 		}
 	}
+	order.CheckSilent = func(ctx context.Context) error { return cfg.checkSilent(ctx, spool.Service) }
 	order.Restore = func(ctx context.Context, stream io.Reader) error { return r.restore(ctx, spool, stream) }
 	origin, err := archiver.Recover(ctx, spool, order)
 	return recovered(origin), err
+}
+
+// checkSilent asks the authorities, by whose word a cell that is cut off from the archives goes on confirming.
+func (c Config) checkSilent(ctx context.Context, service [32]byte) error {
+	network, err := directory.LoadNetwork(c.Network)
+	if errors.Is(err, os.ErrNotExist) { // a spool can be made before its node has a network
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := agent.CheckSilent(ctx, c.DialContext, network, service, uint8(c.Cell)); err != nil {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrAlive, err))
+	}
+	return nil
 }
 
 // LogHead returns the time of the last second in the cell's log, by cfg's archives. It reads only names, and needs no root.

@@ -23,6 +23,7 @@ const (
 	KindDescriptor                      // a node's own; or from the authority, those that its next update rests on
 	KindUpdate                          // the authority's opinion, and for a gateway the others' too; or from a node, the last that it holds
 	KindCharter                         // an intake node's copy of its service's, or of its delegate's
+	KindInquiry                         // the only frame, each way, on a link with no key: see [Inquiry]
 )
 
 const (

@@ -60,7 +60,8 @@ var linkLimits = link.Limits{Frame: limits.Update, Backlog: 32 << 20}
 
 type authority struct {
 	*node.Node
-	prober *prober
+	prober    *prober
+	inquiries *rate.Limiter
 
 	mu          sync.Mutex
 	core        *core
@@ -112,6 +113,7 @@ func Run(ctx context.Context, cfg node.AuthorityConfig, hooks node.Hooks) error 
 	a := &authority{
 		Node:        n,
 		network:     network,
+		inquiries:   rate.NewLimiter(maxInquiries, maxInquiries),
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
 		subscribers: make(map[link.Key]*subscriber),
 		others:      agent.NewCourier(network),
@@ -152,6 +154,9 @@ func Run(ctx context.Context, cfg node.AuthorityConfig, hooks node.Hooks) error 
 }
 
 func (a *authority) admit(key link.Key) bool {
+	if key == (link.Key{}) {
+		return a.inquiries.Allow()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.core.byKey[key] != nil || a.network.Authority(key) >= 0
@@ -168,8 +173,12 @@ func (a *authority) mayDial(key link.Key) bool {
 func (a *authority) serve(ctx context.Context, c *link.Conn) {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	c.SetLimits(linkLimits)
 	key := c.Peer()
+	if key == (link.Key{}) {
+		a.answerInquiry(c)
+		return
+	}
+	c.SetLimits(linkLimits)
 	s := &subscriber{conn: c}
 	a.mu.Lock()
 	network := a.network

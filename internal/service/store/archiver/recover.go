@@ -35,6 +35,8 @@ type Order struct {
 	Whole    bool
 	AsBackup bool // of a rehearsal: its stream is a backup of the cluster, and no recovery's spool
 	Progress func(done, total int)
+	// CheckSilent, if set, says why the cell may still run. A restore asks just before its first claim.
+	CheckSilent func(context.Context) error
 	// Restore makes a spool from a stream, as [replica.Restore] does. It is called again if the log is pruned under the recovery.
 	Restore func(context.Context, io.Reader) error
 }
@@ -208,6 +210,11 @@ func (r *recovery) claim(ctx context.Context, era archivelog.Era) (err error) {
 	}
 	if era == r.claimed {
 		return errors.New("an archive does not list the claim that it has just taken, so it cannot fence a cell off: use another")
+	}
+	if r.Mode == archivelog.Restore && r.CheckSilent != nil && r.claimed == (archivelog.Era{}) {
+		if err := r.CheckSilent(ctx); err != nil {
+			return err
+		}
 	}
 	r.claimed = era
 	r.claimName, err = r.Secret.Sign(era)
