@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/tipline"
 )
 
@@ -79,10 +80,19 @@ func (s *Step) WithholdRestored() {
 	for position, r := range s.unfolded() { // no reply that waits is folded
 		if r.Kind == tipline.FromEditor && position < s.RestoredAt {
 			end = max(end, r.Seq+1)
-			onDevice[r.Seq] = includes(ask, r.Entry)
+			onDevice[r.Seq] = namesReply(ask, r)
 		}
 	}
 	s.passOverReplies(end, onDevice)
+}
+
+// namesReply takes an ID that follows from the text too. That tests no guess, since only editors see the outcome.
+func namesReply(ask format.Ask, r Run) bool {
+	id := r.Entry
+	if id == 0 {
+		id = format.LegacyID(format.Reply, r.Seq, r.Texts[0])
+	}
+	return slices.ContainsFunc(ask, func(span format.Span) bool { return span.Has(id) })
 }
 
 // passOverReplies sends none of the waiting replies before a number. Those that the returning device has are saved, and nothing says whether the rest arrived.

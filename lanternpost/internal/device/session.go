@@ -86,7 +86,7 @@ const namedReplies = 32
 // newestReplies returns the IDs of at most so many. A restore may have forgotten that they were saved.
 func (d *Device) newestReplies(most int) (ids []format.EntryID) {
 	for position := d.Entries - 1; position >= 0 && len(ids) < most; position-- {
-		if e := d.Entry(position); e.Kind == format.Reply && !e.ID.Legacy() {
+		if e := d.Entry(position); e.Kind == format.Reply {
 			ids = append(ids, e.ID)
 		}
 	}

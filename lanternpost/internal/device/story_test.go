@@ -136,6 +136,16 @@ func TestAConvertedFolderWithNoHistoryKnowsItsRepliesByTheirPlaces(t *testing.T)
 	}
 }
 
+func TestAReturnNamesAReplyFromBeforeLevel5(t *testing.T) {
+	old := Map{oldHeadKey: []byte(`{"Entries":1}`)}
+	old[keyAt(oldLogPrefix, 0)] = must.Get(json.Marshal(OldEntry{Kind: 1, Text: []byte("yes")}))(t)
+	records := must.Get(Convert(old, Leftovers{}, nil, func([16]byte) Place { return Place{} }))(t)
+	ask := must.Get(Load(records, [32]byte{1}))(t).ask()
+	if len(ask) != 1 || !ask[0].Has(format.LegacyID(format.Reply, 0, []byte("yes"))) {
+		t.Errorf("it asks about %v", ask)
+	}
+}
+
 func TestWhatAGapLeftOutTakesItsPlaceLater(t *testing.T) {
 	k := begin(t)
 	k.comeBack(format.Gap{Unavailable: true}, reply(3, "c"), welcome)
