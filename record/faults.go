@@ -121,6 +121,8 @@ func (s *storm) swapDisk(r *rand.Rand, n *node, op string) bool {
 	whole := func() bool { return status(n) && ask(&Event{}, n, "GET", "/readyz", nil, nil) }
 	done := s.hit(op, []*node{n}, 3*r.Float64(), func() func() {
 		s.stop(pick(r, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}), n)
+		n.folder.Lock()
+		defer n.folder.Unlock()
 		from := n.spool()
 		to := old
 		if op != "copy" {
@@ -254,7 +256,10 @@ func (s *storm) command(op string, n *node, args ...string) (string, error) {
 // backUp tries under the faults, and then without them.
 func (s *storm) backUp(r *rand.Rand) bool {
 	try := func() bool {
-		return s.operator("backup", pick(r, s.desks), "lanternpost-desk", "backup", "desk.toml", filepath.Join(s.dir, "backup"))
+		n := pick(r, s.desks)
+		n.folder.Lock()
+		defer n.folder.Unlock()
+		return s.operator("backup", n, "lanternpost-desk", "backup", "desk.toml", filepath.Join(s.dir, "backup"))
 	}
 	if try() {
 		return true
@@ -310,6 +315,7 @@ func (s *storm) disaster(r *rand.Rand) {
 	}
 	if len(lost) == len(s.desks) && !s.salvages && r.IntN(2) == 0 {
 		e.Arg = archiveToo
+		s.stale.Store(true)
 		rehired.Add(1)
 		s.bucket.mu.Lock()
 		must(os.RemoveAll(s.bucket.dir))

@@ -137,6 +137,9 @@ func (w *world) trickSource(p *person, truth *Thread) {
 	desk := w.desks[0]
 	w.stop(syscall.SIGTERM, desk)
 	must(os.RemoveAll(desk.spool()))
+	first := w.role("relay:1") // which would refuse a new spool for as long as it remembers the real one
+	w.stop(syscall.SIGTERM, first...)
+	each(first, w.start)
 	desk.operate(30, "wick", "cluster", "create", "intake.toml")
 	script := filepath.Join(w.dir, "script")
 	cmd := desk.command(context.Background(), "standin", "serve", "intake.toml", script)

@@ -223,7 +223,8 @@ func (w *world) run(seed uint64, r *rand.Rand) {
 		} else {
 			lives.Go(func() { p.live(arrives) })
 		}
-		work.Go(func() { (&beat{w: w, r: dice(300 + i), p: p}).work(i%3 == 0 && i > 0) })
+		p.editors = &beat{w: w, r: dice(300 + i), p: p}
+		work.Go(func() { p.editors.work(i%3 == 0 && i > 0) })
 		work.Go((&beat{w: w, r: dice(350 + i), p: p}).watch)
 	}
 	for i, n := range w.desks {
@@ -374,8 +375,7 @@ func (w *world) drained(p *person) bool {
 	if p.light && !w.twins && !w.restore {
 		return true
 	}
-	type entry struct{ Text, Delivery string }
-	waits := func(e entry) bool {
+	waits := func(e replyState) bool {
 		// P13 asks that "all is delivered". This one was, and only its receipt was lost with the disks. One that no screen has shown still waits.
 		delivered := e.Delivery == "unknown" && w.restore && p.leftBehind(pr.view.Load(), tokenOf(e.Text))
 		return e.Delivery != "" && e.Delivery != "saved" && !delivered
@@ -384,12 +384,17 @@ func (w *world) drained(p *person) bool {
 		var t struct {
 			Source  string
 			Length  int
-			Entries []entry
+			Entries []replyState
 		}
 		e := Event{Who: who}
 		path := "/api/conversations/" + p.id.Load().(string)
 		if ask(&e, w.desks[0], "GET", path+"?from=99999", nil, into(&t)) && ask(&e, w.desks[0], "GET", fmt.Sprint(path, "?from=", max(t.Length-100, 0)), nil, into(&t)) {
-			return t.Source != "failed" && !slices.ContainsFunc(t.Entries, waits)
+			for i, entry := range t.Entries {
+				if waits(entry) && !(w.stale.Load() && passedOver(t.Entries[i:]) && p.hasAgain(tokenOf(entry.Text))) {
+					return false
+				}
+			}
+			return t.Source != "failed"
 		}
 		if e.Status != 404 {
 			return false

@@ -3,6 +3,7 @@ package main
 // The shapes in which one archive at a time loses data. The judge excuses nothing for that but the alarm.
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -40,7 +41,12 @@ func (s *storm) loseEitherArchive(r *rand.Rand) {
 			must(os.Rename(dir, filepath.Join(s.dir, "lost-"+name)))
 		})
 		marked := func() bool {
-			return slices.ContainsFunc(filesIn(dir), func(file string) bool { return strings.HasSuffix(file, "mark/0") })
+			files := filesIn(dir)
+			has := func(name string) bool {
+				return slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, name+"/0") })
+			}
+			// The first cell to finish writes the mark, and each cell its own signature.
+			return has("mark") && !slices.ContainsFunc(s.desks, func(n *node) bool { return !has(fmt.Sprint("marked-by-", n.cell)) })
 		}
 		if !within(300, marked) {
 			mark("stuck", "the archive "+name+" was not filled again")

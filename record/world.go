@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"filippo.io/age"
+
+	"example.org/wick/internal/base/when"
 )
 
 const router = "10.7.255.254"
@@ -30,6 +32,7 @@ type node struct {
 	cell           int
 	etc            string
 	busy           sync.Mutex // held by a fault
+	folder         when.Mutex // held by a backup, which writes in the spool's folder, and by a fault that swaps that
 
 	mu   sync.Mutex
 	task *task // nil while it is meant to be down
@@ -47,6 +50,7 @@ type world struct {
 	homes                 []*node                  // the sources' machines
 	sealing               atomic.Bool              // the root has signed keys for that
 	backedUp, restored    atomic.Bool              // by a disaster; the second only if the archive has survived
+	stale                 atomic.Bool              // a disaster has taken the archives too
 	lingering             sync.WaitGroup           // the devices that sources have left running
 	story                 func(*storm, *rand.Rand) // if set, it plays beside the drawn faults, and the storm waits for it
 }

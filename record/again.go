@@ -1,0 +1,31 @@
+package main
+
+// A restore that has lost the archives too cannot know who has since voided a codename. So it sends a return none of the replies
+// that waited at the backup, and tells editors to write them again. They do, and P13 then wants those on the source's screen.
+
+import (
+	"slices"
+	"strings"
+)
+
+// A replyState is what a desk says of an entry. Only a reply has a Delivery.
+type replyState struct{ Kind, Author, Text, Delivery string }
+
+// passedOver reports that the first of some entries is an unconfirmed reply, and that a later note of the desk's own says to write it again.
+func passedOver(entries []replyState) bool {
+	return entries[0].Delivery == "unknown" && slices.ContainsFunc(entries, func(e replyState) bool {
+		return e.Kind == "note" && e.Author == "Lanternpost" && strings.Contains(e.Text, "write them again")
+	})
+}
+
+// hasAgain has editors write a reply in place of another, once, and reports whether a screen of the source's has shown it.
+func (p *person) hasAgain(tok string) bool {
+	if p.again[tok] == "" && p.editors != nil {
+		if e := p.editors.reply(p.w.desks); e.good() {
+			p.again[tok] = e.Toks[0]
+			mark("written again after a stale restore: "+tok, "")
+		}
+	}
+	_, shown := p.shown.Load(p.again[tok])
+	return p.again[tok] != "" && shown
+}
