@@ -48,7 +48,7 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 	}
 	k := p.keyring.Load()
 	l := listing{index: p.index, save: p.save, visible: visible, editor: p.folder.secrets().Account, roster: k.withTeams(said.Roster), deadline: deadline}
-	page := screens.Page{Stranded: said.Stranded, Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: p.faults(k), News: p.unacknowledged()}
+	page := screens.Page{Stranded: said.Stranded, Restored: said.Restored, Drawn: said.Drawn, Reminders: said.Reminders, Warnings: append(p.faults(k), p.filesOnTheirWay()...), News: p.unacknowledged()}
 	page.Silent = visible.silence(said.Silent)
 	switch k.checkReader(p.me.Identity()) {
 	case nil:

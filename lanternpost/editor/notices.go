@@ -14,7 +14,7 @@ const warnAhead = 14 * 24 * time.Hour
 
 // notices are what the page of keys says: the faults, and all of the week's news.
 func (p *Program) notices(k *keyring) []string {
-	notices := p.faults(k)
+	notices := append(p.faults(k), p.filesOnTheirWay()...)
 	for _, n := range p.folder.secrets().News {
 		if n.isRecent() {
 			notices = append(notices, n.String())

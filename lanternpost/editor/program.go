@@ -12,6 +12,7 @@
 //	accounts.go, list.go, look.go,
 //	write.go, restrict.go, document.go     the screens' Store
 //	bulkreply.go, saved.go                 one reply to many, and saved replies
+//	outbox.go                              files on their way to a desk
 //	revision.go, enrol.go                  changing who the editors are
 //	ledger.go, share.go                    giving readers the keys that they lack
 //	recovery.go, safe.go                   asking the safe, and its answer
@@ -96,6 +97,7 @@ type Program struct {
 
 	bulkDue      signal
 	tryingCopies atomic.Bool
+	outbox       outbox
 }
 
 var _ screens.Store = (*Program)(nil)
@@ -111,6 +113,8 @@ func New(f *Folder, cfg Config) (*Program, error) {
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	p := &Program{cfg: cfg, desks: cfg.Desks, folder: f, me: f.secrets().Seed.Keys(), index: index, revising: newTurn(), keysDue: newSignal(), bulkDue: newSignal()}
+	p.outbox.due = newSignal()
+	f.sweepOutbox()
 	p.cache.init()
 	p.backlog.init()
 	p.keyring.Store(&keyring{trouble: cfg.Trouble})
@@ -120,7 +124,7 @@ func New(f *Folder, cfg Config) (*Program, error) {
 // Run follows the network's view and the desks until ctx ends, or the folder cannot be written.
 func (p *Program) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.keepSharing, p.keepReplying, p.closeExposed} {
+	for _, loop := range []func(context.Context) error{p.followCards, p.keepKeys, p.followChanges, p.keepFetching, p.keepAskingForLost, p.keepSaving, p.keepSharing, p.keepReplying, p.keepSendingFiles, p.closeExposed} {
 		g.Go(func() error { return loop(ctx) })
 	}
 	return g.Wait()

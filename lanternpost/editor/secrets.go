@@ -44,6 +44,7 @@ type secrets struct {
 
 	SavedReplies []screens.SavedReply `json:",omitempty"`
 	BulkReplies  []bulkReply          `json:",omitempty"`
+	Outgoing     []outgoing           `json:",omitempty"`
 }
 
 // An edition is a key list with its personnel.

@@ -159,6 +159,7 @@ type liar struct {
 	deaf     atomic.Bool                                 // to the program's waits for changes
 	holding  atomic.Bool                                 // lists
 	look     atomic.Pointer[func(*screens.Conversation)] // edits only the pages
+	submit   atomic.Pointer[func(context.Context, screens.Submission) ([]int, error)]
 }
 
 func (l *liar) lie(edit func(*filing.Log)) { l.edit.Store(&edit) }
@@ -222,6 +223,13 @@ func (l *liar) Document(ctx context.Context, p screens.Part) (lanternpost.Docume
 		content = io.NopCloser(strings.NewReader(*other))
 	}
 	return doc, content, err
+}
+
+func (l *liar) Submit(ctx context.Context, s screens.Submission) ([]int, error) {
+	if submit := l.submit.Load(); submit != nil {
+		return (*submit)(ctx, s)
+	}
+	return l.Desks.Submit(ctx, s)
 }
 
 func (l *liar) PublishList(ctx context.Context, signed, personnel []byte) error {

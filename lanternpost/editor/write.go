@@ -24,8 +24,8 @@ func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, erro
 	if len(s.Messages) > filing.MaxBatch {
 		return nil, worded(http.StatusBadRequest, filing.ErrLargeBatch)
 	}
-	if s.Content != nil { // only a desk can tell a repeat, since that goes by the bytes too
-		return p.submit(ctx, s, false)
+	if s.Content != nil {
+		return p.submitFile(ctx, s)
 	}
 	var positions []int
 	for lookFirst := true; ; {

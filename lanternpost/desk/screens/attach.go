@@ -1,7 +1,7 @@
 package screens
 
 // A file for a source is searched for hidden details, as a source's document is, and goes only once its editor has been told
-// what that found. Meanwhile it is only ever in memory.
+// what that found. Until then it is only ever in memory.
 
 import (
 	"bytes"
@@ -30,6 +30,9 @@ var (
 	errNoReview = Problem{http.StatusConflict, "That file no longer waits here. Look in the conversation, and if it is not there, choose it again."}
 	errNoMemory = Problem{http.StatusServiceUnavailable, "Nothing was sent: other files are being checked just now. Try again in a few minutes."}
 )
+
+// ErrFileKept is the editors' program's answer for a file that no desk has confirmed yet.
+var ErrFileKept = Problem{http.StatusServiceUnavailable, "No desk has confirmed the file yet. It is kept on this computer, and goes by itself, so do not choose it again. Your inbox says when it has gone."}
 
 // A review is a file that has been searched.
 type review struct {
@@ -172,13 +175,16 @@ func (s *Screens) attachForm(v *visit) error {
 	if !v.r.PostForm.Has("discard") {
 		_, err = s.sendFile(v, r, r.ID, v.r.PostForm.Get("name"), v.r.PostForm.Has("plain"))
 	}
-	if err != nil {
+	if err != nil && err != ErrFileKept {
 		var cancel context.CancelFunc
 		v.ctx, cancel = context.WithTimeout(v.unhurried, Patience) // sending may have used up the first
 		defer cancel()
 		return s.showReview(v, s.explain(err))
 	}
-	s.dropReview(v.editor.ID, &r.ID)
+	s.dropReview(v.editor.ID, &r.ID) // one that is kept can no longer be discarded
+	if err != nil {
+		return err
+	}
 	return v.finish(nil, "#compose")
 }
 
