@@ -54,14 +54,15 @@ type Events struct {
 
 // A Conversation is a source's side of the tip line. It is safe for concurrent use.
 type Conversation struct {
-	cfg      Config
-	address  wick.Address
-	run      string   // tells this Open from earlier ones
-	veil     [32]byte // the device's key
-	outdated atomic.Bool
-	greeted  atomic.Bool // this Open has written a hello
-	links    wick.Links  // unless cfg has its own
-	recent   recent
+	cfg       Config
+	address   wick.Address
+	run       string   // tells this Open from earlier ones
+	veil      [32]byte // the device's key
+	outdated  atomic.Bool
+	greeted   atomic.Bool // this Open has written a hello
+	links     wick.Links  // unless cfg has its own
+	recent    recent
+	previewed previewed
 	// lastIDs has, by kind, the last ID that this Open has given out. A folder that kept them could be copied.
 	lastIDs [format.Document + 1]atomic.Uint64
 

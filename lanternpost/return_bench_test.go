@@ -2,8 +2,10 @@ package lanternpost_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
@@ -28,9 +30,16 @@ func benchmarkReturn(b *testing.B, sealed bool) {
 				s.Say(fmt.Sprint(strings.Repeat("word ", 20), i))
 			}
 			must.Succeed(b, s.WaitSent(b.Context()))
+			isLast := func(e lanternpost.Entry) bool { return e.Seq == entries-1 }
 			for b.Loop() {
 				cfg := wick.Config{Network: r.Network, Proxy: wick.NoProxy, Dir: b.TempDir()}
 				c := must.Get(lanternpost.Open(b.Context(), r.Address, lanternpost.Config{Wick: cfg, Secret: s.Config.Secret, Return: true}))(b)
+				began := time.Now()
+				must.Succeed(b, c.WaitPreview(b.Context()))
+				for p := c.Preview(b.Context()); p != nil && !slices.ContainsFunc(p.Newest, isLast); p = c.Preview(b.Context()) {
+					time.Sleep(20 * time.Millisecond)
+				}
+				b.ReportMetric(time.Since(began).Seconds(), "s-to-newest")
 				must.Succeed(b, c.WaitReady(b.Context()))
 				c.Close()
 			}

@@ -10,7 +10,7 @@ import (
 
 var notTaken = words.New("The newsroom did not take this connection. It may be busy, or its software may be older than this copy of Lanternpost. Try again later.")
 
-func (o *opened) connection(l *words.Language, status lanternpost.Status) Connection {
+func (o *opened) connection(l *words.Language, status lanternpost.Status, coming bool) Connection {
 	c := connection(l, status.Session, status.Err)
 	switch {
 	case errors.Is(status.Err, wick.ErrNotSaved):
@@ -22,6 +22,8 @@ func (o *opened) connection(l *words.Language, status lanternpost.Status) Connec
 		return forgotten(l, status.Unknown)
 	case o.conversation.Outdated() && !c.Over:
 		return troubled(l, wick.ErrOutdated)
+	case c.Tone == Good && coming:
+		return Connection{Tone: Waiting, Title: l.Say("The rest of your conversation is still coming"), Advice: l.Say("Only its newest messages are shown so far. A long one takes some minutes.")}
 	case c.Tone == Good && !status.CaughtUp:
 		return Connection{Tone: Waiting, Title: l.Say("Reaching the newsroom"), Advice: l.Say("This takes a few seconds.")}
 	}

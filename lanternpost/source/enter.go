@@ -31,6 +31,9 @@ type Entrance struct {
 	// Return brings back the codename's conversation, and ends its session on any other computer. Otherwise one is begun:
 	// at once if the codename is from [Entrance.Draw], or else only when every cell has said that it has none.
 	Return bool
+	// Early has a return to a long history end once its newest messages are here, for a program that shows [View.Coming] to a person.
+	// A script leaves it off, since nothing can be sent until the rest has come. See journal/newest-first.md.
+	Early bool
 
 	drawn *drawing
 }
@@ -99,7 +102,7 @@ func (c *Client) enterAsSpelt(ctx context.Context, e Entrance) error {
 	leftByCrash := slices.Contains(c.subfolders(folderPrefix), o.settings.Folder)
 	// Saving the settings, which name the subfolder, is the one step that makes that the conversation.
 	err = c.connect(ctx, &o, e)
-	if err == nil && leftByCrash { // its history is only as new as that try
+	if err == nil && leftByCrash && !(e.Early && o.conversation.Status(ctx).Returning) { // its history is only as new as that try
 		err = o.conversation.Fetch(ctx)
 	}
 	if err == nil {
@@ -145,6 +148,9 @@ func (c *Client) connect(ctx context.Context, o *opened, e Entrance) error {
 		return err
 	}
 	await := o.conversation.WaitReady
+	if e.Early {
+		await = o.conversation.WaitPreview
+	}
 	if e.NoHistory {
 		await = o.withholdOnEntering
 	}

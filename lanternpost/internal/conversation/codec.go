@@ -245,7 +245,7 @@ func (a *Attachment) fields(c *codec) {
 	numbers(c, &a.Replay, &a.Replayed, &a.Fresh, &a.Told, &a.Unused.C)
 	numbers(c, &a.Welcome, &a.Unused.A, &a.Unused.B)
 	polled := a.Poll != nil
-	c.flags(&a.Owed, &a.Unavailable, &a.Withheld, &a.Search, &a.FiledMessage, &a.FiledDocument, &polled)
+	c.flags(&a.Owed, &a.Unavailable, &a.Withheld, &a.Search, &a.FiledMessage, &a.FiledDocument, &polled, &a.PreviewOwed)
 	if polled {
 		a.Poll = cmp.Or(a.Poll, new(PendingPoll))
 		numbers(c, &a.Poll.Number)

@@ -38,6 +38,7 @@ func TestGoldenHead(t *testing.T) {
 			h.FiledMessage = false
 			h.FiledDocument = false
 			h.Poll = nil
+			h.PreviewOwed = false
 			h.Handed = Handed{}
 		}
 		if got := must.Get(DecodeHead(sample))(t); !reflect.DeepEqual(got, h) {

@@ -103,6 +103,7 @@ func Resume(tx Tx, w World, lookup tipline.ID) (*Step, error) {
 	s.Attachment = Attachment{
 		Session: w.Session, Chat: v.Chat, Owed: true, Withheld: s.NoHistory,
 		Replay: s.Entries, Replayed: s.Count[tipline.FromEditor], Fresh: s.Out.Saved,
+		PreviewOwed: s.Weight[tipline.FromSource]+s.Weight[tipline.FromEditor] > lightHistory,
 	}
 	s.Over = false
 	s.Aside = false

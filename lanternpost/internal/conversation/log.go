@@ -180,9 +180,11 @@ func (s *Step) pageAfter(position int) (Page, error) {
 }
 
 // unfolded yields the runs that are in the spool, with their positions. It passes over what is lost.
-func (s *Step) unfolded() iter.Seq2[int, Run] {
+func (s *Step) unfolded() iter.Seq2[int, Run] { return s.unfoldedFrom(0) }
+
+func (s *Step) unfoldedFrom(position int) iter.Seq2[int, Run] {
 	return func(yield func(int, Run) bool) {
-		for next := s.Folded(); next < s.Entries; {
+		for next := max(position, s.Folded()); next < s.Entries; {
 			p, err := s.pageAfter(next)
 			end, _ := p.Measure()
 			if err != nil || end <= next {

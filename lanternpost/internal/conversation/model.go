@@ -163,6 +163,8 @@ type Attachment struct {
 	Owed    bool  `json:",omitempty"`
 	Told    int   `json:",omitempty"`
 	Welcome int64 `json:",omitempty"`
+	// PreviewOwed says that the history is long, and waits for its newest entries to go ahead of it.
+	PreviewOwed bool `json:",omitempty"`
 	// Unavailable says that the history goes on without what is folded, since the archive is down.
 	Unavailable bool `json:",omitempty"`
 	// Withheld says that the session was sent no history. One that has itself chosen [format.NoHistory] has had it all.

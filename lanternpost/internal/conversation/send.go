@@ -28,6 +28,11 @@ func (s *Step) send() error {
 	if chat, ok := s.tx.Stream(s.Chat); !ok || chat.Reset || chat.Refused || len(s.Notices) > maxNotices {
 		return format.ErrMalformed // the chat lasts as long as the session
 	}
+	if s.PreviewOwed && s.PreviewFrom() < s.Folded() && !s.NoHistory {
+		s.Fetch = true
+		return nil
+	}
+	s.SendPreview(Page{From: s.Folded()})
 	if s.Owed {
 		if err := s.sendLog(); err != nil || s.Out.Next < s.Replay {
 			return err

@@ -27,12 +27,13 @@ var Format = version.Format{Name: "source's folder", Newest: 6}
 
 // The records' keys and prefixes.
 const (
-	headKey     = "device/" // the Head
-	entryPrefix = "entry/"  // by position: an Entry
-	bodyPrefix  = "body/"   // by position: a message's or a reply's text, or an entry's body as it came until that has a good verdict
-	idPrefix    = "name/"   // by an entry's ID: its position
-	orderKey    = "order/"  // the Runs in which the entries up to the last return are shown, unless that is by position
-	labelPrefix = "id/"     // by the hash of an entry's label: its position
+	headKey     = "device/"  // the Head
+	entryPrefix = "entry/"   // by position: an Entry
+	bodyPrefix  = "body/"    // by position: a message's or a reply's text, or an entry's body as it came until that has a good verdict
+	idPrefix    = "name/"    // by an entry's ID: its position
+	orderKey    = "order/"   // the Runs in which the entries up to the last return are shown, unless that is by position
+	previewKey  = "preview/" // the entries that came ahead of the history, as frames, while the Head has a Preview
+	labelPrefix = "id/"      // by the hash of an entry's label: its position
 
 	keysKey       = "keys/"    // the Keys of a newsroom that seals
 	namePrefix    = "signed/"  // by a sealed entry's name: its position
@@ -109,6 +110,8 @@ type Head struct {
 	Unshown *Unshown `json:",omitempty"`
 
 	Census Census `json:",omitzero"` // at the stage Returning
+	// Preview is set from when a return's newest entries come until a history is here, and is open.
+	Preview *Preview `json:",omitempty"`
 	// Stale says that the newsroom has denied this session under an older charter than the source's.
 	Stale bool `json:",omitempty"`
 	// Gap is what the last return left out, until a later one has brought it. Holed says that any return has left something out.
@@ -314,6 +317,8 @@ type Census struct {
 	Listed Set `json:",omitempty"` // in the history
 	Stated Set `json:",omitempty"` // by a state
 	Back   Set `json:",omitempty"` // listed, and absent until then
+	// Previews is how many entries have come ahead of the history.
+	Previews int `json:",omitempty"`
 	// Spanned is how many IDs its states have named.
 	Spanned int `json:",omitempty"`
 	// Restored says that it has told of a restore which is new to this device.
@@ -326,6 +331,9 @@ type Census struct {
 	Order    Runs            `json:",omitempty"`
 	Activity format.Activity `json:",omitzero"`
 }
+
+// A Preview says how many entries the device Had before it came.
+type Preview struct{ Had int }
 
 // Runs are positions in the log, in some order. Each run has those from one up to another.
 type Runs [][2]int

@@ -107,6 +107,7 @@ func (d *Device) Judge(b *Batch, thread *sealing.Thread, trust *sealing.Trust) (
 	}
 	if wasOpeningHistory && !d.OpeningHistory() {
 		d.freeReplaced()
+		d.endPreview()
 	}
 	return replies
 }

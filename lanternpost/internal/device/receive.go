@@ -32,6 +32,10 @@ func (d *Device) Receive(m Moment, at Place, frame format.Frame) error {
 		if returning || d.Stage == Ready && f.Kind != format.Message && f.Kind != format.Document {
 			return d.merge(m, f)
 		}
+	case format.Preview:
+		if returning && len(d.Census.Listed) == 0 {
+			return d.takePreview(f)
+		}
 	case format.State:
 		if returning && d.Census.Spanned < maxSpanned || d.Stage == Ready && f.Span.Count == 1 {
 			d.takeState(f)

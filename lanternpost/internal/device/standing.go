@@ -107,7 +107,7 @@ func (d *Device) Returning() bool { return d.Stage == Returning || d.Stage == Le
 
 // Unanswered reports that this session's hello has had no welcome, and no history.
 func (d *Device) Unanswered() bool {
-	return d.Stage == Beginning || d.Stage == Returning && len(d.Census.Listed) == 0
+	return d.Stage == Beginning || d.Stage == Returning && len(d.Census.Listed)+d.Census.Previews == 0
 }
 
 // Denied reports that the newsroom's last word was that it has no such conversation, so that there is no session.

@@ -55,6 +55,7 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 	d.answered(d.Polls.Written)
 	if !d.OpeningHistory() {
 		d.holdRepeats()
+		d.endPreview()
 	}
 }
 
@@ -262,6 +263,7 @@ func (c *Census) found(position int) bool { return c.Listed.Has(position) || c.S
 func (d *Device) deny(at Place, u format.Unknown) {
 	d.Leave(Route{Return: true, Cell: &at.Cell})
 	d.Stage = Unknown
+	d.endPreview()
 	u.Voided = u.Voided || d.Denial != nil && d.Denial.Voided // editors may have deleted it since
 	d.Denial = &u
 	d.Restore = nil

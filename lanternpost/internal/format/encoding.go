@@ -130,6 +130,8 @@ func (r *reader) frame(kind byte) Frame {
 		return Activity{r.uint64(), r.uint64(), r.uint64()}
 	case kindTrimmed:
 		return Trimmed{}
+	case kindPreview:
+		return Preview{r.entry()}
 	case kindProbe:
 		return Probe{}
 	case kindRestored:

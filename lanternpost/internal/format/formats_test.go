@@ -12,7 +12,7 @@ import (
 // A session that outlasts the conversion of its spool has frames of version 4 on its streams.
 func TestGoldenFrames(t *testing.T) {
 	fourth := append([]Frame{Teams{0, 5}, Restriction{true, [][64]byte{{7}}}}, samples...)
-	fifth := append([]Frame{Poll{7}, Activity{1, 2, 3}, Trimmed{}, State{Span{9, 1}, Fate{Offset: 5}}}, fourth...)
+	fifth := append([]Frame{Poll{7}, Activity{1, 2, 3}, Trimmed{}, State{Span{9, 1}, Fate{Offset: 5}}, Preview{Entry{ID: 1, Kind: Reply, Body: []byte("a")}}}, fourth...)
 	byVersion := [][]Frame{fourth, fifth}
 	for i, sample := range golden.Samples(t, "frames", version.Format{Oldest: 4, Newest: Version}, func() (b []byte) {
 		for _, f := range fifth {

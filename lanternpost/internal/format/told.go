@@ -29,12 +29,24 @@ func SessionTag(session [16]byte, kind Kind) uint64 {
 // A message that has had no [State] may then be filed all the same.
 type Trimmed struct{}
 
+// A Preview is an entry that comes ahead of a long history, which has it too. It is only to be shown meanwhile.
+// A return has those of its latest audience entries, and of its newest messages and replies, in their order.
+type Preview struct{ Entry }
+
+// A return has at most MaxPreviews, of MaxPreviewSize in all.
+const (
+	MaxPreviews    = 2 * KeptAudiences
+	MaxPreviewSize = 128 << 10
+)
+
+func (Preview) FrameKind() byte  { return kindPreview }
 func (Trimmed) FrameKind() byte  { return kindTrimmed }
 func (Poll) FrameKind() byte     { return kindPoll }
 func (Activity) FrameKind() byte { return kindActivity }
 
-func (Trimmed) appendBody(b []byte) []byte { return b }
-func (p Poll) appendBody(b []byte) []byte  { return order.AppendUint32(b, p.Number) }
+func (Trimmed) appendBody(b []byte) []byte   { return b }
+func (p Preview) appendBody(b []byte) []byte { return appendEntry(b, p.Entry) }
+func (p Poll) appendBody(b []byte) []byte    { return order.AppendUint32(b, p.Number) }
 
 func (a Activity) appendBody(b []byte) []byte {
 	for _, tag := range a {

@@ -112,6 +112,7 @@ func (s *Screens) retry(context.Context, Form) (string, error) {
 		e := *st.Entrance
 		e.Constant = st.Constant
 		e.NoHistory = st.NoHistory
+		e.Early = true
 		enter := func(ctx context.Context) error { return s.client.Enter(ctx, e) }
 		s.attempt(connecting, enter, (*state).dropCodename)
 	}

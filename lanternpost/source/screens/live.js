@@ -110,6 +110,11 @@ async function followThread(ask) {
     body.querySelector("#compose")?.remove(); // a stand-in for this screen's own
     const offered = body.querySelector("#offered");
     offered?.remove();
+    // A whole history that takes the place of its preview is a first drawing, and none of it is news.
+    if (live.querySelector("#coming") && !body.querySelector("#coming")) {
+      live.replaceChildren();
+      version = "";
+    }
     const place = reader.place();
     if (offered) offerTeams(offered.content);
     dropOmitted(body);
