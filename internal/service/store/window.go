@@ -140,7 +140,7 @@ func (w *window) send(ctx context.Context) {
 }
 
 func (w *window) nextPatience() time.Duration {
-	earned := max(slowerBy*w.took, syncsPerTry*w.tenure.store.replica.SyncTime())
+	earned := max(slowerBy*w.took, syncsPerTry*w.tenure.store.SyncTime())
 	return max(w.patience, min(earned, mostPatience))
 }
 
@@ -167,8 +167,8 @@ func (w *window) settle(a answer) error {
 	return nil
 }
 
-// SyncTime returns how long this node's disk has lately needed to sync the log.
-func (s *Store) SyncTime() time.Duration { return s.replica.SyncTime() }
+// SyncTime returns how long a commit's sync has lately taken, on this node's disk or on a majority's.
+func (s *Store) SyncTime() time.Duration { return max(s.replica.SyncTime(), s.replica.MajoritySync()) }
 
 // applying reports that a majority has saved writes which this node has yet to apply. A large group may be one, and take long.
 func (s *Store) applying() bool {

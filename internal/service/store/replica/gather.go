@@ -54,7 +54,7 @@ func (g *gatherer) gather(entries ...*raftpb.Entry) (taken bool) {
 		now := time.Now()
 		left := when.OnBeat(now.Add(-gatherFor), groupEvery).Add(gatherFor).Sub(now)
 		onBeat := left <= gatherFor && !g.s.distant.Load()
-		if !g.s.leading() || !onBeat && !g.s.timed.inRound(now) {
+		if !g.s.leading() || !onBeat && !g.s.timed.inRound(now, g.s.MajoritySync()) {
 			return false
 		}
 		g.timer = time.AfterFunc(min(left, gatherFor), func() {
@@ -75,7 +75,7 @@ func (g *gatherer) release() {
 	if g.entries == nil {
 		return
 	}
-	if g.s.ctx.Err() == nil && g.s.leading() && g.s.timed.inRound(time.Now()) {
+	if g.s.ctx.Err() == nil && g.s.leading() && g.s.timed.inRound(time.Now(), g.s.MajoritySync()) {
 		g.timer.Reset(gatherFor)
 		return
 	}

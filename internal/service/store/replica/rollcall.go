@@ -123,6 +123,21 @@ func (c *rollCall) hears(address string) bool {
 	return a != nil && a.quiet <= c.patience()
 }
 
+// majoritySync returns how long the quickest majority of the nodes that are heard needs for a sync, or zero if they are too few.
+func (c *rollCall) majoritySync(own time.Duration) time.Duration {
+	syncs := []time.Duration{own}
+	for address, a := range c.others {
+		if c.hears(address) {
+			syncs = append(syncs, a.Sync)
+		}
+	}
+	if len(syncs) < c.majority {
+		return 0
+	}
+	slices.Sort(syncs)
+	return syncs[c.majority-1]
+}
+
 // detour returns a node that this one hears, and that does not miss address, unless this one hears that itself.
 func (c *rollCall) detour(address string) (via string) {
 	if c.hears(address) {

@@ -31,8 +31,9 @@ type sign struct {
 
 // ailments are what may keep a node that is heard from doing its part.
 type ailments struct {
-	Unheard []string `json:",omitempty"` // the voters whose signs it does not get, whoever is to blame
-	Sick    bool     `json:",omitempty"` // its disk hangs, or is too slow for it to vote
+	Unheard []string      `json:",omitempty"` // the voters whose signs it does not get, whoever is to blame
+	Sick    bool          `json:",omitempty"` // its disk hangs, or is too slow for it to vote
+	Sync    time.Duration `json:",omitempty"` // see [Replica.ownSync]
 }
 
 // signs carries signs of life between the nodes, for a rollCall.
@@ -122,6 +123,7 @@ func (s *Replica) ownSign() (now sign, ticked <-chan struct{}) {
 	now.Misses = g.roll.missed()
 	now.Unheard = slices.DeleteFunc(others, g.roll.hears)
 	now.Sick = s.diskIsSick()
+	now.Sync = s.ownSync()
 	return now, g.ticked
 }
 
@@ -148,6 +150,7 @@ func (s *Replica) keepCallingRoll() {
 		s.updateRoll(func(roll *rollCall) {
 			roll.majority = (len(others)+1)/2 + 1
 			roll.tick()
+			s.majoritySync.Store(int64(roll.majoritySync(s.ownSync())))
 			close(s.signs.ticked)
 			s.signs.ticked = make(chan struct{})
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/wick/internal/base/when"
@@ -16,14 +17,49 @@ import (
 // syncWindow holds a few syncs even of an idle cluster, whose fences are written five times a second.
 const syncWindow = 600 * time.Millisecond
 
-// hearingShare is the part of a sync's time that is left between two rounds, for the messages that have waited for the first.
-const hearingShare = 32
+// hearingShare is the part of a sync's time that is left between two rounds, for the messages that have waited for the first,
+// and for the writes that its answers bring.
+const hearingShare = 10
+
+const (
+	// A node sends and answers nothing while it syncs. So raft's timeouts, and a try, last for timeoutSyncs of a majority's syncs at least.
+	timeoutSyncs = 4
+	// slowSync is where that makes them longer than they are anyway.
+	slowSync = electionTicks * tickEvery / timeoutSyncs
+)
+
+// A patientNode is etcd's raft node, whose clock runs slowly while every majority has a slow disk. No other leader would do better then.
+type patientNode struct {
+	raft.Node
+	s      *Replica
+	ticked time.Time // etcd makes one Tick at a time
+}
+
+func (n *patientNode) Tick() {
+	if time.Since(n.ticked) >= timeoutSyncs*n.s.MajoritySync()/electionTicks {
+		n.ticked = time.Now()
+		n.Node.Tick()
+	}
+}
+
+// MajoritySync returns how long the quickest majority needs for a sync, if that is slow, and otherwise zero.
+func (s *Replica) MajoritySync() time.Duration { return time.Duration(s.majoritySync.Load()) }
+
+// ownSync is this node's part in that. A disk that hangs is not to be waited for, nor remembered as slow.
+func (s *Replica) ownSync() time.Duration {
+	took := max(time.Duration(s.timed.took.Load()), s.timed.busyFor())
+	if took < slowSync || took > hungAfter {
+		return 0
+	}
+	return took
+}
 
 // A timedLog is etcd's log on the disk, and times each write that is synced.
 type timedLog struct {
 	storage.Storage
 	term  atomic.Uint64             // the latest that it has been given to save
 	since atomic.Pointer[time.Time] // when it was, until that is done
+	took  atomic.Int64              // see quickest; as of the last that has ended
 
 	mu     when.Mutex
 	began  time.Time // of the write that is under way, or zero
@@ -39,13 +75,17 @@ type synced struct {
 }
 
 func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	votes := state.GetTerm() > l.term.Load()
 	l.term.Store(max(l.term.Load(), state.GetTerm()))
 	l.since.Store(new(time.Now()))
 	defer l.since.Store(nil)
 	l.noteProgress(state, entries)
-	if len(entries) > 0 {
+	if len(entries) > 0 || votes {
 		l.begin(time.Now())
-		defer func() { l.end(time.Now()) }()
+		defer func() {
+			l.end(time.Now())
+			l.took.Store(int64(l.quickest(time.Now())))
+		}()
 	}
 	return l.Storage.Save(state, entries)
 }
@@ -63,18 +103,19 @@ func (l *timedLog) noteProgress(state *raftpb.HardState, entries []*raftpb.Entry
 }
 
 // inRound reports, at a leader, that the nodes are probably still syncing its last entries, or hearing that they are committed.
-// No other node is given more than twice this one's time, so with quick disks the rounds between distant nodes overlap.
-func (l *timedLog) inRound(now time.Time) bool {
+// No other node is given more than twice this one's time, or the majority's, so with quick disks the rounds between distant nodes overlap.
+func (l *timedLog) inRound(now time.Time, majority time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.began.IsZero() || len(l.recent) == 0 {
 		return !l.began.IsZero()
 	}
 	last := l.recent[len(l.recent)-1]
+	round := max(last.took, majority)
 	if l.committed.IsZero() {
-		return now.Sub(last.ended) < last.took
+		return last.took+now.Sub(last.ended) < 2*round
 	}
-	return now.Sub(l.committed) < last.took/hearingShare
+	return now.Sub(l.committed) < round/hearingShare
 }
 
 func (l *timedLog) begin(now time.Time) {

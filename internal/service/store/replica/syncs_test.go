@@ -1,8 +1,16 @@
 package replica
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestADiskIsAsSlowAsItsQuickestRecentSync(t *testing.T) {
@@ -29,4 +37,60 @@ func TestADiskIsAsSlowAsItsQuickestRecentSync(t *testing.T) {
 			t.Errorf("after %s it takes %v", step.what, got)
 		}
 	}
+}
+
+// A slowLog takes longer over each entry and each vote.
+type slowLog struct {
+	storage.Storage
+	delay atomic.Int64
+	term  uint64
+}
+
+func (l *slowLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	if len(entries) > 0 || state.GetTerm() > l.term {
+		time.Sleep(time.Duration(l.delay.Load()))
+	}
+	l.term = max(l.term, state.GetTerm())
+	return l.Storage.Save(state, entries)
+}
+
+func slowDown(t *testing.T, delay time.Duration, nodes ...*testNode) {
+	synctest.Wait()
+	for _, n := range nodes {
+		slow := &slowLog{Storage: n.timed.Storage, term: n.timed.term.Load()}
+		slow.delay.Store(int64(delay))
+		n.timed.Storage = slow
+		t.Cleanup(func() { slow.delay.Store(0) })
+	}
+}
+
+// Bug 2320.
+func TestTwoVerySlowDisksCostAWriteTheirDelayAndNoElection(t *testing.T) {
+	t.Parallel()
+	const delay = 1500 * time.Millisecond
+	for first, role := range []string{"a slow node leads", "the sound node leads"} {
+		virtual.Run(t, role, func(t *testing.T) {
+			nodes := startWired(t, 3).nodes
+			term := nodes[0].voter.Status().GetTerm()
+			slowDown(t, delay, nodes[first:first+2]...)
+			for i := range 12 {
+				must.Succeed(t, nodes[i%3].testWrite(t.Context(), 3*delay))
+			}
+			if now := nodes[0].voter.Status().GetTerm(); now != term {
+				t.Errorf("the term went from %d to %d", term, now)
+			}
+		})
+	}
+}
+
+func TestTwoVerySlowDisksElectALeaderWhenTheSoundNodeIsLost(t *testing.T) {
+	virtual.Test(t, testTwoVerySlowDisksElectALeaderWhenTheSoundNodeIsLost)
+}
+
+func testTwoVerySlowDisksElectALeaderWhenTheSoundNodeIsLost(t *testing.T) {
+	c := startWired(t, 3)
+	slowDown(t, 1500*time.Millisecond, c.nodes[1:]...)
+	must.Succeed(t, c.nodes[0].testWrite(t.Context(), 5*time.Second))
+	c.vanish(c.nodes[0])
+	must.Succeed(t, c.nodes[1].testWrite(t.Context(), 20*time.Second))
 }
