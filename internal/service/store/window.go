@@ -46,6 +46,7 @@ type window struct {
 	latest   time.Time       // when a group was last formed
 	backlog  bool            // that group was full
 	sentAt   time.Time
+	answered time.Time     // when a try last was
 	patience time.Duration // see [replica.Replica.Try]
 	took     time.Duration // the last try that was answered
 	tries    sync.WaitGroup
@@ -106,7 +107,8 @@ func (w *window) nextSend() (at time.Time, ok bool) {
 		return w.latest, true
 	case w.tenure.hasCommits():
 		beat := w.tenure.store.replica.NextBeat(w.latest)
-		if n > maxInFlight/2 { // commits are slow, and a full window would miss a whole sync
+		// Commits are slow, and a full window would miss a whole sync. So would what the last answer has brought, if it waited.
+		if n > maxInFlight/2 && w.latest.Sub(w.answered) > w.tenure.store.SyncTime()/replica.HearingShare/2 {
 			beat = when.Latest(beat, w.latest.Add(w.took/(maxInFlight/2)))
 		}
 		return beat, true
@@ -150,6 +152,7 @@ func (w *window) settle(a answer) error {
 	w.patience = a.patience
 	if a.err == nil {
 		w.took = a.took
+		w.answered = time.Now()
 	}
 	switch {
 	case a.err == nil && a.fence.Writes == 0:

@@ -17,9 +17,9 @@ import (
 // syncWindow holds a few syncs even of an idle cluster, whose fences are written five times a second.
 const syncWindow = 600 * time.Millisecond
 
-// hearingShare is the part of a sync's time that is left between two rounds, for the messages that have waited for the first,
+// HearingShare is the part of a sync's time that is left between two rounds, for the messages that have waited for the first,
 // and for the writes that its answers bring.
-const hearingShare = 10
+const HearingShare = 10
 
 const (
 	// A node sends and answers nothing while it syncs. So raft's timeouts, and a try, last for timeoutSyncs of a majority's syncs at least.
@@ -115,7 +115,7 @@ func (l *timedLog) inRound(now time.Time, majority time.Duration) bool {
 	if l.committed.IsZero() {
 		return last.took+now.Sub(last.ended) < 2*round
 	}
-	return now.Sub(l.committed) < round/hearingShare
+	return now.Sub(l.committed) < round/HearingShare
 }
 
 func (l *timedLog) begin(now time.Time) {
