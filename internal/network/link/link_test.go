@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -209,17 +210,34 @@ func TestAStrangerCannotKeepALargeBuffer(t *testing.T) {
 }
 
 func TestADirectoryForAStrangerReusesItsBuffer(t *testing.T) {
-	record := make([]byte, smallBuffer+1)
-	var s socket
-	s.buffered = true
-	s.queuing.Add(1)
+	_, far := pair(t)
+	directory := make([]byte, 2*smallBuffer)
 	allocations := testing.AllocsPerRun(1000, func() {
-		s.Write(record)
-		release(s.pending) // as a flush does
-		s.pending = nil
+		far.Queue(1, directory)
+		release(far.socket.pending) // as a flush does
+		far.socket.pending = nil
 	})
 	if allocations > 0 {
 		t.Errorf("each write made %v allocations", allocations)
+	}
+}
+
+func TestFramesThatASourceSendsAtOnceDoNotMix(t *testing.T) {
+	const senders = 4
+	const each = 100
+	near, far := pair(t)
+	for kind := range Kind(senders) {
+		go func() {
+			for range each {
+				near.Send(kind, bytes.Repeat([]byte{byte(kind)}, 4096))
+			}
+		}()
+	}
+	far.SetReadDeadline(time.Now().Add(time.Minute))
+	for range senders * each {
+		if kind, body, err := far.Receive(); err != nil || bytes.Count(body, []byte{byte(kind)}) != 4096 {
+			t.Fatalf("a frame of kind %d has other bytes, or is cut short: %v", kind, err)
+		}
 	}
 }
 
@@ -270,5 +288,48 @@ func TestALongHandshakeIsRefused(t *testing.T) {
 		far.Close()
 		t.Error("a chain of a hundred certificates was read")
 	case <-refused:
+	}
+}
+
+// A gateway has 16,000 links, so each KiB that one keeps is 16 MiB, and half as much again in garbage.
+func TestASourcesLinkKeepsLittleMemoryAfterABurst(t *testing.T) {
+	const links = 100
+	const most = 25 << 10 // for both ends together
+	heap := func() int {
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	burst := func(from, to *Conn, sizes ...int) {
+		for _, size := range sizes {
+			from.Queue(1, make([]byte, size))
+		}
+		from.Flush()
+		for _, size := range sizes {
+			if _, body, err := to.Receive(); err != nil || len(body) != size {
+				t.Fatalf("got %d bytes of %d: %v", len(body), size, err)
+			}
+		}
+		to.SetReadDeadline(time.Now())
+		to.Receive() // as a link that is idle does
+	}
+	address, key, conns := serve(t, anyone)
+	before := heap()
+	for range links {
+		source, err := Endpoint{}.Dial(t.Context(), address, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		gateway := <-conns
+		t.Cleanup(func() { source.Close(); gateway.Close() })
+		burst(gateway, source, 22_000, 3_900, 3_900, 3_900, 0)
+		burst(source, gateway, 0, 4_100, 4_100, 4_100, 4_100, 0)
+	}
+	each := (heap() - before) / links
+	t.Logf("a link keeps %d bytes", each)
+	if each > most {
+		t.Errorf("that is more than %d", most)
 	}
 }
