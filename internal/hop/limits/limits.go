@@ -50,6 +50,10 @@ const (
 	ParkedFor = 5 * time.Second
 	// BeaconEvery is the longest that it goes without an update to its sources. Each wakes every source twice.
 	BeaconEvery = 5 * time.Minute
+	// On a network that dozes, a link that has brought no packet for DozesAfter may wait DozerNotice for mild news.
+	// A source that is awake hardly ever leaves both of its links so long.
+	DozesAfter  = time.Minute
+	DozerNotice = 20 * time.Second
 )
 
 // Of an authority.
