@@ -98,7 +98,7 @@ One that churn brings gets traffic after seven mean round trips. One is chosen t
 | `slowest` | the twenty slowest replies, with their rounds, and each wait in the parts that `internal/lab/report/slowest.go` defines |
 | `reply_phases_s` | each phase of `internal/lab/report/phases.go`: `p50`, `p90`, `p99`, `mean`, and `slowest`, its mean in the slowest 1% of replies |
 | `threads` | by role, in cores: `computing`, in the `kernel`, and `runnable`, which waited for one |
-| `strain` | `limit` is `host` if a machine was 95% busy or 5% stolen for three seconds, or else `lab` if sources or editors fell half a second behind, or else `none`; with those figures |
+| `strain` | `limit` is `host` if the nodes' processors were 95% busy, or a machine 5% stolen, for three seconds, or else `lab` if the sources' own were as busy, or sources, readers or editors fell half a second behind, or else `none`; with those figures |
 | `undelivered`# | messages and documents that did not arrive, or were never sent |
 | `upload_kib_s`, `download_kib_s` | `p50`, `p10` and `count`#, for documents of 100 KB and more |
 | `sessions`# | `peak`, `refused`, `failed`; `late`, still opening when the warm-up ended; `unopened`, still so when the drain did |

@@ -13,6 +13,9 @@ import (
 // roles lists what a process can be, in the order in which a host starts them.
 var roles = []string{scenario.Editor, scenario.Archive, scenario.Authority, scenario.Intake, scenario.Gateway, scenario.Relay, scenario.Source}
 
+// readerRole is for a list of hosts alone. The hosts that name it take the readers off those of the sources.
+const readerRole = "reader"
+
 // maxHosts bounds the connections that the board has to serve.
 const maxHosts = 1000
 
@@ -45,8 +48,8 @@ func ParseHosts(text string) ([]Host, error) {
 			continue
 		}
 		for _, role := range words[1:] {
-			if !slices.Contains(roles, role) {
-				return nil, fmt.Errorf("line %d: %q is not a role; use %s", i+1, role, strings.Join(roles, ", "))
+			if !slices.Contains(roles, role) && role != readerRole {
+				return nil, fmt.Errorf("line %d: %q is not a role; use %s, %s", i+1, role, strings.Join(roles, ", "), readerRole)
 			}
 		}
 		hosts = append(hosts, Host{Name: words[0], Roles: words[1:]})
@@ -72,6 +75,9 @@ func hostsFor(hosts []Host, role string) ([]int, error) {
 	}
 	if role == scenario.Archive {
 		return hostsFor(hosts, scenario.Editor)
+	}
+	if role == readerRole {
+		return hostsFor(hosts, scenario.Source)
 	}
 	if len(spare) == 0 {
 		return nil, fmt.Errorf("no host takes the role %q; add it to a line of the list of hosts", role)

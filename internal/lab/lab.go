@@ -12,6 +12,7 @@
 //
 //	layout.go, hosts.go, cells.go    who runs where, with which keys
 //	host.go, disks.go                a host, and the faults that come from outside a process
+//	processors.go                    which of a host's processors the sources get
 //	process.go                       the inside of a process, which is one of these:
 //	  editors.go, board.go             a district's editors, and its board
 //	  overview.go                      the sum of the boards

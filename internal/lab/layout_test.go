@@ -122,3 +122,29 @@ func TestANetworkThatIsOnlyUpTakesAnyNumberOfIntakeNodes(t *testing.T) {
 		t.Errorf("four nodes make the cells %v", cells)
 	}
 }
+
+func TestReadersGoToTheirOwnHostsIfAnyAreNamed(t *testing.T) {
+	sc, err := scenario.Load("../../scenarios/crowd-dozing.toml", 0.02, []string{"network.intake=6"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for list, want := range map[string]int{"a\nb source\nc reader": 2, "a\nb source": 1} {
+		hosts, err := ParseHosts(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l := &Layout{Scenario: sc, Hosts: hosts}
+		if err := l.place(); err != nil {
+			t.Fatal(err)
+		}
+		for i, p := range l.withRole(scenario.Source) {
+			host := 1
+			if p.Readers {
+				host = want
+			}
+			if p.Name != fmt.Sprint("source-", i) || p.Readers != (i >= 2) || p.District != i%2 || p.Host != host {
+				t.Errorf("with %q, process %d of the sources is %+v", list, i, p)
+			}
+		}
+	}
+}

@@ -76,6 +76,7 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 		}
 		p.meter.Closely = p.self.Role() == scenario.Intake || p.self.Role() == scenario.Editor
 		background.Go(func() { p.meter.Run(ctx, p.writer, cfg.Name) })
+		background.Go(func() { p.keepToCPUs(ctx) })
 	}
 	background.Go(func() { p.profiles(ctx) })
 

@@ -13,23 +13,45 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Processors is the time of all a machine's processors together, in the kernel's ticks.
+// Processors is the time of some processors together, in the kernel's ticks.
 type Processors struct {
 	All    int64 `json:"all"`
 	Idle   int64 `json:"idle"`
 	Stolen int64 `json:"stolen"` // a virtual machine had work, and its host ran something else
 }
 
-func readProcessors() (p Processors) {
-	const idle = 4
-	const awaitingDisk = 5
-	const stolen = 8
-	ticks := numbersIn("/proc/stat", stolen+1) // the first is the line's name
-	for _, n := range ticks {
-		p.All += n
+// Add adds more to p, so many times.
+func (p *Processors) Add(more Processors, times int64) {
+	p.All += times * more.All
+	p.Idle += times * more.Idle
+	p.Stolen += times * more.Stolen
+}
+
+// CPUs are the numbers of the processors that a host uses: those on which nodes run, and those that only the lab's users have.
+type CPUs struct{ Nodes, Lab []int }
+
+func (c CPUs) read() (nodes, lab Processors) {
+	if len(c.Nodes)+len(c.Lab) == 0 {
+		return nodes, lab
 	}
-	p.Idle = ticks[idle] + ticks[awaitingDisk]
-	p.Stolen = ticks[stolen]
+	stat, _ := os.ReadFile("/proc/stat")
+	return timeOf(c.Nodes, string(stat)), timeOf(c.Lab, string(stat))
+}
+
+// timeOf adds up some processors' lines of /proc/stat.
+func timeOf(cpus []int, stat string) (p Processors) {
+	const idle = 3
+	const awaitingDisk = 4
+	const stolen = 7
+	for _, cpu := range cpus {
+		_, line, _ := strings.Cut(stat, "\ncpu"+strconv.Itoa(cpu)+" ")
+		ticks := numbers(line, stolen+1)
+		for _, n := range ticks {
+			p.All += n
+		}
+		p.Idle += ticks[idle] + ticks[awaitingDisk]
+		p.Stolen += ticks[stolen]
+	}
 	return p
 }
 
@@ -73,8 +95,12 @@ func diskUnder(dir string) disk {
 // numbersIn returns the first n words of a file.
 func numbersIn(path string, n int) []int64 {
 	text, _ := os.ReadFile(path)
+	return numbers(string(text), n)
+}
+
+func numbers(text string, n int) []int64 {
 	numbers := make([]int64, 0, n)
-	for word := range strings.FieldsSeq(string(text)) {
+	for word := range strings.FieldsSeq(text) {
 		if len(numbers) == n {
 			break
 		}

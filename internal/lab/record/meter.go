@@ -29,7 +29,9 @@ type Sample struct {
 	DiskBusy int64 `json:"disk_busy,omitempty"` // its disk had work, from any process
 	StallMax int64 `json:"stall_max,omitempty"` // the latest that one of its timers ran
 
+	// A host's own samples have these: see CPUs.
 	Host Processors `json:"host,omitzero"`
+	Lab  Processors `json:"lab,omitzero"`
 
 	Forward           int `json:"forward,omitempty"` // packets that sources and readers sent, cover included
 	Cover             int `json:"cover,omitempty"`
@@ -52,7 +54,7 @@ type Meter struct {
 	Disk string // if set, a folder on the disk whose writes are counted
 	// Closely is for a process that every reply passes through. Its stalls are measured, and its waits each second.
 	Closely bool
-	Host    bool // it speaks for the whole machine
+	Host    CPUs // if it speaks for the whole machine
 
 	mu     sync.Mutex
 	counts Sample
@@ -85,9 +87,7 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 		go m.watchForStalls(ctx)
 	}
 	last := totals{at: Now(), disk: diskUnder(m.Disk), runnable: runnable()}
-	if m.Host {
-		last.processors = readProcessors()
-	}
+	last.nodes, last.lab = m.Host.read()
 	rss := int64(0)
 	done := false
 	for n := 0; !done; n++ {
@@ -110,9 +110,7 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 		if seldom || m.Closely {
 			now.runnable = runnable()
 		}
-		if m.Host {
-			now.processors = readProcessors()
-		}
+		now.nodes, now.lab = m.Host.read()
 		s.PeakRSS = rss
 		s.setChange(last, now)
 		last = now
@@ -124,7 +122,7 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 type totals struct {
 	at, cpu, kernel, runnable int64 // microseconds
 	disk                      disk
-	processors                Processors
+	nodes, lab                Processors
 }
 
 func (s *Sample) setChange(from, to totals) {
@@ -134,7 +132,10 @@ func (s *Sample) setChange(from, to totals) {
 	s.Runnable = max(to.runnable-from.runnable, 0) // a thread that ends takes its count along
 	s.Written = to.disk.written - from.disk.written
 	s.DiskBusy = to.disk.busy - from.disk.busy
-	s.Host = Processors{All: to.processors.All - from.processors.All, Idle: to.processors.Idle - from.processors.Idle, Stolen: to.processors.Stolen - from.processors.Stolen}
+	s.Host.Add(to.nodes, 1)
+	s.Host.Add(from.nodes, -1)
+	s.Lab.Add(to.lab, 1)
+	s.Lab.Add(from.lab, -1)
 }
 
 func (m *Meter) watchForStalls(ctx context.Context) {

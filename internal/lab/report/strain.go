@@ -19,11 +19,13 @@ const (
 
 // Strain says whether a run measured the system, or what it ran on.
 type Strain struct {
-	// Limit is "host" if a machine was full or starved, or else "lab" if the sources or editors fell behind, or else "none".
+	// Limit is "host" if the nodes' processors were full or any were starved. Or else it is "lab" if the sources' own
+	// were full, or sources, readers or editors fell behind. Or else it is "none".
 	Limit string `json:"limit"`
 
 	// Shares of the worst few seconds of any machine.
 	Busy     Figure `json:"host_busy"`
+	LabBusy  Figure `json:"lab_busy"` // zero if the sources had no processors of their own
 	Stolen   Figure `json:"host_stolen"`
 	DiskBusy Figure `json:"intake_disk_busy"`
 
@@ -78,7 +80,7 @@ func (l *ledger) measureStrain(sourceLag moment) (st Strain) {
 	switch {
 	case st.Busy > fullShare || st.Stolen > stolenShare:
 		st.Limit = "host"
-	case sourceLag > lateBy || st.EditorStall > Figure(lateBy.seconds()):
+	case st.LabBusy > fullShare || sourceLag > lateBy || st.EditorStall > Figure(lateBy.seconds()):
 		st.Limit = "lab"
 	default:
 		st.Limit = "none"
@@ -92,18 +94,22 @@ func (st *Strain) note(samples []sample) {
 	for _, s := range samples {
 		sum.Span += s.Span
 		sum.DiskBusy += s.DiskBusy
-		sum.Host.All += s.Host.All
-		sum.Host.Idle += s.Host.Idle
-		sum.Host.Stolen += s.Host.Stolen
+		sum.Host.Add(s.Host, 1)
+		sum.Lab.Add(s.Lab, 1)
 	}
 	st.Busy = max(st.Busy, ratio(float64(sum.Host.All-sum.Host.Idle), float64(sum.Host.All)))
-	st.Stolen = max(st.Stolen, ratio(float64(sum.Host.Stolen), float64(sum.Host.All)))
+	st.LabBusy = max(st.LabBusy, ratio(float64(sum.Lab.All-sum.Lab.Idle), float64(sum.Lab.All)))
+	st.Stolen = max(st.Stolen, ratio(float64(sum.Host.Stolen+sum.Lab.Stolen), float64(sum.Host.All+sum.Lab.All)))
 	st.DiskBusy = max(st.DiskBusy, ratio(float64(sum.DiskBusy), float64(sum.Span)))
 }
 
 func (r *Report) strainRow() Row {
 	st := r.Strain
 	verdict := map[string]string{"host": "the host", "lab": "the lab", "none": "neither the host nor the lab"}[st.Limit]
-	return Row{"the limit", fmt.Sprintf("%s: at worst %.0f%% busy, %.0f%% stolen; sources %v s behind, editors %v, an intake node %v",
-		verdict, 100*st.Busy, 100*st.Stolen, r.Sources.LagMax, st.EditorStall, st.IntakeStall)}
+	busy := fmt.Sprintf("%.0f%% busy", 100*st.Busy)
+	if st.LabBusy > 0 {
+		busy += fmt.Sprintf(" (the sources' own processors %.0f%%)", 100*st.LabBusy)
+	}
+	return Row{"the limit", fmt.Sprintf("%s: at worst %s, %.0f%% stolen; sources and readers %v s behind, editors %v, an intake node %v",
+		verdict, busy, 100*st.Stolen, max(r.Sources.LagMax, r.Readers.LagMax), st.EditorStall, st.IntakeStall)}
 }

@@ -15,14 +15,17 @@ func TestAReportSaysWhatWasTheLimit(t *testing.T) {
 		sample      record.Sample
 		want        string
 	}{
-		"a busy host":                  {"host-0", 1, 9, record.Sample{Host: record.Processors{All: 100, Idle: 30}}, "none"},
-		"a full one":                   {"host-0", 4, 7, full, "host"},
-		"full for a second":            {"host-0", 4, 5, full, "none"},
-		"full in the warm-up":          {"host-0", -9, 0, full, "none"},
-		"a starved one":                {"host-0", 4, 7, record.Sample{Host: record.Processors{All: 100, Idle: 60, Stolen: 10}}, "host"},
-		"late sources":                 {"source-0", 4, 5, record.Sample{LagMax: 1e6}, "lab"},
-		"late editors":                 {"editor-0", 4, 5, record.Sample{StallMax: 1e6}, "lab"},
-		"a desk that stalls by itself": {"intake-0", 4, 5, record.Sample{StallMax: 1e6}, "none"},
+		"a busy host":                       {"host-0", 1, 9, record.Sample{Host: record.Processors{All: 100, Idle: 30}}, "none"},
+		"a full one":                        {"host-0", 4, 7, full, "host"},
+		"full for a second":                 {"host-0", 4, 5, full, "none"},
+		"full in the warm-up":               {"host-0", -9, 0, full, "none"},
+		"a starved one":                     {"host-0", 4, 7, record.Sample{Host: record.Processors{All: 100, Idle: 60, Stolen: 10}}, "host"},
+		"late sources":                      {"source-0", 4, 5, record.Sample{LagMax: 1e6}, "lab"},
+		"late readers":                      {"source-0", 4, 5, record.Sample{ReadersLagMax: 1e6}, "lab"},
+		"only the sources' processors full": {"host-0", 4, 7, record.Sample{Host: record.Processors{All: 100, Idle: 70}, Lab: full.Host}, "lab"},
+		"the sources' processors starved":   {"host-0", 4, 7, record.Sample{Lab: record.Processors{All: 100, Idle: 60, Stolen: 10}}, "host"},
+		"late editors":                      {"editor-0", 4, 5, record.Sample{StallMax: 1e6}, "lab"},
+		"a desk that stalls by itself":      {"intake-0", 4, 5, record.Sample{StallMax: 1e6}, "none"},
 	} {
 		s := soundStory()
 		for at := -9; at < 10; at++ {
