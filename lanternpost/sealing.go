@@ -59,7 +59,7 @@ func readersOf(d *device.Device, trust *sealing.Trust) *Readers {
 		return nil
 	}
 	thread, asks := d.NextReaders(trust)
-	r := &Readers{Team: Team{Number: thread.Team}, Fixed: thread.Fixed, Missing: thread.AudienceMissing()}
+	r := &Readers{Team: Team{Number: thread.Team}, Fixed: thread.Fixed, Missing: thread.AudienceMissing() || d.MissedAudience()}
 	r.Undecided = asks
 	r.Expired = !trust.InDate()
 	r.HandedOver = thread.Audience.HandedOver

@@ -95,6 +95,7 @@ func TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen(t *testing.T) {
 			w.hears(s, "go on")
 			omar.reads(s, "tip", "go on")
 			spoil(s, lena, omar)
+			w.awaits("the source is warned", func() bool { return s.Status(t.Context()).Readers.Missing })
 			w.say(s, "unheard")
 			omar.reads(s, "tip", "go on", "unheard")
 			if !strings.Contains(omar.warnings(s), "--hand-over") {
@@ -103,6 +104,9 @@ func TestTheSafeMendsAnAudienceThatTheSourceCouldNotOpen(t *testing.T) {
 			omar.recover(true)
 			omar.reply(s, "I have it now")
 			w.hears(s, "I have it now")
+			if s.Status(t.Context()).Readers.Missing {
+				t.Error("the source is still warned")
+			}
 			w.say(s, "heard")
 			omar.reads(s, "tip", "go on", "unheard", "I have it now", "heard")
 			must.Succeed(t, omar.program.with(s.ID, func(c *conversation) error {

@@ -97,3 +97,20 @@ func (d *Device) closesChoice(e Entry, thread *sealing.Thread) bool {
 	return !s.Thread.Fixed && e.Position >= s.History && thread.Restricted() && thread.Audience.Team == readers.AllEditors &&
 		d.mayPredateSealing() && d.hasPlainEntry()
 }
+
+// MissedAudience reports an audience entry that this device has no key to, and that no later one has replaced. Releases before the
+// spool's level 7 could sign such an entry. A conversation from before sealing may rightly have one, and asks for its restriction.
+func (d *Device) MissedAudience() bool {
+	s := d.Sealing
+	if s == nil || s.FirstBad == nil || d.mayPredateSealing() || d.Choices[format.Void].Wanted {
+		return false
+	}
+	for position := d.Entries - 1; position >= *s.FirstBad; position-- {
+		e := d.Entry(position)
+		judged := e.Kind == format.Audience && !e.Unopened && !d.bygone(position)
+		if judged && (e.Verdict == sealing.NoKey || e.Verdict == sealing.Verified) {
+			return e.Verdict == sealing.NoKey
+		}
+	}
+	return false
+}
