@@ -94,11 +94,8 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 // checkSilent asks the authorities, by whose word a cell that is cut off from the archives goes on confirming.
 func (c Config) checkSilent(ctx context.Context, service [32]byte) error {
 	network, err := directory.LoadNetwork(c.Network)
-	if errors.Is(err, os.ErrNotExist) { // a spool can be made before its node has a network
-		return nil
-	}
 	if err != nil {
-		return err
+		return fmt.Errorf("the authorities cannot be asked whether the cell still runs: %w", err)
 	}
 	if err := agent.CheckSilent(ctx, c.DialContext, network, service, uint8(c.Cell)); err != nil {
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrAlive, err))

@@ -37,6 +37,7 @@ import (
 var left struct {
 	sync.Once
 	key, empty, full, emptied []byte
+	network                   []byte       // of which no authority runs any more
 	archive                   fstest.MapFS // has a document, a segment of a conversation that is packed, and a bundle
 }
 
@@ -58,6 +59,7 @@ func runNewsroom(t *testing.T) {
 		return backup.Bytes()
 	}
 	left.key = must.Get(os.ReadFile(cfg.Key))(t)
+	left.network = must.Get(os.ReadFile(cfg.Network))(t)
 	left.empty = backUp()
 
 	source := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source()}))(t)
@@ -94,6 +96,7 @@ func layFolders(t *testing.T, old newsroom.Folder) (desk net.Listener) {
 	}
 	must.Succeed(t, errors.Join(
 		os.WriteFile("intake.toml", []byte("identity = 'i'\nnetwork = 'n'\nlisten = 'localhost:1'\nkey = 'service.key'\ndir = 'spool'"), 0o600),
+		os.WriteFile("n", left.network, 0o600),
 		os.WriteFile("old.toml", file(old), 0o600), os.WriteFile("new.toml", file("new"), 0o600),
 		os.Mkdir("spool", 0o700), os.WriteFile("spool/archive-is-marked", nil, 0o600),
 		old.Put(t.Context(), "mark", 0, []byte{1}), old.Put(t.Context(), "minutes", 7, []byte{2}),

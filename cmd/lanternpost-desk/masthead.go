@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +57,7 @@ func (c mastheadCmd) load(p past) (m tipline.Masthead, enrolment [32]byte, err e
 
 func (c mastheadCmd) report(m tipline.Masthead) {
 	if m.Seals() {
-		fmt.Printf("Signed. New documents will be sealed to the keys in %s. Keep those off the servers, and keep a spare.\n", c.Masthead)
+		fmt.Printf("Signed. New documents will be sealed to the keys in %s. Keep those off the servers.\n", c.Masthead)
 	} else {
 		fmt.Println("Signed. Documents will NOT be sealed: whoever takes a server can read them.")
 	}
@@ -68,6 +70,9 @@ func (c mastheadCmd) report(m tipline.Masthead) {
 		fmt.Printf("Messages will be sealed, and sources are told that they were not until %s. If this newsroom has never run unsealed, add converted = false and sign it again.\n",
 			m.Sealing.Converted.Format(time.DateOnly))
 	}
+	for _, key := range onlyKeys(m) {
+		fmt.Printf("Warning: some documents will open with %s alone. If its file is lost, so are they: list a spare key beside it, and sign again.\n", key)
+	}
 	if strings.TrimSpace(m.Name) == "" {
 		fmt.Println(`Warning: it has no name, so sources will not see whose line this is. Add name = "…", and sign it again.`)
 	}
@@ -79,4 +84,18 @@ func (c mastheadCmd) report(m tipline.Masthead) {
 	} else {
 		fmt.Printf("Sources see it once a node has started with the new %s. Restart the nodes one at a time.\n", c.Nodes)
 	}
+}
+
+// onlyKeys returns each key that is all of a list of recipients.
+func onlyKeys(m tipline.Masthead) (keys []string) {
+	lists := [][]string{m.Recipients}
+	if m.Sealing != nil {
+		lists = slices.AppendSeq(lists, maps.Values(m.Sealing.Documents))
+	}
+	for _, list := range lists {
+		if len(slices.Compact(slices.Clone(list))) == 1 {
+			keys = append(keys, list[0])
+		}
+	}
+	return keys
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/tipline"
 )
 
 func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
@@ -34,5 +36,14 @@ func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
 		if (err == nil) != (advice == "") || err != nil && !strings.Contains(err.Error(), advice) {
 			t.Errorf("%.60q: got %v, want %q", text, err, advice)
 		}
+	}
+}
+
+func TestSigningNamesEachKeyThatAloneOpensDocuments(t *testing.T) {
+	teams := map[uint16][]string{1: {"c"}, 2: {"d", "e"}, 3: {"f", "f"}}
+	got := onlyKeys(tipline.Masthead{Recipients: []string{"a"}, Sealing: &tipline.Sealing{Documents: teams}})
+	slices.Sort(got)
+	if spared := onlyKeys(tipline.Masthead{Recipients: []string{"a", "b"}}); !slices.Equal(got, []string{"a", "c", "f"}) || spared != nil {
+		t.Errorf("it names %v, and with a spare %v", got, spared)
 	}
 }

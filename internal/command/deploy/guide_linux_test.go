@@ -174,7 +174,7 @@ func makeInternet(t *testing.T, more ...string) {
 		mount -t proc proc /proc
 		mount -t tmpfs -o mode=755 tmpfs /run
 		mount -t tmpfs tmpfs /media
-		mkdir /media/root /media/editors `+home+`
+		mkdir /media/root /media/spare /media/editors `+home+`
 		cp -a /etc /run/etc
 		mount --bind /run/etc /etc
 		cp -r testdata/stand-ins /run/
