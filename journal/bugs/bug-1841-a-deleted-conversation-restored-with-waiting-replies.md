@@ -49,3 +49,7 @@ Every witness of the choice is gone (limits 1 and 2), so one of them must give w
 | Let an editor send them again with one click | This is safe, but it is still the editor's act, so P13 is as before. Not built. |
 
 For a return by codename alone this is proposed as a limit. Nobody has yet tried to refute it, so the row stays, and `record` is unchanged.
+
+## Since then
+
+A device now names replies from before level 5, and the third way out proved unsafe. [A later entry](../what-a-restore-cannot-know.md#1841-a-reply-that-waited-at-the-backup) has the full argument, and the change to `record`.

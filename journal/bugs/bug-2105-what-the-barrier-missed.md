@@ -25,13 +25,14 @@ Test: TestABackupThatIsLaterThanTheLogShowsItStaleAndIsTaken.
 Start a lone desk and a copy of its disk at the same instant. The loser passed the first check, met the other's beat, and stopped its node. `newsroom.Open` then tried for ever to read its era, so the program neither exited nor said why.
 Test: TestADeskThatIsRefusedWhileItOpensSaysWhy.
 
-## 2108: a cell that is cut off from the archives passes for stopped (open)
+## 2108: a cell that is cut off from the archives passes for stopped (mended)
 
 Drop the archives' packets to the desks, and restore on other machines with the `--died` that is printed. No `--force` is asked for. The same happens if they are cut from one archive, and `--without` names the other.
 In eight seconds a cell of three confirmed 67 replies and 23 messages that the new cluster lacks, and a lone desk 19 and 29. They stopped confirming when the new roster came, and exited within 4 s of reaching an archive. Nothing that waits for the barrier was confirmed.
 The operator has said something untrue, but the old desks were on the network all along. `restore` could ask the authorities, or the old desks' cluster ports, and want `--force` if any is heard.
 Neither is built, since neither was shown to be harmless to a restore whose desks are gone. By reasoning, what the authorities list outlasts a desk, so it would refuse a prompt restore; and a port may by then be a new, empty desk's, or a survivor's that has no majority and confirms nothing.
 A sound mend asks the members that the rebuilt spool names, while the log is being watched for growth, and never waits for them. It refuses only on an authenticated answer from a leader of the era that is being replaced. That still misses desks that the restoring machine cannot reach.
+So `restore` now [asks the authorities too](../what-a-restore-cannot-know.md#2108-the-restore-asks-the-authorities). Test: TestALoneNodeThatIsOnlyCutOffFromItsArchiveIsNotReplaced.
 
 ## 2109: the root goes to a server (open)
 
