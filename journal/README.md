@@ -82,6 +82,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [changing-members](changing-members.md): an old disk also forgets who the members are; whom to wait for, and what to do when nobody knows.
 - [restart](restart.md): a proof goes on from the sum that reading the disk made, and the best log stands at once; what is left is etcd's index; a sweep spares a page once.
 - [absence-notes](absence-notes.md): how a majority starts alone, in place of pledges: the model, the rules, what they cost and what they can lose.
+- [what-a-restore-cannot-know](what-a-restore-cannot-know.md): a restore asks the authorities, and the arguments about waiting replies and lost keys.
 - [one-cluster-confirms](one-cluster-confirms.md): a lease, a lone node's own log, and a root that stays with the operator.
 - [archive-log](archive-log.md): a log of beats in the archive, fenced by listing; its model runs the real rules.
 - [attacking-the-fence](attacking-the-fence.md): two writers, stale copies, bad logs and the root key, tried on the real programs.

@@ -56,6 +56,3 @@ These are tests that are unsteady or were softened, excuses in the judges, and t
 | K212 | The model of pledges was never run to its end for five nodes, and has no terms or changes of members. | |
 | K213 | `siege` once passed while it filed nothing, and only its short form has run since. The figures for `flood` and `budgets` are from before the present defence, and the last five attacks on naming gateways ran once, on a machine busy enough to hide a signal. | |
 | 1460 | Most tests that run a cell run under the race detector only in `make test-races`, and several tests of mended bugs only in `make known-bugs`. | |
-| 2542 | The record's `cells-mirror` strikes an archive once any cell has refilled the other, and so can destroy both copies (seed 79017). | |
-| 2543 | The record can empty a desk's folder while something still writes there, and then has no verdict (seed 79015). | |
-| 2545 | The record's `hostile` cannot play its tricks on a source. Its stand-in begins on a new spool, which is refused, since the first layer remembers the real one (seed 79091). | |

@@ -34,8 +34,8 @@ It would if the source got an answer, but only editors see the outcome.
 
 The main job wants the reply sent in the first story, and the source's confirmed choice forbids it in the second. The restored newsroom has the same bytes in both. The one who returns has the same secrets in both,
 and so can send the same bytes. So only a third party that saw the choice could tell them apart, and it must have seen it *before the choice was confirmed*, or the second story can be moved into the gap.
-Wick has five such witnesses, three disks and two archives at two providers, and this fault is by definition the loss of them all. Any other design has a finite set too, and the same two stories once that is lost.
-While any one of the five is left and current, the reply is sent.
+Wick has five such witnesses, three disks and two archives at two providers, and a restore is stale only when none is left that surely saw the end. Any other design has a finite set too, and the same two stories once that is lost.
+While most disks are left, or one archive's log is whole, the reply is sent.
 
 One story must give way. An editor can write a reply again, and is told to, in a conversation that the return has put at the top of the inbox. Nothing takes back a reply that was shown.
 
