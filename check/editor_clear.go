@@ -32,11 +32,11 @@ func (c *editorCmd) clearFlood(ctx context.Context) {
 		done := await(ctx, stallLimit, func() bool {
 			request := body()
 			if request == (deletion{}) {
-				status, answer = person.tryDeleting(ctx, path, token)
+				status, answer = c.tryDeleting(ctx, person, path, token)
 			} else {
 				status, answer = person.try(ctx, anyDesk, path, token, request)
 			}
-			gone := request == (deletion{}) && status == http.StatusNotFound // by an earlier try
+			gone := request == (deletion{}) && status == http.StatusNotFound // which tryDeleting has judged
 			return status/100 == 2 || gone || !sleep(ctx, 2*time.Second)
 		})
 		if !done {
@@ -97,21 +97,28 @@ func (c *editorCmd) shred(ctx context.Context) {
 	}
 }
 
-// tryDeleting looks at a conversation, and tries to delete the version that it is shown.
-func (c *editorCmd) tryDeleting(ctx context.Context, path, token string) (status int, answer []byte) {
-	status, answer = c.try(ctx, anyDesk, path+"?from=999999999", token, nil)
-	if status != http.StatusOK {
-		return status, answer
+// tryDeleting has someone look at a listed conversation, and try to delete the version that is shown.
+// A desk may say that there is none only once a deletion was sent and not refused. Otherwise it has lost it.
+func (c *editorCmd) tryDeleting(ctx context.Context, by *editorCmd, path, token string) (status int, answer []byte) {
+	status, answer = by.try(ctx, anyDesk, path+"?from=999999999", token, nil)
+	if status == http.StatusOK {
+		var shown struct{ Version string }
+		json.Unmarshal(answer, &shown) // with none, the desk refuses
+		status, answer = by.try(ctx, anyDesk, path+"?version="+shown.Version, token, deletion{})
+		if status/100 != 4 {
+			c.perhapsErased.Store(path, true)
+		}
 	}
-	var shown struct{ Version string }
-	json.Unmarshal(answer, &shown) // with none, the desk refuses
-	return c.try(ctx, anyDesk, path+"?version="+shown.Version, token, deletion{})
+	if _, excused := c.perhapsErased.Load(path); status == http.StatusNotFound && !excused {
+		c.record.write(line{Kind: lost, Text: path + " was listed, nobody has deleted it, and a desk says that there is none"})
+	}
+	return status, answer
 }
 
 // erase asks until a desk says that a conversation is deleted, or that there is none.
 func (c *editorCmd) erase(ctx context.Context, id string) {
 	for ctx.Err() == nil {
-		status, answer := c.tryDeleting(ctx, "/api/conversations/"+id, c.token.Load().(string))
+		status, answer := c.tryDeleting(ctx, c, "/api/conversations/"+id, c.token.Load().(string))
 		if status == http.StatusNoContent || status == http.StatusNotFound {
 			return
 		}
