@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -17,9 +16,6 @@ func TestALoneNodeWhoseDiskWasPutBackBeginsANewEra(t *testing.T) {
 }
 
 func testALoneNodeWhoseDiskWasPutBackBeginsANewEra(t *testing.T) {
-	if known.Bug(t, "K6", "a confirmed entry is gone, and the era is the same") {
-		return
-	}
 	c := newStockedCell(t, testnet.Options{Intakes: 1})
 	c.stopAll()
 	putBack := c.copyDisks()

@@ -194,7 +194,13 @@ func (n *Node) haveTold(table string, revision int64) bool {
 func (n *Node) AsOfNow(ctx context.Context) (context.Context, error) { return n.store.AsOfNow(ctx) }
 
 // Era names the history of this node's cell. It changes at a restore, which voids whatever was worked out from records.
-func (n *Node) Era() uint64 { return n.store.Era() }
+// In a cell with no archive it also changes if every node's folder has been replaced by a copy, which may lack confirmed writes.
+func (n *Node) Era() uint64 {
+	if len(n.cfg.Archives)+len(n.cfg.ArchiveDirs) > 0 {
+		return n.store.Era()
+	}
+	return n.store.Era() ^ uint64(n.store.PutBack)
+}
 
 func asRecords(fn func(Record)) func(store.Entry) {
 	return func(e store.Entry) {

@@ -16,6 +16,8 @@ var (
 	marking    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2}
 	lifting    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2, unlisted: true}
 	twoOld     = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2}
+	twoCopies  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, copiesShow: true}
+	oldArchive = notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, archiveGoesBack: true}
 	witnessed  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, archiveGoesBack: true, witnesses: true}
 )
 
@@ -50,17 +52,23 @@ func expectOfEach(t *testing.T, broken string, cells map[string]notesRules) {
 
 func TestNotesLoseNoWrite(t *testing.T) {
 	cells := map[string]notesRules{
-		"three":                     threeDesks,
-		"restarting":                restarting,
-		"five":                      fiveDesks,
-		"one to two":                oneToTwo,
-		"two to three":              twoToThree,
-		"three to two":              threeToTwo,
-		"marking":                   marking,
-		"three to four":             threeToFour,
-		"three of five":             threeOfFive,
-		"lifting":                   lifting,
-		"two old, and a voucher":    twoOld.with(func(m *notesRules) { m.onlyVouched = true }),
+		"three":                  threeDesks,
+		"restarting":             restarting,
+		"five":                   fiveDesks,
+		"one to two":             oneToTwo,
+		"two to three":           twoToThree,
+		"three to two":           threeToTwo,
+		"marking":                marking,
+		"three to four":          threeToFour,
+		"three of five":          threeOfFive,
+		"lifting":                lifting,
+		"two old, and a voucher": twoOld.with(func(m *notesRules) { m.onlyVouched = true }),
+		"two copies":             twoCopies,
+		"a copy, an old archive": oldArchive.with(func(m *notesRules) {
+			m.copiesShow = true
+			m.noVoucher = true
+			m.crashes = 1
+		}),
 		"two old, but witnessed":    witnessed,
 		"the archive alone is back": {desks: 3, voters: 3, entries: 2, claims: 2, crashes: 2, archiveGoesBack: true},
 	}
@@ -87,8 +95,9 @@ func TestNotesLoseNoWrite(t *testing.T) {
 // These are the limits of the fault model. A start that waits for every desk has neither.
 func TestWhatNotesCanLose(t *testing.T) {
 	expectOfEach(t, confirmedLost, map[string]notesRules{
-		"two old disks":               twoOld,
-		"an old disk and old archive": {desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, archiveGoesBack: true},
+		"two old disks":                     twoOld,
+		"an old disk and old archive":       oldArchive,
+		"a copy, a voucher and old archive": oldArchive.with(func(m *notesRules) { m.copiesShow = true }),
 	})
 }
 
@@ -127,6 +136,7 @@ func TestNotesPlantedBugsAreCaught(t *testing.T) {
 		{"a running desk answers without jumping", "", threeOfFive},
 		{"two claims share a block", "", restarting},
 		{"a start sets no bar", "", threeDesks},
+		{"a copy counts as complete", "", twoCopies},
 		{"a start asks no witness", "", witnessed},
 	} {
 		t.Run(plant.bug+plant.where, func(t *testing.T) {

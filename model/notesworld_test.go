@@ -76,6 +76,7 @@ type notesDesk struct {
 	noted, notedInCopy raftLog // the books with a note against it, in the archive and in a copy of that
 	copy               raftDisk
 	copied             bool
+	shows              bool // its disk is seen to be a copy, until it has caught up
 }
 
 type notesState struct {
@@ -105,6 +106,8 @@ type notesRules struct {
 	changes, flips    uint8 // of members, and of the in-sync set
 	unlisted          bool  // the set is empty at the founding
 	archiveGoesBack   bool
+	copiesShow        bool // an old disk is a copy of files, and not a snapshot that leaves no trace
+	noVoucher         bool // no start has a running desk's word
 	witnesses         bool // promise only what they showed
 	onlyVouched       bool // a start needs a desk that has run all along
 	looseClaims       bool // a claim is a step of its own, which a running desk may take too
@@ -204,6 +207,7 @@ func (m *notesRules) done(format string, a, b int) {
 func (m *notesRules) forget(s *notesState) {
 	for n := range m.desks {
 		d := &s.desks[n]
+		d.shows = d.shows && (d.stopped || d.bar != logEnd{})
 		if d.leads == 0 && m.changes == 0 && m.flips == 0 {
 			d.commit = 1
 		}
@@ -257,6 +261,7 @@ func (m *notesRules) faults(s *notesState) {
 			d.raftDisk = d.copy
 			d.copy = raftDisk{}
 			d.copied = false
+			d.shows = m.copiesShow
 			// No rule could keep a write whose every copy is gone.
 			if slices.ContainsFunc(t.desks[:], func(d notesDesk) bool { return d.log.has(s.confirmed) }) {
 				m.done("desk %[1]d stops, and its disk is put back", n, 0)
@@ -620,9 +625,9 @@ func (m *notesRules) mayStart(s *notesState, heard deskSet, best int) bool {
 	var complete deskSet
 	vouched := false
 	for n := range m.desks {
-		if d := &s.desks[n]; heard.has(n) && m.complete(s, n, s.book(best)) {
+		if d := &s.desks[n]; heard.has(n) && m.complete(s, n, s.book(best)) && (!d.shows || m.bug == "a copy counts as complete") {
 			complete |= 1 << n
-			vouched = vouched || !d.stopped && (d.bar == logEnd{} || m.bug == "a desk vouches before it has caught up")
+			vouched = vouched || !m.noVoucher && !d.stopped && (d.bar == logEnd{} || m.bug == "a desk vouches before it has caught up")
 		}
 	}
 	voters := s.voters(best)

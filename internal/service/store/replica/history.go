@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,6 +22,7 @@ const (
 	markSpace     = historySpace + "m/" // by a random name: nothing
 	ancestorSpace = historySpace + "a/" // by the ID of a cluster that this one was restored from: nothing
 	conversionKey = historySpace + "c"  // a conversion, as JSON
+	putBackKey    = historySpace + "p"  // see PutBack
 )
 
 // keptMarks bounds the size of a report. A cold start makes one for each node.
@@ -47,6 +49,7 @@ type history struct {
 	// Conversion is the latest. A copy that another has been sent has that one's.
 	Conversion conversion `json:",omitzero"`
 	level      int
+	putBack    int64
 	outlook
 }
 
@@ -82,6 +85,8 @@ func (h *history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 	switch string(kv.Key) {
 	case levelKey:
 		h.level, err = parseLevel(value)
+	case putBackKey:
+		h.putBack, err = strconv.ParseInt(string(value), 10, 64)
 	case conversionKey:
 		err = json.Unmarshal(value, &h.Conversion)
 	case inSyncKey:
@@ -115,6 +120,12 @@ func (s *Replica) history() (history, error) {
 		err = cmp.Or(err, h.add(s.aead, kv))
 	}
 	return h, err
+}
+
+// PutBack names the latest start at which every disk was a copy, or is zero. Only an archive can show that they lacked nothing.
+func (s *Replica) PutBack() (int64, error) {
+	h, err := s.history()
+	return h.putBack, err
 }
 
 // statusOf returns nothing for an address that was never invited, and once the store has stopped.
@@ -153,6 +164,9 @@ func (s *Replica) mark(ctx context.Context) error {
 		return err
 	}
 	ops := []*pb.RequestOp{sealedOp(s.aead, markSpace+rand.Text(), "")}
+	if s.bar.putBack != 0 {
+		ops = append(ops, sealedOp(s.aead, putBackKey, strconv.FormatInt(s.bar.putBack, 10)))
+	}
 	oldestFirst := slices.SortedFunc(maps.Keys(h.Marks), func(a, b string) int { return cmp.Compare(h.Marks[a], h.Marks[b]) })
 	excess := max(0, len(oldestFirst)-keptMarks)
 	for _, name := range oldestFirst[:excess] {

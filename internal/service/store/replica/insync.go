@@ -136,6 +136,16 @@ func (q quorum) vouched(absent []uint64) bool {
 	return slices.ContainsFunc(q.copies, func(r report) bool { return r.voting() && r.complete(q.book(), absent) })
 }
 
+// copied returns the nodes whose files are known to be copies. No start rests on those alone, or on them and the archives.
+func (q quorum) copied() (ids []uint64) {
+	for _, r := range q.copies {
+		if r.Copied {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
 // doubt says why the best log may lack a write, if it may. Of a majority that is complete, some disk is taken to be sound.
 func (q quorum) doubt(absent []uint64) (why string) {
 	voters := votersOf(q.best.Members)

@@ -68,7 +68,7 @@ func (s *Replica) tryAsMajority(ctx context.Context, reports map[string]report, 
 	weighed := q.best.Last
 	reports = s.askToJump(ctx, reports, jump{q.best.Cluster, claim.Highest}, patience)
 	q, found = quorumIn(reports[s.cfg.Address], reports)
-	proven := trusted || q.vouched(claim.Absent) || !vouched && q.doubt(claim.Absent) == ""
+	proven := trusted || q.vouched(claim.Absent) || !vouched && q.doubt(append(q.copied(), claim.Absent...)) == ""
 	if !found || !proven || q.book() != book || q.best.Last.before(weighed) {
 		return nil, 0, "The nodes that answer changed while it claimed a start without that one"
 	}
@@ -114,14 +114,17 @@ func (s *Replica) weigh(ctx context.Context, q quorum, reports map[string]report
 	if err := s.checkHead(ctx, q, s.archives().In(q.book().In)); err != nil {
 		return false, refusedBy(err)
 	}
+	if q.doubt(append(q.copied(), contents.Absent...)) != "" {
+		return false, "Some disk that answers is a copy, and may lack writes that are later than the log. " + orProceed
+	}
 	return false, ""
 }
 
-// lacksWitness reports whether disks that may be from before another node joined have no archive to be checked against.
-// If one answers and is later, package archiver refuses them.
+// lacksWitness reports whether a cold start has no archive to be checked against. Its disks may be from before another node
+// joined, however fresh they look. If an archive answers and is later, package archiver refuses them.
 func (s *Replica) lacksWitness(ctx context.Context, self report, reports map[string]report) bool {
 	running := slices.ContainsFunc(inOrder(reports), report.voting)
-	if self.Address == "" || len(s.archives()) == 0 || running || listenFor(self.Cluster, reports) == listenBriefly || s.mayProceed() {
+	if self.Address == "" || len(s.archives()) == 0 || running || s.mayProceed() {
 		return false
 	}
 	return !s.archives().AnyAnswers(ctx)

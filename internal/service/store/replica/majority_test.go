@@ -176,40 +176,62 @@ func TestArchivesThatAreNotSharedHoldNothingUp(t *testing.T) {
 }
 
 func TestDisksInDoubtWaitForAnArchive(t *testing.T) {
+	for _, idle := range []time.Duration{0, limits.StaleAfter + time.Minute} {
+		virtual.Run(t, idle.String(), func(t *testing.T) {
+			configs := createNoted(t, 3)
+			nodes := start(t, configs...)
+			time.Sleep(2 * stampEvery)
+			halt(nodes...)
+			archive := configs[0].Archives[0].(*storetest.Archive)
+			archive.Down.Store(true)
+			time.Sleep(idle)
+			for _, cfg := range configs[1:] {
+				openAside(t, cfg)
+			}
+			opened := launch(t, configs[0])
+			expectWait(t, configs[0], "an archive to answer")
+			archive.Down.Store(false)
+			saveTip(t, opened())
+		})
+	}
+}
+
+// putTwoBack leaves the only copy of a tip on a third node, which is cut off. No log shows that it is missing.
+func putTwoBack(t *testing.T) (configs []Config, third *faultyNode) {
+	configs = createNoted(t, 3)
+	nodes := start(t, configs...)
+	awaitInSync(t, nodes...)
+	time.Sleep(time.Second)
+	halt(nodes...)
+	old := []string{copyOf(t, configs[0].Dir), copyOf(t, configs[1].Dir)}
+	faulty := startFaulty(t, configs)
+	third = faulty[2]
+	saveTip(t, third.testNode)
+	third.Cut.Store(true)
+	halt(faulty[0].testNode, faulty[1].testNode)
+	for i, dir := range old {
+		configs[i].Dir = dir
+	}
+	return configs, third
+}
+
+func TestTwoCopiedDisksWaitForTheThird(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		configs := createNoted(t, 3)
-		nodes := start(t, configs...)
-		time.Sleep(2 * stampEvery)
-		halt(nodes...)
-		archive := configs[0].Archives[0].(*storetest.Archive)
-		archive.Down.Store(true)
-		time.Sleep(limits.StaleAfter + time.Minute)
-		for _, cfg := range configs[1:] {
-			openAside(t, cfg)
-		}
-		opened := launch(t, configs[0])
-		expectWait(t, configs[0], "an archive to answer")
-		archive.Down.Store(false)
-		saveTip(t, opened())
+		configs, third := putTwoBack(t)
+		first := launch(t, configs[0])
+		second := launch(t, configs[1])
+		expectWait(t, configs[0], "is a copy")
+		third.Cut.Store(false)
+		expectTip(t, first(), second(), third.testNode)
 	})
 }
 
-// A start by two old disks is a limit of the fault model. The third disk then has the only copy of the tip.
+// A start by two snapshots, which leave no trace, is a limit of the fault model.
 func TestANodeThatIsContradictedStopsAndKeepsItsDisk(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		configs := createNoted(t, 3)
-		nodes := start(t, configs...)
-		awaitInSync(t, nodes...)
-		time.Sleep(time.Second)
-		halt(nodes...)
-		old := []string{copyOf(t, configs[0].Dir), copyOf(t, configs[1].Dir)}
-		faulty := startFaulty(t, configs)
-		third := faulty[2]
-		saveTip(t, third.testNode)
-		third.Cut.Store(true)
-		halt(faulty[0].testNode, faulty[1].testNode)
-		for i, dir := range old {
-			configs[i].Dir = dir
+		configs, third := putTwoBack(t)
+		for _, cfg := range configs[:2] {
+			writeStamp(cfg.Dir, time.Now())
 		}
 		start(t, configs[:2]...)
 		third.Cut.Store(false)
