@@ -84,6 +84,9 @@ func TestDecide(t *testing.T) {
 		"and one is as good as empty":    {[]report{restored(disk(1, 2, 5)), restored(disk(2, 2, 5)), disk(3, 2, 9)}, "bar {2 5}"},
 		"nor would it be salvaged":       {[]report{empty("a"), disk(2, 2, 9), restored(disk(3, 2, 5))}, "which is on c"},
 		"or be another history":          {[]report{empty("a"), disk(2, 2, 9), marked(restored(disk(3, 2, 5)), 4)}, "which is on c"},
+		"a leaver's old peers do not":    {[]report{alone(restored(disk(1, 2, 5))), peering(rolling(disk(2, 2, 9), "d", removed), "c", "d")}, "bar {2 5}"},
+		"but its new ones do":            {[]report{alone(restored(disk(1, 2, 5))), peering(disk(2, 2, 9), "c", "e")}, "e to answer"},
+		"and so do a member's":           {[]report{restored(disk(1, 2, 5)), restored(disk(2, 2, 5)), peering(rolling(disk(3, 2, 9), "d", removed), "d")}, "d to answer"},
 		"so it rejoins":                  {[]report{disk(1, 2, 9), leading(restored(disk(2, 2, 5)))}, "ask b"},
 
 		"a damaged disk rejoins":    {[]report{damaged(disk(1, 2, 9)), leading(disk(2, 2, 8))}, "ask b"},
