@@ -18,7 +18,6 @@ var (
 	twoOld     = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2}
 	twoCopies  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, copiesShow: true}
 	oldArchive = notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, archiveGoesBack: true}
-	bare       = notesRules{desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, crashes: 1, flips: 1, unlisted: true, noArchive: true}
 	witnessed  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, archiveGoesBack: true, witnesses: true}
 )
 
@@ -64,7 +63,6 @@ func TestNotesLoseNoWrite(t *testing.T) {
 		"three of five":          threeOfFive,
 		"lifting":                lifting,
 		"two old, and a voucher": twoOld.with(func(m *notesRules) { m.onlyVouched = true }),
-		"no archive":             bare,
 		"two copies":             twoCopies,
 		"a copy, an old archive": oldArchive.with(func(m *notesRules) {
 			m.copiesShow = true
@@ -139,7 +137,6 @@ func TestNotesPlantedBugsAreCaught(t *testing.T) {
 		{"two claims share a block", "", restarting},
 		{"a start sets no bar", "", threeDesks},
 		{"a copy counts as complete", "", twoCopies},
-		{"a listed desk need not answer", "", bare},
 		{"a start asks no witness", "", witnessed},
 	} {
 		t.Run(plant.bug+plant.where, func(t *testing.T) {

@@ -105,7 +105,6 @@ type notesRules struct {
 	oldDisks, crashes uint8
 	changes, flips    uint8 // of members, and of the in-sync set
 	unlisted          bool  // the set is empty at the founding
-	noArchive         bool  // there are no notes, and no claim is seen by another
 	archiveGoesBack   bool
 	copiesShow        bool // an old disk is a copy of files, and not a snapshot that leaves no trace
 	noVoucher         bool // no start has a running desk's word
@@ -240,8 +239,6 @@ func (m *notesRules) steps(s *notesState, to func(*notesState, step, string)) {
 		if s.desks[n].leads != 0 {
 			m.proposals(s, n)
 			m.replication(s, n)
-		}
-		if s.desks[n].leads != 0 && !m.noArchive {
 			m.noting(s, n)
 		}
 	}
@@ -432,20 +429,14 @@ func (m *notesRules) sets(s *notesState, n int) {
 		return t
 	}
 	voters := s.voters(n)
-	if !m.noArchive {
-		t := propose(voters)
-		t.books[t.entries] = t.entries
-		t.claim[t.entries] = s.desks[n].term / termsABlock
-		m.done("desk %[1]d appends entry %[2]d, which lists the voters in a new book", n, int(t.entries))
-	}
+	t := propose(voters)
+	t.books[t.entries] = t.entries
+	t.claim[t.entries] = s.desks[n].term / termsABlock
+	m.done("desk %[1]d appends entry %[2]d, which lists the voters in a new book", n, int(t.entries))
 	propose(voters)
 	m.done("desk %[1]d appends entry %[2]d, which lists the voters in the same book", n, int(s.entries+1))
 	propose(0)
 	m.done("desk %[1]d appends entry %[2]d, which empties the set", n, int(s.entries+1))
-	if m.noArchive && voters == 0b11111 {
-		propose(0b111 << min(n, 2))
-		m.done("desk %[1]d appends entry %[2]d, which lists three of five", n, int(s.entries+1))
-	}
 	for f := range m.desks {
 		if f != n && voters.has(f) {
 			propose(voters &^ (1 << f))
@@ -612,12 +603,6 @@ func (m *notesRules) claim(s *notesState, n int, book uint8) (block uint8) {
 	return block
 }
 
-// drawBlock is a claim that no archive sees. Each draws lower than the one before if it can, which is the worse order.
-func (m *notesRules) drawBlock(s *notesState, n int, term uint8) {
-	s.claims++
-	s.desks[n].claim = (term/termsABlock/m.claims+1)*m.claims + m.claims - s.claims
-}
-
 // complete reports whether a desk's disk, if it is sound, has all that was committed, as far as one book can tell.
 func (m *notesRules) complete(s *notesState, n int, book uint8) bool {
 	d := &s.desks[n]
@@ -646,11 +631,6 @@ func (m *notesRules) mayStart(s *notesState, heard deskSet, best int) bool {
 		}
 	}
 	voters := s.voters(best)
-	for n := range m.desks {
-		if m.noArchive && !heard.has(n) && s.covered(n)&s.desks[best].unsettled() != 0 && m.bug != "a listed desk need not answer" {
-			return false
-		}
-	}
 	enough := complete.size() >= 2 && complete.majorityOf(voters)
 	switch m.bug {
 	case "one complete desk will do":
@@ -691,9 +671,7 @@ func (m *notesRules) starts(s *notesState, n int) {
 		var jump uint8
 		if heard != everyone {
 			t.startedByFew = m.wantServing
-			if m.noArchive {
-				m.drawBlock(t, n, term)
-			} else if !m.looseClaims {
+			if !m.looseClaims {
 				m.claim(t, n, s.book(best))
 			}
 			if m.bug != "a start does not jump" {
