@@ -443,6 +443,8 @@ func (c *cell) copyDisks() *cell {
 		n.cfg.Address = c.nodes[i].cfg.Address
 		n.cfg.Peers = c.nodes[i].cfg.Peers
 		must.Succeed(c.t, os.CopyFS(n.cfg.Dir, os.DirFS(c.nodes[i].cfg.Dir)))
+		// As snapshots, which leave no trace, so that only the log can refuse them.
+		must.Succeed(c.t, os.RemoveAll(filepath.Join(n.cfg.Dir, "member", "last-served")))
 	}
 	return copied
 }

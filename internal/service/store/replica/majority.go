@@ -120,11 +120,13 @@ func (s *Replica) weigh(ctx context.Context, q quorum, reports map[string]report
 	return false, ""
 }
 
-// lacksWitness reports whether a cold start has no archive to be checked against. Its disks may be from before another node
-// joined, however fresh they look. If an archive answers and is later, package archiver refuses them.
+// lacksWitness reports whether disks that may be from before another node joined have no archive to be checked against.
+// A machine that has booted may be a snapshot, however fresh its disk looks. If an archive is later, package archiver refuses them.
 func (s *Replica) lacksWitness(ctx context.Context, self report, reports map[string]report) bool {
 	running := slices.ContainsFunc(inOrder(reports), report.voting)
-	if self.Address == "" || len(s.archives()) == 0 || running || s.mayProceed() {
+	stayed := func(r report) bool { return !r.Rebooted && !r.Copied }
+	fresh := listenFor(self.Cluster, reports) == listenBriefly && slices.ContainsFunc(copiesOf(self.Cluster, reports), stayed)
+	if self.Address == "" || len(s.archives()) == 0 || running || fresh || s.mayProceed() {
 		return false
 	}
 	return !s.archives().AnyAnswers(ctx)

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -176,15 +178,28 @@ func TestArchivesThatAreNotSharedHoldNothingUp(t *testing.T) {
 }
 
 func TestDisksInDoubtWaitForAnArchive(t *testing.T) {
-	for _, idle := range []time.Duration{0, limits.StaleAfter + time.Minute} {
-		virtual.Run(t, idle.String(), func(t *testing.T) {
+	for name, doubt := range map[string]func(*testing.T, []Config){
+		"long idle": func(*testing.T, []Config) { time.Sleep(limits.StaleAfter + time.Minute) },
+		"copied a moment ago": func(t *testing.T, configs []Config) {
+			for i := range configs {
+				configs[i].Dir = copyOf(t, configs[i].Dir)
+			}
+		},
+		"after a boot": func(t *testing.T, configs []Config) {
+			for _, cfg := range configs {
+				stamp := must.Get(os.ReadFile(stampPath(cfg.Dir)))(t)
+				must.Succeed(t, os.WriteFile(stampPath(cfg.Dir), bytes.TrimSuffix(stamp, bootID()), 0o600))
+			}
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
 			configs := createNoted(t, 3)
 			nodes := start(t, configs...)
 			time.Sleep(2 * stampEvery)
 			halt(nodes...)
 			archive := configs[0].Archives[0].(*storetest.Archive)
 			archive.Down.Store(true)
-			time.Sleep(idle)
+			doubt(t, configs)
 			for _, cfg := range configs[1:] {
 				openAside(t, cfg)
 			}
