@@ -5,7 +5,7 @@
 // lost only on that archive's own word; and that no part is removed until the log has the commit that dropped it.
 //
 //	archive.go   what an archive is; folder.go and bucket.go are the two kinds, and mirror.go makes one of several
-//	client.go    how a node uses one; health.go, whether it works
+//	client.go    how a node uses one; health.go, whether it works; room.go, whether it is full
 //	scrub.go     comparing the archives with holding.go, what the spool needs; mend.go, findings.go and filled.go, what comes of that
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
 //	copy.go      backing up and restoring; needed.go, what a spool refers to; sweep.go, removing the rest

@@ -82,7 +82,10 @@ func (c *Client) Put(ctx context.Context, name string, number int, sealed []byte
 // PutLike is Put, for a part that may be read back in another form.
 func (c *Client) PutLike(ctx context.Context, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
 	err := c.use(ctx, func(ctx context.Context, a Archive) error {
-		err := putAndCompare(ctx, a, name, number, sealed, same)
+		err := checkRoom(a, len(sealed))
+		if err == nil {
+			err = putAndCompare(ctx, a, name, number, sealed, same)
+		}
 		if err == nil { // a folder's disk may have been unmounted
 			_, err = c.checkMark(ctx)
 		}

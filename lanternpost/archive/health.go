@@ -16,6 +16,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/fanout"
+	"example.org/wick/lanternpost/internal/format"
 )
 
 const (
@@ -140,6 +141,9 @@ func (c *Client) probe(ctx context.Context) error {
 	err := c.Claim(ctx)
 	if err == nil {
 		err = c.use(ctx, tryArchive)
+	}
+	if err == nil {
+		err = checkRoom(c.store, format.PartSize)
 	}
 	if err == nil && len(Copies(c.store)) > 1 {
 		_, err = c.asUser(intake.Entry{}).unfilled(ctx, c.store) // one may be another newsroom's
