@@ -5,15 +5,20 @@ package desk
 //
 //   - A name with no account costs one read, and is counted nowhere.
 //   - Each address has its own few guesses: at each account that has signed in from it, and at all others together.
-//   - Passphrases from an address that the account has signed in from are stretched under a permit of their own.
+//   - So has each device that has signed in, wherever it is, and whoever shares its address.
+//   - Passphrases from an address or a device that the account has signed in from are stretched under a permit of their own.
 //   - An account is locked only by someone who has one of its two factors.
 //
 // Every failure gets the same words after the same time, so none of this gives a name away.
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,8 +40,27 @@ func (a *account) noteSignIn(now time.Time, step int64, origin string) {
 	a.Origins = append([]string{origin}, others[:min(len(others), maxFamiliar-1)]...)
 }
 
-// A guesser is one address at one account that it is familiar to. With no name, it is the address at all the others.
+// A guesser is one address or device, at one account that it is familiar to. With no name, it is the address at all the others.
 type guesser struct{ origin, name string }
+
+// guesserAt returns whom a try at the account is counted under.
+func (a *account) guesserAt(origin, device string) guesser {
+	nonce, _, _ := strings.Cut(device, ".")
+	switch {
+	case hmac.Equal([]byte(device), []byte(a.device(nonce))):
+		return guesser{device, a.Name}
+	case slices.Contains(a.Origins, origin):
+		return guesser{origin, a.Name}
+	}
+	return guesser{origin: origin}
+}
+
+// device returns a [screens.Login.Device]. It is stored nowhere, and lasts as long as the authenticator's secret.
+func (a *account) device(nonce string) string {
+	mac := hmac.New(sha256.New, []byte(a.Secret))
+	mac.Write([]byte("device " + nonce))
+	return fmt.Sprintf("%s.%x", nonce, mac.Sum(nil)[:16])
+}
 
 // guessers are those who have lately failed to sign in on this node.
 type guessers struct {

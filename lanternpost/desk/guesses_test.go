@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost/desk/screens"
 )
 
 // signInFrom tries to sign in at the first desk, as if from an address, and returns the status.
@@ -118,5 +121,46 @@ func testTheDeskAnswersOnlyToItsOwnNames(t *testing.T) {
 		if response.Code != want {
 			t.Errorf("%q gets %d", host, response.Code)
 		}
+	}
+}
+
+func TestADeviceThatHasSignedInHasItsOwnTries(t *testing.T) {
+	virtual.Test(t, testADeviceThatHasSignedInHasItsOwnTries)
+}
+
+func testADeviceThatHasSignedInHasItsOwnTries(t *testing.T) {
+	o := open(t)
+	browser := o.editor("ada", true)
+	browser.do("POST", "/logout", url.Values{})
+	o.pass(time.Minute)
+	signIn := func(name, passphrase, code, device string) (screens.Login, error) {
+		shared := screens.WithCaller(t.Context(), screens.Caller{From: "127.0.0.1"})
+		return o.desks[0].SignIn(shared, screens.Credentials{Name: name, Passphrase: passphrase, Code: code, Device: device})
+	}
+	hers := must.Get(signIn("ada", passphrase, o.code(), ""))(t).Device
+	guess := func(device string) {
+		o.pass(time.Minute)
+		for range freeGuesses + 1 {
+			signIn("ada", "a guess", "guess", device)
+		}
+	}
+
+	guess("")
+	if _, err := signIn("ada", passphrase, o.code(), hers); err != nil {
+		t.Errorf("her program is locked out: %v", err)
+	}
+	guess("")
+	browser.turn = 1 // so at the same desk
+	browser.want(200, "POST", "/login", url.Values{"name": {"ada"}, "passphrase": {passphrase}, "code": {o.code()}}, "Inbox")
+
+	for _, other := range []string{"x" + hers, "x.", "."} {
+		guess("")
+		if _, err := signIn("ada", passphrase, o.code(), other); err == nil {
+			t.Errorf("the device %q, which no desk gave out, has further tries", other)
+		}
+	}
+	guess(hers)
+	if _, err := signIn("ada", passphrase, o.code(), hers); err == nil {
+		t.Error("a stolen device has tries without end")
 	}
 }

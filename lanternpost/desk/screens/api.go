@@ -153,7 +153,7 @@ func (s *Screens) apiLogin(v *visit, typed Credentials) error {
 	if err != nil {
 		return err
 	}
-	return v.json(http.StatusOK, map[string]any{"token": l.Token, "expires": l.Expires.UTC(), "editor_id": l.Editor.ID})
+	return v.json(http.StatusOK, map[string]any{"token": l.Token, "expires": l.Expires.UTC(), "editor_id": l.Editor.ID, "device": l.Device})
 }
 
 func (s *Screens) apiLogout(v *visit) error { return v.finish(s.store.SignOut(v.ctx), "") }

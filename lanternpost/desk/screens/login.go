@@ -14,14 +14,32 @@ func (v *visit) token() string {
 	if v.api() {
 		return bearer(v.r)
 	}
-	if c, err := v.r.Cookie(v.cookie); err == nil {
+	return v.readCookie(v.cookie)
+}
+
+func (v *visit) readCookie(name string) string {
+	if c, err := v.r.Cookie(name); err == nil {
 		return c.Value
 	}
 	return ""
 }
 
-func (v *visit) setCookie(token string, maxAge int) {
-	http.SetCookie(v.w, &http.Cookie{Name: v.cookie, Value: token, Path: "/", MaxAge: maxAge,
+// A browser keeps its [Login.Device] in a second cookie, for a year.
+const (
+	deviceSuffix = "-device"
+	deviceAge    = 365 * 24 * 60 * 60
+)
+
+// keepLogin gives the browser its cookies. The sign-in's goes when the browser closes.
+func (v *visit) keepLogin(l Login) {
+	v.setCookie(v.cookie, l.Token, 0)
+	if l.Device != "" {
+		v.setCookie(v.cookie+deviceSuffix, l.Device, deviceAge)
+	}
+}
+
+func (v *visit) setCookie(name, value string, maxAge int) {
+	http.SetCookie(v.w, &http.Cookie{Name: name, Value: value, Path: "/", MaxAge: maxAge,
 		HttpOnly: true, Secure: v.r.TLS != nil, SameSite: http.SameSiteStrictMode})
 }
 
@@ -33,11 +51,11 @@ func (s *Screens) loginPage(v *visit) error {
 
 func (s *Screens) loginForm(v *visit) error {
 	form := v.r.PostForm
-	l, err := s.store.SignIn(v.ctx, Credentials{form.Get("name"), form.Get("passphrase"), form.Get("code")})
+	l, err := s.store.SignIn(v.ctx, Credentials{form.Get("name"), form.Get("passphrase"), form.Get("code"), v.readCookie(v.cookie + deviceSuffix)})
 	if err != nil {
 		return s.render(v, "login", page{Title: "Sign in", Problem: s.explain(err), Data: loginPage{form.Get("name"), form.Get("next")}})
 	}
-	v.setCookie(l.Token, 0) // it goes when the browser closes
+	v.keepLogin(l)
 	next := form.Get("next")
 	if !strings.HasPrefix(next, "/c/") || strings.ContainsAny(next, `.\%`) {
 		next = "/" // never somewhere that a link chose
@@ -48,7 +66,7 @@ func (s *Screens) loginForm(v *visit) error {
 // clearBrowser has it forget its sign-in and its drafts.
 func (v *visit) clearBrowser() {
 	v.editor = nil
-	v.setCookie("", -1)
+	v.setCookie(v.cookie, "", -1)
 	v.w.Header().Set("Clear-Site-Data", `"storage"`)
 }
 

@@ -34,7 +34,7 @@ func (s *Screens) joinForm(v *visit) error {
 	l, err := s.store.Join(v.ctx, Joining{invitation, form.Get("version"), form.Get("passphrase"), form.Get("secret"), form.Get("code")})
 	if l.Token != "" {
 		v.editor = &l.Editor
-		v.setCookie(l.Token, 0)
+		v.keepLogin(l)
 	}
 	switch {
 	case err == nil:

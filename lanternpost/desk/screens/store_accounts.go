@@ -25,14 +25,16 @@ type Person struct {
 // A Roster has everyone, by name.
 type Roster map[string]Person
 
-// Credentials are what an editor typed to sign in.
-type Credentials struct{ Name, Passphrase, Code string }
+// Credentials are what an editor typed to sign in, and the Device of an earlier [Login], if any.
+type Credentials struct{ Name, Passphrase, Code, Device string }
 
 // A Login is a sign-in.
 type Login struct {
 	Token   string
 	Expires time.Time
 	Editor  Person
+	// Device lets nobody in. Shown at later sign-ins, it has them counted apart from a guesser's.
+	Device string
 }
 
 // A Joining sets up an invited account. The code shows that the authenticator has the secret.
