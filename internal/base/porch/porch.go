@@ -13,13 +13,13 @@ import (
 )
 
 // Addresses that hold no more than modest count alike. Or a crowd that held one connection each would have
-// every newcomer hung up on, as soon as it made its request.
+// every newcomer hung up on, as soon as it made its request. Among them, one that has been let in before makes way last.
 const modest = 16
 
 // Guard keeps a server's connections that have not been let in, and the requests on them, to a number
 // between them. It takes the server's ConnContext and ConnState.
 func Guard(server *http.Server, most int) {
-	p := &porch{most: most, callers: map[net.Conn]*caller{}, loads: map[string]int{}}
+	p := &porch{most: most, callers: map[net.Conn]*caller{}, loads: map[string]int{}, familiar: map[string]bool{}}
 	server.Handler = p.before(server.Handler)
 	server.ConnContext = p.enter
 	server.ConnState = p.noteState
@@ -39,7 +39,8 @@ type porch struct {
 
 	mu       sync.Mutex
 	callers  map[net.Conn]*caller
-	loads    map[string]int // by origin
+	loads    map[string]int  // by origin
+	familiar map[string]bool // the origins that have been let in, and no more of them than most
 	load     int
 	arrivals uint64
 }
@@ -95,7 +96,17 @@ func (p *porch) before(handler http.Handler) http.Handler {
 func LetIn(r *http.Request) {
 	if c, ok := r.Context().Value(callerKey{}).(*caller); ok {
 		c.porch.leave(c.conn)
+		c.porch.remember(c.origin)
 	}
+}
+
+func (p *porch) remember(origin string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.familiar) == p.most && !p.familiar[origin] {
+		clear(p.familiar)
+	}
+	p.familiar[origin] = true
 }
 
 // HangUp closes a request's connection at once.
@@ -149,6 +160,9 @@ func (p *porch) first() (first *caller) {
 	most := 0
 	for _, c := range p.callers {
 		load := max(p.loads[c.origin], modest)
+		if load == modest && p.familiar[c.origin] {
+			load--
+		}
 		if load > most || load == most && c.arrival < first.arrival {
 			first = c
 			most = load

@@ -37,3 +37,32 @@ func TestANewcomerIsServedThoughThePorchIsFullOfAddressesThatHoldLittle(t *testi
 		t.Errorf("the newcomer is hung up on: %t; the second and third oldest: %t, %t", editor.closed, crowd[1].closed, crowd[2].closed)
 	}
 }
+
+func TestAFloodPushesOutNoConnectionFromAnAddressThatWasLetIn(t *testing.T) {
+	const most = 100
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { LetIn(r) })}
+	Guard(server, most)
+	enter := func(from net.IP) *line {
+		l := &line{from: from}
+		server.ConnContext(t.Context(), l)
+		return l
+	}
+	office := net.IPv4(198, 51, 100, 1)
+	server.Handler.ServeHTTP(nil, httptest.NewRequestWithContext(server.ConnContext(t.Context(), &line{from: office}), "GET", "/", nil))
+
+	editor := enter(office)
+	for i := range 10 * most {
+		enter(net.IPv4(10, 0, byte(i>>8), byte(i)))
+	}
+	if editor.closed {
+		t.Error("the editor's next connection is hung up on")
+	}
+
+	stranger := enter(net.IPv4(192, 0, 2, 1))
+	for range 10 * most {
+		enter(office)
+	}
+	if !editor.closed || stranger.closed {
+		t.Errorf("in a flood from the editor's own address, that loses its oldest: %t; another address does: %t", editor.closed, stranger.closed)
+	}
+}
