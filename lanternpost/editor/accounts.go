@@ -97,14 +97,22 @@ func (p *Program) signedIn(l screens.Login, err error) (screens.Login, error) {
 	if err := p.adopt(l.Token, l.Editor); err != nil {
 		return screens.Login{}, err
 	}
+	if len(l.Device) <= longestDevice {
+		p.folder.update(func(s *secrets) { s.Device = l.Device }) // if that fails, the earlier one still counts
+	}
+	l.Device = "" // the pages' host is new at each start, so a cookie would be of no use
 	return l, err
 }
+
+// longestDevice bounds what a hostile desk can have the folder keep.
+const longestDevice = 128
 
 // SignIn implements [screens.Store].
 func (p *Program) SignIn(ctx context.Context, c screens.Credentials) (screens.Login, error) {
 	if p.folder.disk.HasPassphrase(c.Passphrase) {
 		return screens.Login{}, errSamePassphrase
 	}
+	c.Device = p.folder.secrets().Device
 	return p.signedIn(p.desks.SignIn(ctx, c))
 }
 

@@ -26,6 +26,8 @@ type secrets struct {
 	Settings Settings
 	// Account is the ID of the first that signed in.
 	Account string
+	// Device is that of its latest [screens.Login].
+	Device string `json:",omitempty"`
 
 	// Card is the latest, so that no view can take a removal back.
 	Card wick.Card
