@@ -165,6 +165,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## Attacking and checking
 
+- [open-holes](open-holes.md): a full archive could not be emptied; a device has its own tries; what was tried against the other holes.
 - [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
 - [gateway-leaks](gateway-leaks.md): a queue for each link and one shifted clock close two leaks; hiding the order of gateways barely helps with the third.
 - [pinging](pinging.md): a service found sources by filling their links; the source sets the cap, the uplink was the real leak, and a slow link still gives it away.
