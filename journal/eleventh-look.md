@@ -1,7 +1,7 @@
 # An eleventh look
 
 Someone who wrote none of the product tried to break the conversion, read the changed fault tests, ran the planted bugs, and checked the newest code from outside.
-[docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+[record/VERDICTS.md](../record/VERDICTS.md) has the verdicts.
 
 ## The conversion
 

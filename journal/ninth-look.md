@@ -17,7 +17,7 @@ The last mends of 648 and 742 were attacked only by reading. 646, 647 and 648 we
 
 ## The promises
 
-[docs/promises.md](../docs/promises.md#verdicts) has a verdict on each, from after the last mend.
+[record/VERDICTS.md](../record/VERDICTS.md) has a verdict on each, from after the last mend.
 
 | at | runs | held | the rest |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A tenth look
 
-Someone who wrote none of the product checked it from outside, after conversations had been given permanent names. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+Someone who wrote none of the product checked it from outside, after conversations had been given permanent names. [record/VERDICTS.md](../record/VERDICTS.md) has the verdicts.
 
 ## The judges had assumed the old model
 

@@ -1,7 +1,7 @@
 # A twelfth look
 
 Someone who wrote none of the product attacked sealing on paper and as built, wrote its outside checks, and ran the record and the check on the daybook and the other new code.
-[docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+[record/VERDICTS.md](../record/VERDICTS.md) has the verdicts.
 
 ## Sealing, by reading
 

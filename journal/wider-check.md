@@ -19,7 +19,7 @@ Going through the six promises, the robustness rules and the documents, these we
 | A source is offered again what is missing, and is told the truth. | No restore lost anything, and no source used package `source`. |
 | A cut connection never looks like a clean end. | It never ran `serve` or `connect`. |
 
-[promises.md](../docs/promises.md#what-the-check-does-not-judge) lists what is still left out.
+[The check's page](../check/README.md#what-it-does-not-judge) lists what is still left out.
 
 ## Choices
 
