@@ -1,6 +1,6 @@
 // Measures the page in a slowed Chromium, through a network with newsday's delays and 10% loss a hop.
 //
-//     node bench.js [--slow 4] [--openings 5] [--noting 0] [--replies 200] [--megabytes 100]
+//     node bench.js [--slow 4] [--openings 5] [--reading 0] [--replies 200] [--megabytes 100]
 //
 // DevTools' own throttle does not reach workers, as the first lines show. So the whole
 // browser is stopped and started again, 60 times a second.
@@ -12,9 +12,9 @@ import { Worker } from "node:worker_threads";
 import { Browser } from "./visitor.js";
 import { WebStage, Wire, until } from "./web.js";
 
-const defaults = { slow: "4", openings: "5", noting: "0", replies: "200", megabytes: "100" };
+const defaults = { slow: "4", openings: "5", reading: "0", replies: "200", megabytes: "100" };
 const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-const [slow, openings, noting, replies, megabytes] = Object.keys(defaults).map((name) => Number(values[name]));
+const [slow, openings, reading, replies, megabytes] = Object.keys(defaults).map((name) => Number(values[name]));
 
 const secondsSince = (then) => ((Date.now() - then) / 1000).toFixed(1);
 
@@ -72,16 +72,32 @@ async function checkSlowing(stage, site) {
   await browser.close();
 }
 
-// open goes from a new profile to an open conversation. By default it does not pause, as a person would.
+// open goes from a new profile to a first message. By default it does not pause, as a person would. With --reading, it reads every word
+// before each button at so many a minute, and takes a second for a tap and 11 to type five words.
 async function open(stage, site, number) {
   const browser = await Browser.launch(stage, "chromium", { profile: `visit-${number}` });
   const restore = slowDown(browser);
   const began = Date.now();
   const tab = await browser.open(site.link);
-  let welcomed, stretched;
-  tab.page.on("workerdestroyed", () => (stretched = secondsSince(began)));
-  await tab.begin((screen) => (screen === "welcome" ? (welcomed = secondsSince(began)) : sleep(1000 * noting)));
-  console.log(`opening ${number}: welcome after ${welcomed} s, codename stretched after ${stretched} s, conversation open after ${secondsSince(began)} s, of which ${noting} noting the codename`);
+  const times = [];
+  const note = (what) => times.push(`${what} after ${secondsSince(began)} s`);
+  const read = async (button, seconds) => reading && sleep(1000 * (seconds + (60 * (await tab.wordsUpTo(button)).length) / reading));
+  tab.page.on("workerdestroyed", () => note("codename stretched"));
+  await tab.see("Begin a conversation");
+  note("welcome");
+  await read("button.primary", 1);
+  await tab.press("Begin a conversation");
+  note("begun");
+  await tab.see("What would you like them to know?");
+  note("conversation open");
+  await read("#compose .primary", 12);
+  await tab.fill("#text", "The harbour contract was rigged.");
+  await tab.press("Send");
+  note("sent");
+  await tab.see("The newsroom has your message.");
+  note("confirmed");
+  console.log(`opening ${number}: ${times.join(", ")}`);
+  await tab.noteCodename();
   return { browser, tab, restore };
 }
 

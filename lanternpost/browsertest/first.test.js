@@ -8,20 +8,8 @@ import { stop, timeout } from "./stage.js";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
 
+const tip = "The harbour contract was rigged.";
 const greeting = "Tell us what you know. An editor reads every tip, and we answer within two days. We never publish anything without talking to you first.";
-
-// wordsBefore returns those that are drawn up to the end of an element, but for the bar and the newsroom's own.
-function wordsBefore(last) {
-  const walker = document.createTreeWalker(document.querySelector("main"), NodeFilter.SHOW_TEXT);
-  const words = [];
-  while (walker.nextNode()) {
-    const { parentElement: parent, data } = walker.currentNode;
-    if (last.compareDocumentPosition(parent) === Node.DOCUMENT_POSITION_FOLLOWING) break;
-    const isFolded = parent.matches("details:not([open])");
-    if (parent.checkVisibility() && !isFolded && !parent.closest(".sr-only, .greeting, .teams bdi")) words.push(...(data.match(/\S*\p{L}\S*/gu) ?? []));
-  }
-  return words;
-}
 
 test("a source's first minute", { timeout }, async (t) => {
   const stage = new WebStage();
@@ -38,11 +26,19 @@ test("a source's first minute", { timeout }, async (t) => {
       const { x, y, width } = element.getBoundingClientRect();
       return element.contains(document.elementFromPoint(x + width / 2, y + 4));
     });
+  const find = (word) => until(`the tip with "${word}"`, async () => (await robin(`conversations?q=${word}`)).conversations?.[0]?.id);
   await resize(390, 720);
 
+  const desk = stage.children.find((child) => child.spawnfile.endsWith("lanternpost-desk"));
+  async function whileTheDeskHangs(work) {
+    desk.kill("SIGSTOP");
+    await work().finally(() => desk.kill("SIGCONT"));
+  }
+
   await t.test("a reload says that it has discarded the codename", async () => {
-    await tab.press("Begin a conversation");
+    await tab.press("Get my codename first");
     await tab.see("This is your codename");
+    assert(await tab.isInSight("a.primary"));
     await page.reload();
     await tab.see("Throw away the codename that you were given");
     assert(await tab.isInSight("button.primary"));
@@ -52,76 +48,160 @@ test("a source's first minute", { timeout }, async (t) => {
     assert.doesNotMatch(await tab.text(), /Throw away/);
   });
 
-  let codename;
-  await t.test("130 words lead to Send, and each button is in view, with teams that come meanwhile too", async () => {
+  await t.test("a reload before any codename is shown says how to begin again", async () => {
+    await tab.press("Begin a conversation");
+    await tab.field("#items");
+    await page.reload();
+    await tab.see("If you have none, erase this conversation below");
+    await picture("reloaded-unnoted");
+    await tab.press("Erase from this browser");
+    await tab.see("Begin a conversation");
+    await page.reload();
+    await tab.see("Begin a conversation");
+  });
+
+  await t.test("the advice names only what can be had from that page, and every fact is one tap away", async () => {
+    const facts = {
+      "What could give me away?": /employer[^]*Choose Private or Incognito[^]*no outside audit[^]*internet address/,
+      "Could someone be watching": /constant pacing[^]*newsroom's own website[^]*--proxy socks5/,
+      "Could someone force you": /Bring back no history/,
+      "This page was served by": /Tor Browser, from torproject.org/,
+    };
+    for (const [summary, fact] of Object.entries(facts)) {
+      const opened = await page.$$eval("main summary", (all, summary) => {
+        const found = all.find((one) => one.innerText.startsWith(summary));
+        found.click();
+        const { innerText } = found.parentElement;
+        found.click();
+        return innerText;
+      }, summary);
+      assert.match(opened, fact);
+    }
+  });
+
+  await t.test("130 words lead to Send, and each button is in view, with a greeting and teams that come meanwhile", async () => {
     const words = [];
     async function read(screen, last) {
       assert(await tab.isInSight(last), `${last} is out of sight on ${screen}`);
-      words.push(...(await page.$eval(last, wordsBefore)));
+      words.push(...(await tab.wordsUpTo(last)));
       await picture(screen);
       await tab.audit(`first-${screen}`);
     }
     await read("1-welcome", "button.primary");
-    await tab.press("Begin a conversation");
-    await tab.see("This is your codename");
-    codename = (await tab.all(".words li")).join(" ");
-    await read("2-codename", "a.primary");
-    await tab.press("I have noted it");
-    await tab.fill("#codename", codename);
-    await read("3-check", "button.primary");
-    await tab.press("Continue");
-    await tab.field("[data-wait]");
-    words.push(...(await page.$eval("main .card", wordsBefore)));
-    await picture("4-connecting");
+    await whileTheDeskHangs(async () => {
+      await tab.press("Begin a conversation");
+      await tab.field("[data-wait]");
+      words.push(...(await tab.wordsUpTo("main .card")));
+      assert(await tab.isInSight("main .card button"));
+      await picture("2-connecting");
+    });
     await tab.see("Encrypted for all the editors to read.");
     await tab.see("Connected to the newsroom");
-    await picture("5-conversation");
+    await picture("3-conversation");
     assert(await tab.isInSight("#compose .primary"));
+    assert.doesNotMatch(await tab.text(), /^Lock$/m, "nobody could open it again");
 
-    await tab.fill("#text", "The harbour contract was rigged.");
+    await tab.fill("#text", tip);
     for (const name of ["Investigations and public money", "Harbours, shipping, customs and the coastguard", "Sport"]) await robin("keys/team", { name, members: ["robin"] });
     await tab.see("Sport");
     assert(await tab.isInSight(".teams label:last-of-type"), "the last team is out of sight");
-    await read("6-teams", "#compose .primary");
+    await read("4-teams", "#compose .primary");
     t.diagnostic(`${words.length} words: ${words.join(" ")}`);
     assert(words.length <= 130, `${words.length} words: ${words.join(" ")}`);
-    assert.match(words.join(" "), /Never use a work device.*keep it secret.*Who is to read/);
-    assert.doesNotMatch(words.join(" ").replace(codename, ""), /proxy|pacing|sealed|internet address/i);
+    assert.match(words.join(" "), /Never use a work device.*secret codename.*talking to you first.*Who is to read.*Sport.*Leave out anything/);
+    assert.doesNotMatch(words.join(" "), /proxy|pacing|sealed|internet address/i);
   });
 
-  await t.test("with teams and no script, Send is in view in the program's page", async () => {
+  await t.test("the advice and Send are in view in every language", async () => {
+    for (const [name, tag] of [["العربية", "ar"], ["Español", "es"], ["Français", "fr"], ["English", "en"]]) {
+      await tab.press(name);
+      await tab.field(`html[lang=${tag}] .greeting`);
+      await picture(`4-teams-${tag}`);
+      for (const part of ["#leave-out", "#compose .primary"]) assert(await tab.isInSight(part), `${part} in ${name}`);
+    }
+  });
+
+  await t.test("a refused Send, its reason, its message and the advice are in view", async () => {
+    await tab.press("Send");
+    await tab.see("Nothing was sent. Choose who is to read");
+    await tab.field(".greeting");
+    await picture("5-refused");
+    for (const part of ["#problem", "#leave-out", "#text", "#compose .primary"]) assert(await tab.isInSight(part), part);
+    await resize(360, 640);
+    assert(await startsInSight(".greeting"));
+    await resize(390, 720);
+  });
+
+  let codename;
+  await t.test("the codename follows the first message, under word of whether the newsroom has that", async () => {
+    await page.$eval(".teams label", (label) => label.click());
+    await whileTheDeskHangs(async () => {
+      await tab.press("Send");
+      await tab.see("Still sending");
+      await tab.see("keep it secret");
+      assert.doesNotMatch(await tab.text(), /The newsroom has your message|harbour contract|Example Courier/);
+      assert(await tab.isInSight("a.primary"));
+      await picture("6-sending");
+    });
+    await tab.see("The newsroom has your message.");
+    assert(await tab.asksBeforeClosing());
+    await picture("6-sent");
+    await tab.audit("first-6-sent");
+    codename = (await tab.all(".words li")).join(" ");
+    await tab.press("I have noted it");
+    await tab.field("#codename");
+    assert(await tab.isInSight("button.primary"));
+    await picture("7-check");
+
+    await page.reload();
+    await tab.see("If you have written down your codename, it still works.");
+    await tab.unlock(codename);
+    await tab.see(tip);
+  });
+
+  await t.test("with no script, the advice and Send are in view beside teams, and a long reply opens at its start", async () => {
     const program = await stage.start("lanternpost", ["--dir=plain", "--network=net/network.toml", stage.address], /http:\S+\n/);
     const plain = await browser.driver.newPage();
     await plain.setJavaScriptEnabled(false);
     await plain.setViewport({ width: 390, height: 720 });
     await plain.goto(program.match[0].trim());
     const follow = (control) => Promise.all([plain.waitForNavigation(), plain.$eval(control, (element) => element.click())]);
+    const shot = (name) => process.env.SCREENSHOTS && plain.screenshot({ path: path.join(process.env.SCREENSHOTS, `first-plain-${name}.png`) });
+    const fits = async (part) => assert((await plain.$eval(part, (element) => element.getBoundingClientRect().bottom)) <= 720, part);
+    // The frame may reload at any moment.
+    const inFrame = (text, look) => until(`"${text}" in the frame`, () => plain.frames()[1]?.evaluate(look, text).catch(() => null));
+    const shows = (text) => document.body.innerText.includes(text);
     await follow("main button.primary");
+    await until("the teams", () => plain.$(".teams").catch(() => null));
+    await inFrame("Tell us", shows);
+    await shot("1-teams");
+    for (const part of ["#leave-out", "#compose .primary"]) await fits(part);
+
+    await plain.$eval(".teams label", (label) => label.click());
+    await plain.type("#text", "With no script.");
+    await follow("#compose .primary");
+    await inFrame("The newsroom has your message.", shows);
+    await shot("2-sent");
+    await fits("a.primary");
     const words = await plain.$$eval(".words li", (items) => items.map((item) => item.innerText).join(" "));
     await follow("a.primary");
     await plain.type("#codename", words);
     await follow("main button.primary");
-    await until("the teams", () => plain.$(".teams").catch(() => null));
-    assert((await plain.$eval("#compose .primary", (send) => send.getBoundingClientRect().bottom)) <= 720);
+
+    await robin(`conversations/${await find("script")}/messages`, { id: "long", text: "Thank you. " + "We have some questions about it. ".repeat(60) });
+    const { hidden } = await inFrame("Thank you.", (text) => {
+      const reply = document.querySelector("#items > li:last-child .text");
+      if (document.readyState !== "complete" || !reply.innerText.startsWith(text)) return null;
+      return { hidden: document.querySelector(".scroll").getBoundingClientRect().top - reply.getBoundingClientRect().top + reply.scrollTop };
+    });
+    await shot("3-long-reply");
+    assert(hidden <= 0, `its first ${hidden} pixels are out of sight`);
     await plain.close();
     await stop(program, "SIGTERM");
   });
 
-  await t.test("a refused Send, its reason and its message are in view", async () => {
-    await tab.press("Send");
-    await tab.see("Nothing was sent. Choose who is to read");
-    await tab.field(".greeting");
-    await picture("7-refused");
-    for (const part of ["#problem", "#text", "#compose .primary"]) assert(await tab.isInSight(part), part);
-    await resize(360, 640);
-    assert(await startsInSight(".greeting"));
-    await resize(390, 720);
-    await page.$eval(".teams label", (label) => label.click());
-    await tab.write("The harbour contract was rigged.");
-  });
-
   await t.test("a reply opens at its start, and is noticed wherever the thread is scrolled", async () => {
-    const { id } = await until("the tip", async () => (await robin("conversations")).conversations?.[0]);
+    const id = await find("harbour");
     const reply = (text) => robin(`conversations/${id}/messages`, { id: text.slice(0, 9), text });
     const last = "#items > li:last-of-type";
     await reply("Thank you. " + "We have some questions about it. ".repeat(60));

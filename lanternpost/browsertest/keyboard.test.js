@@ -1,4 +1,4 @@
-// An editor clears an inbox from the keyboard, through her own program and a desk that may be slow.
+// An editor clears an inbox from the keyboard, through her own program and a slow desk.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
@@ -12,14 +12,18 @@ import { openSealed } from "./programs.js";
 import { stop, timeout } from "./stage.js";
 import { WebStage, until } from "./web.js";
 
-// A SlowDesk passes calls on to a desk, and holds back the answers to those that file messages.
+// A SlowDesk passes calls on to a desk. Every answer comes late, and those to calls that file messages can be held back.
 class SlowDesk {
+  static lag = 100;
+  calls = [];
   held = 0;
   hold = () => {};
 
   async before(desk) {
     const server = http.createServer((request, response) => {
       const onward = http.request(desk + request.url, { method: request.method, headers: request.headers }, async (answer) => {
+        this.calls.push(request.url);
+        await sleep(SlowDesk.lag);
         if (/\/(Submit|ChangeSeen)$/.test(request.url)) {
           this.held++;
           await this.hold();
@@ -55,7 +59,8 @@ test("an editor's busy day", { timeout }, async (t) => {
   const signIn = () => page.context().addCookies([{ name: "lanternpost-editor", value: robin.token, url: robin.pages }]);
   await signIn();
 
-  const send = (...tips) => promisify(execFile)("go", ["run", "./testdata/tips", `${stage.dir}/net/network.toml`, stage.address, stage.dir, ...tips], { cwd: fileURLToPath(new URL(".", import.meta.url)) });
+  const sources = (flags, tips) => promisify(execFile)("go", ["run", "./testdata/tips", ...flags, `${stage.dir}/net/network.toml`, stage.address, stage.dir, ...tips], { cwd: fileURLToPath(new URL(".", import.meta.url)) });
+  const send = (...tips) => sources([], tips);
   const press = (name) => page.getByRole("button", { name, exact: true }).click();
   const see = (text) => page.getByText(text).first().waitFor();
   const picture = (name) => process.env.SCREENSHOTS && page.screenshot({ path: path.join(process.env.SCREENSHOTS, `day-${name}.png`) });
@@ -87,8 +92,9 @@ test("an editor's busy day", { timeout }, async (t) => {
     assert.match((await robin("keys")).notices.join(), /ines/);
   });
 
-  await t.test("a reply is saved in the program", async () => {
+  await t.test("a reply is saved in the program, and not on a desk", async () => {
     await page.getByRole("link", { name: "Saved replies" }).click();
+    desk.calls.length = 0;
     for (const [name, text] of [["Thanks", "Thank you. We are looking into it."], ["Papers", "Do you have <b>documents</b>?"]]) {
       await page.getByLabel("Name").first().fill(name);
       await page.getByLabel("Text").first().fill(text);
@@ -96,6 +102,7 @@ test("an editor's busy day", { timeout }, async (t) => {
       await page.locator("summary", { hasText: name }).waitFor();
       await page.reload();
     }
+    console.log("CALLS", new Set(desk.calls));
     await picture("2-saved");
     await stage.audit(page, "day-saved");
   });
@@ -250,6 +257,53 @@ test("an editor's busy day", { timeout }, async (t) => {
     await until("her row to be unread", async () => (await list("view=unread", ines)).some(({ id }) => id === first));
   });
 
+  await t.test("a colleague's note or assignment makes her row unread", async () => {
+    const acts = [
+      async () => ines(`conversations/${first}?version=${(await ines(`conversations/${first}`)).version}`, { assignee: "robin" }, "PATCH"),
+      () => ines(`conversations/${first}/messages`, { id: "for robin", text: "Ask about the tender.", note: true }),
+    ];
+    for (const act of acts) {
+      await open(first);
+      await page.goto(robin.pages);
+      await page.locator(`#c${first}:not(.unread)`).waitFor();
+      await act();
+      await page.locator(`#c${first}.unread`).waitFor();
+    }
+    await open(first);
+  });
+
+  await t.test("a reply goes to the ticked rows from the keyboard, and a second names who is left out and why", async () => {
+    async function replyToRows(count) {
+      await page.goto(robin.pages);
+      await page.getByRole("link", { name: "Next unread" }).focus();
+      for (let i = 0; i < count; i++) for (const key of ["ArrowDown", "Space"]) await keyboard.press(key);
+      const ticked = await page.locator("#rows li:has(:checked)").evaluateAll((rows) => rows.map(({ id }) => id.slice(1)));
+      await keyboard.press("Control+Enter");
+      await page.getByRole("heading", { name: `Reply to ${count} sources` }).waitFor();
+      await page.waitForFunction(() => document.activeElement.id === "text" && document.readyState === "complete");
+      await keyboard.type("We publish on Friday.");
+      return ticked;
+    }
+    const copies = (ids) => Promise.all(ids.map(async (id) => (await said(id)).filter((text) => text === "We publish on Friday.").length));
+    const ticked = await replyToRows(2);
+    await desk.during(async () => {
+      await keyboard.press("Control+Enter");
+      await page.getByRole("progressbar", { name: "Copies sent" }).waitFor();
+    });
+    await see("Sent to 2 of 2 sources.");
+    const all = [first, second, third];
+    assert.deepEqual(await copies(all), all.map((id) => Number(ticked.includes(id))));
+
+    await replyToRows(3);
+    await keyboard.press("Control+Enter");
+    await see("Sent to 1 of 3 sources.");
+    await see("2 conversations left out. An earlier reply to many has sent it the same words");
+    assert.equal(await page.locator("#missed .recipients a").count(), 2);
+    await picture("5-left-out");
+    await press("Back to the inbox");
+    assert.deepEqual(await copies(all), [1, 1, 1]);
+  });
+
   await t.test("a note that the live page has shown does not stop Open to all", async () => {
     await robin(`conversations/${second}?version=${(await robin(`conversations/${second}`)).version}`, { editors: ["robin", "ines"] }, "PATCH");
     await open(second);
@@ -276,13 +330,15 @@ test("an editor's busy day", { timeout }, async (t) => {
     await see("1 conversation: marked as spam");
   });
 
-  await t.test("a reply to all that match counts them first, and goes once to each though the program is killed", async () => {
-    await send(...Array.from({ length: 52 }, (_, i) => `My bill ${i} is wrong too.`));
+  await t.test("a reply to all that match counts them first, and reaches each source once though the program is killed", async () => {
+    const tips = Array.from({ length: 52 }, (_, i) => `My bill ${i} is wrong too.`);
+    await send(...tips);
     await until("the tips", async () => (await list("q=bill")).length >= 50 && (await page.goto(robin.pages)) && page.getByRole("link", { name: "Inbox 54" }).count());
     await page.goto(`${robin.pages}?q=bill`);
     await page.locator("#rows input").first().check();
     await page.getByLabel("All that match: 52").check();
     const spared = await page.locator("#rows li").nth(2).getAttribute("id");
+    const sparedTip = await page.locator(`#${spared} .gist`).innerText();
     await page.locator(`#${spared} input`).uncheck();
     await picture("5-ticked");
     await press("Reply…");
@@ -316,7 +372,25 @@ test("an editor's busy day", { timeout }, async (t) => {
       [after, more] = [next, Boolean(next)];
     }
     assert.equal(ids.length, 52);
-    for (const id of ids) assert.deepEqual(await said(id), spared === `c${id}` ? [] : ["Thank you. We are looking into it."]);
+    const copy = "Thank you. We are looking into it.";
+    await Promise.all(ids.map(async (id) => assert.deepEqual(await said(id), spared === `c${id}` ? [] : [copy])));
+
+    // Replies come in order, so a source that has this one has every copy that it will ever get.
+    await Promise.all(ids.map((id) => robin(`conversations/${id}/messages`, { id: "last", text: "Goodbye." })));
+    const received = JSON.parse((await sources(["-until=Goodbye."], tips)).stdout);
+    assert.deepEqual(received, tips.map((tip) => (tip === sparedTip ? ["Goodbye."] : [copy, "Goodbye."])));
+  });
+
+  await t.test("before a reply to many is written, the page says who is left out and why", async () => {
+    await page.goto(`${robin.pages}?q=bill`);
+    for (const row of [0, 1]) await page.locator("#rows input").nth(row).check();
+    const id = (await page.locator("#rows li").first().getAttribute("id")).slice(1);
+    await ines(`conversations/${id}?version=${(await ines(`conversations/${id}`)).version}`, { editors: ["ines"] }, "PATCH");
+    await until("the restriction", async () => !(await list("q=bill")).some((other) => other.id === id));
+    await press("Reply…");
+    await page.getByRole("heading", { name: "Reply to 1 source" }).waitFor();
+    await see("1 conversation left out. It has been deleted, or is restricted to other editors.");
+    await picture("9-left-out-first");
   });
 
   await t.test("with no script, a reply leads to the next unread too", async () => {

@@ -8,7 +8,6 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/link"
-	"example.org/wick/lanternpost/words"
 )
 
 // readAddress makes the newsroom of a link the one that is wanted.
@@ -50,32 +49,30 @@ func (s *Screens) readEntrance(f Form) (source.Entrance, error) {
 	return source.Entrance{Address: s.now().Wanted}, err
 }
 
-func (s *Screens) begin(_ context.Context, f Form) (string, error) {
+// draw returns a codename for a newsroom, and starts to stretch it. It gives the same one until that is dropped,
+// since a source who has only gone back a step may have noted it.
+func (s *Screens) draw(address wick.Address) source.Entrance {
+	e := s.change(func(st *state) {
+		if st.drawn.Address != address {
+			st.drawn = source.Entrance{Address: address}.Draw()
+		}
+	}).drawn
+	s.client.Prepare(e)
+	return e
+}
+
+// begin connects at once if the source is to write first, and otherwise leads to the codename.
+func (s *Screens) begin(ctx context.Context, f Form) (string, error) {
 	e, err := s.readEntrance(f)
 	if err != nil {
 		return "", err
 	}
-	e = e.Draw()
-	if earlier := s.now().Entrance; earlier != nil && !earlier.Return && earlier.Address == e.Address {
-		e = *earlier // the source has only gone back a step, and may have noted it
-	}
-	s.client.Prepare(e)
+	e = s.draw(e.Address)
 	s.change(func(st *state) {
 		st.Entrance = &e
 		st.Noted = false
+		st.WritesFirst = f.Get("first") == "message"
 	})
-	return "", nil
-}
-
-func (s *Screens) check(ctx context.Context, f Form) (string, error) {
-	e := s.now().Entrance
-	if e == nil {
-		return "", nil
-	}
-	if err := source.CheckNoted(e.Codename, f.Get("codename")); err != nil {
-		return "check", s.blame(f, "codename", err)
-	}
-	s.change(func(st *state) { st.Noted = true })
 	return s.retry(ctx, f)
 }
 
@@ -108,35 +105,45 @@ func (s *Screens) goDirectly(ctx context.Context, f Form) (string, error) {
 
 func (s *Screens) retry(context.Context, Form) (string, error) {
 	st := s.now()
-	if st.Noted && st.Entrance != nil && !s.mustAsk(st) {
+	if (st.Noted || st.WritesFirst) && st.Entrance != nil && !s.mustAsk(st) {
 		e := *st.Entrance
 		e.Constant = st.Constant
 		e.NoHistory = st.NoHistory
 		e.Early = true
-		enter := func(ctx context.Context) error { return s.client.Enter(ctx, e) }
+		enter := func(ctx context.Context) error { return s.enter(ctx, e, st.Noted) }
 		s.attempt(connecting, enter, (*state).dropCodename)
 	}
 	return "", nil
 }
 
+// enter keeps a codename that is not noted before it tries, since a conversation may be open even after an error.
+func (s *Screens) enter(ctx context.Context, e source.Entrance, noted bool) error {
+	if s.client.Stored() { // an older tab must not replace the codename of the one that is here
+		return source.ErrOccupied
+	}
+	s.change(func(st *state) {
+		st.Unnoted = unnoted{}
+		if !noted {
+			st.Unnoted.Codename = e.Codename
+		}
+	})
+	err := s.client.Enter(ctx, e)
+	if !s.client.Unlocked() {
+		s.change(func(st *state) { st.Unnoted = unnoted{} })
+	}
+	return err
+}
+
 func (st *state) dropCodename() {
+	st.drawn = source.Entrance{}
 	st.Entrance = nil
 	st.Noted = false
+	st.WritesFirst = false
 }
 
 func (s *Screens) restart(context.Context, Form) (string, error) {
 	s.change((*state).dropCodename)
 	return "", nil
-}
-
-var errDiscarded = words.New("The page was reloaded before your conversation began. Throw away the codename that you were given, and begin again for a new one.")
-
-// reloaded is called by the WebAssembly page, if its last run showed a codename that had not opened a conversation.
-func (s *Screens) reloaded(context.Context, Form) (string, error) {
-	if s.client.Stored() {
-		return "", nil
-	}
-	return "", errDiscarded
 }
 
 func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {
@@ -158,6 +165,7 @@ func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {
 	case err != nil:
 		return "", s.blame(f, "", err)
 	}
+	s.change(func(st *state) { st.Unnoted = unnoted{} })
 	return "", nil
 }
 

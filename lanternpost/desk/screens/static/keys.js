@@ -37,10 +37,14 @@
     const command = (event.ctrlKey || event.metaKey) && !event.altKey;
     const savedReply = saved[Number(event.code.match(/^Digit([1-9])$/)?.[1]) - 1];
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    const tick = /** @type {HTMLElement | null} */ (from.matches("#rows a") ? from.previousElementSibling : null);
+    const toMany = /** @type {HTMLElement | null} */ (from.closest(".list:has(#rows :checked)")?.querySelector("[value=reply]") ?? null);
     if (from.id === "interrupted") return; // those keys were meant for the last page
     let act;
     if (command && event.key === "Enter" && from instanceof HTMLTextAreaElement && (from !== box || !event.shiftKey)) act = () => from.form?.requestSubmit();
     else if (command && event.key === "Enter" && event.shiftKey) act = () => goOn(from);
+    else if (command && event.key === "Enter" && toMany) act = () => toMany.click();
+    else if (event.key === " " && tick) act = () => tick.click();
     else if (command && event.shiftKey && from === box && savedReply) act = () => savedReply.click();
     else if (step && !command && from.matches("#rows *, #next") && document.querySelector("#rows")) act = () => moveInList(from, step);
     if (!act || event.isComposing) return;
