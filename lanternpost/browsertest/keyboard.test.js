@@ -102,7 +102,7 @@ test("an editor's busy day", { timeout }, async (t) => {
       await page.locator("summary", { hasText: name }).waitFor();
       await page.reload();
     }
-    console.log("CALLS", new Set(desk.calls));
+    assert.deepEqual(desk.calls.filter((call) => /\/(Submit|Change|ChangeSeen|ChangeAccount|Bulk|AddToKeyStore)$/.test(call)), []);
     await picture("2-saved");
     await stage.audit(page, "day-saved");
   });
@@ -275,7 +275,6 @@ test("an editor's busy day", { timeout }, async (t) => {
   await t.test("a reply goes to the ticked rows from the keyboard, and a second names who is left out and why", async () => {
     async function replyToRows(count) {
       await page.goto(robin.pages);
-      await page.getByRole("link", { name: "Next unread" }).focus();
       for (let i = 0; i < count; i++) for (const key of ["ArrowDown", "Space"]) await keyboard.press(key);
       const ticked = await page.locator("#rows li:has(:checked)").evaluateAll((rows) => rows.map(({ id }) => id.slice(1)));
       await keyboard.press("Control+Enter");

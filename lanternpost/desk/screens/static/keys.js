@@ -46,7 +46,7 @@
     else if (command && event.key === "Enter" && toMany) act = () => toMany.click();
     else if (event.key === " " && tick) act = () => tick.click();
     else if (command && event.shiftKey && from === box && savedReply) act = () => savedReply.click();
-    else if (step && !command && from.matches("#rows *, #next") && document.querySelector("#rows")) act = () => moveInList(from, step);
+    else if (step && !command && from.matches(step > 0 ? "#rows *, #next, body" : "#rows *") && document.querySelector("#rows")) act = () => moveInList(from, step);
     if (!act || event.isComposing) return;
     event.preventDefault();
     if (!event.repeat || step) act(); // a key that is held down must not run through the inbox
