@@ -31,7 +31,7 @@ A conversation that was deleted or restricted between the count and the sending 
 | 2246 | A tab that was duplicated while one reply waited behind another sent the second under an id of its own, so it went twice. | Mended. |
 | 2247 | When a team's name took two lines, the list of teams ended exactly at a row, and nothing showed that there were more. | Mended. |
 | 2248 | With teams and no script, *Send* ended at 734 of 720. | Mended. |
-| 2249, 2250 | See [the known issues](../docs/known-issues.md). | Open. |
+| [2249](bugs/bug-2249-a-long-reply-with-no-script.md), [2250](bugs/bug-2250-a-greeting-hides-the-advice.md) | With no script a long reply opened at its end, and a greeting could hide the advice under it. | Mended later. |
 
 ## The judge of P50
 
