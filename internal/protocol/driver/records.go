@@ -18,6 +18,8 @@ const (
 	maxKey = 256
 	// maxCopied keeps the copy of a record small beside the rest of a session's memory.
 	maxCopied = 1 << 10
+	// maxRecent does the same for the records of a session that is talking.
+	maxRecent = 8 << 10
 	// storedBeside is what the intake's store counts for a record, beside its value and twice its key.
 	storedBeside = 140
 	// maxPass is what that store takes at once, less a MiB for what has arrived.
@@ -78,7 +80,7 @@ func (tx *Tx) Get(key string) []byte {
 		return value
 	}
 	place := tx.place(key)
-	for _, newer := range []records{tx.s.unsaved, tx.s.saving} {
+	for _, newer := range []records{tx.s.unsaved, tx.s.saving, tx.s.recent} {
 		if value, ok := newer[place]; ok {
 			return value
 		}
@@ -114,6 +116,20 @@ func (c *copyOfRecord) follow(saved records) {
 	if changed {
 		c.value = nil
 		c.set(c.place, value)
+	}
+}
+
+// keepRecent keeps the last records that were saved, for as long as the other end has yet to acknowledge something.
+// Messages come in bursts, and each step of a burst reads what the one before has written.
+func (s *Session) keepRecent(saved records) {
+	size := 0
+	for place, value := range saved {
+		size += len(place.Key) + len(value)
+	}
+	if size > maxRecent || s.streams.Idle() {
+		s.recent = nil
+	} else if len(saved) > 0 {
+		s.recent = saved
 	}
 }
 

@@ -139,6 +139,7 @@ func (s *Session) finishWrite(w *write, later records) (err error) {
 	}
 	w.batch.Saved()
 	s.lastRead.follow(w.records)
+	s.keepRecent(w.records)
 	s.saving = later
 	s.saved = w.pass
 

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -103,5 +104,46 @@ func TestAfterAFailedWriteTheNextIsAwaitedAndNotActedOn(t *testing.T) {
 		if <-a != ErrNotSaved || <-b != ErrNotSaved || e.writes[1].finished {
 			t.Error("something rests on the failed write")
 		}
+	})
+}
+
+func TestATalkingSessionReadsItsLastWriteFromMemoryAndNoEarlierOne(t *testing.T) {
+	withDistantEnd(t, func(t *testing.T, s *Session, e *distantEnd, _ func(string) <-chan error) {
+		save := func(key, value string) {
+			s.Try(func(tx *Tx) error {
+				tx.Set(key, []byte(value))
+				return nil
+			})
+			synctest.Wait()
+			e.writes[len(e.writes)-1].end(nil)
+		}
+		expect := func(why, want string) {
+			t.Helper()
+			s.Try(func(tx *Tx) error {
+				tx.Get("k") // the first read has a copy of its own
+				if got := string(tx.Get("page")); got != want {
+					t.Errorf("%s: it read %.20q", why, got)
+				}
+				return nil
+			})
+		}
+		save("page", "quiet")
+		e.disk["page"] = []byte("the disk's")
+		expect("a quiet session keeps nothing", "the disk's")
+
+		s.Try(func(tx *Tx) error {
+			_, err := tx.Open(false) // which the other end never hears of
+			return err
+		})
+		save("page", "talking")
+		e.disk["page"] = []byte("the disk's")
+		expect("a talking one keeps its last write", "talking")
+		save("other", "")
+		expect("but not the one before", "the disk's")
+
+		large := strings.Repeat("x", maxRecent)
+		save("page", "small")
+		save("page", large)
+		expect("a write that is too large to keep outdates the last", large)
 	})
 }
