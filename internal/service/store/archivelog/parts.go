@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"sync"
 
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/base/wire"
@@ -45,6 +46,9 @@ const (
 // onlyNonce will do, since each key seals one part.
 var onlyNonce [12]byte
 
+// spareBuffers hold changes until they fill a part. A new one would be copied five times over as it grew.
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 var errTooLarge = errors.New("a change is too large for the log")
 
 // A Change sets or deletes one key outright.
@@ -69,7 +73,12 @@ func (k Keys) Seal(o Object, h History, changes iter.Seq2[Change, error]) iter.S
 		next.Draw = binary.BigEndian.Uint64(draw[:])
 		header := h.Append(nil)
 		room := fullPadded - len(header) - len(wire.AppendUints(nil, fullPadded))
-		var pending []byte
+		buffer := spareBuffers.Get().(*[]byte)
+		pending := (*buffer)[:0]
+		defer func() {
+			*buffer = pending
+			spareBuffers.Put(buffer)
+		}()
 		for c, err := range changes {
 			if err != nil {
 				yield(Part{}, err)
@@ -97,8 +106,7 @@ func (k Keys) seal(o Object, header, changes []byte) (Part, error) {
 	if size > mostPadded {
 		return Part{}, errTooLarge
 	}
-	plain := make([]byte, max(leastPadded, 1<<bits.Len(uint(size-1))))
-	wire.AppendBlob(append(plain[:0], header...), changes)
+	padded := max(leastPadded, 1<<bits.Len(uint(size-1)))
 	enc, sender, err := hpke.NewSender(k.recipient, hpke.HKDFSHA256(), hpke.ExportOnly(), []byte(o.stem()))
 	if err != nil {
 		return Part{}, err
@@ -107,7 +115,9 @@ func (k Keys) seal(o Object, header, changes []byte) (Part, error) {
 	if err != nil {
 		return Part{}, err
 	}
-	body := append(partFormat.Append(make([]byte, 0, 1+len(enc)+len(plain)+aead.Overhead()+sha256.Size)), enc...)
+	body := append(partFormat.Append(make([]byte, 0, 1+len(enc)+padded+aead.Overhead()+sha256.Size)), enc...)
+	plain := body[len(body):][:padded] // it is encrypted where it stands
+	wire.AppendBlob(append(plain[:0], header...), changes)
 	body = aead.Seal(body, onlyNonce[:], plain, nil)
 	return Part{o, append(body, k.tag(o, body)...)}, nil
 }
