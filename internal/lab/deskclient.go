@@ -22,6 +22,7 @@ import (
 
 	"github.com/pquerna/otp/totp"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 )
 
@@ -37,6 +38,8 @@ const (
 	signInPause   = 250 * time.Millisecond
 	// connectTimeout ends a dial, a handshake or a ping that a lost host will never answer.
 	connectTimeout = 2 * time.Second
+	// shardsEvery is how often each desk is asked which shards it owns.
+	shardsEvery = 2 * time.Second
 	// maxDials bounds the connections to one desk that are being made, or have room. Go would otherwise make one
 	// for every request that finds the others full. Those that are full do not count.
 	maxDials = 16
@@ -135,6 +138,23 @@ func (c *deskClient) health(ctx context.Context, node Process) error {
 	return err
 }
 
+// followShards keeps asking a node which shards it owns, until ctx ends.
+func (c *deskClient) followShards(ctx context.Context, node *intakeNode) {
+	for sleep(ctx, shardsEvery) {
+		token := c.token(ctx, &c.accounts[0], "")
+		asking, cancel := context.WithTimeout(ctx, shardsEvery)
+		r, _ := c.call(asking, node.Process, "/api/shards", token, nil) // a node that fails is taken to own none
+		cancel()
+		var owned struct{ Shards []int }
+		json.Unmarshal(r.body, &owned)
+		var bits uint64
+		for _, shard := range owned.Shards {
+			bits |= 1 << shard
+		}
+		node.shards.Store(bits)
+	}
+}
+
 // token returns an account's token. It signs in first if there is none, or if it is the one that
 // has just been refused. It is empty only if ctx has ended.
 func (c *deskClient) token(ctx context.Context, a *account, refused string) string {
@@ -222,7 +242,7 @@ func (c *deskClient) write(ctx context.Context, id lanternpost.ID, letters []let
 	account := &c.accounts[c.layout.editorOf(session)]
 	for refused := ""; ; {
 		token := c.token(ctx, account, refused)
-		a, err := askIntake(ctx, c.pool, func(ctx context.Context, node Process) (reply, error) {
+		a, err := askOwner(ctx, c.pool, 1<<wick.SessionID(id).Shard(), func(ctx context.Context, node Process) (reply, error) {
 			return c.call(ctx, node, path, token, body)
 		})
 		if err != nil || a.value.status != http.StatusUnauthorized {

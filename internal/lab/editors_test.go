@@ -186,3 +186,24 @@ func TestASessionThatTheBoardHasNotHeardOfIsReadBack(t *testing.T) {
 		t.Errorf("sessions %v were read back, want %v", read, want)
 	}
 }
+
+func TestEditorsKeepToAnOwnerOnlyWhileItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(quick, quick, quick)
+		go c.pool.watch(t.Context(), c.respond)
+		c.write(t, 3)
+		c.pool.nodes[2].shards.Store(1 << 7)
+		ask := func() string {
+			a, _ := askOwner(t.Context(), c.pool, 1<<7, c.take)
+			return a.node.Name
+		}
+		if answered := ask() + ask() + ask(); answered != "bbb" {
+			t.Errorf("%q answered", answered)
+		}
+		c.set("b", frozen)
+		began := time.Now()
+		if answered := ask(); answered == "b" || time.Since(began) > editorPatience+retryPause+quick {
+			t.Errorf("%q answered after %v", answered, time.Since(began))
+		}
+	})
+}

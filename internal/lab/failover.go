@@ -40,6 +40,7 @@ type pool struct {
 
 type intakeNode struct {
 	Process
+	shards atomic.Uint64 // a bit for each that it last said it owns
 
 	mu       sync.Mutex
 	answered time.Time // when it last did, to anyone
@@ -120,6 +121,7 @@ type request struct {
 	with   map[*intakeNode]bool // the nodes that have it now
 	failed map[*intakeNode]bool // those that have failed it
 	asked  time.Time            // when it was last put to one
+	shards uint64               // the bit of its conversation's, or zero
 }
 
 // another returns a node to put the request to as well, or nil if it is better to wait.
@@ -140,7 +142,9 @@ func (r *request) another() *intakeNode {
 	}
 
 	untried := func(n *intakeNode) bool { return free(n) && !r.failed[n] }
-	for _, wanted := range []func(*intakeNode) bool{func(n *intakeNode) bool { return well(n) && untried(n) }, well, untried} {
+	fresh := func(n *intakeNode) bool { return well(n) && untried(n) }
+	owner := func(n *intakeNode) bool { return n.shards.Load()&r.shards != 0 && fresh(n) }
+	for _, wanted := range []func(*intakeNode) bool{owner, fresh, well, untried} {
 		if n := r.pool.next(wanted); n != nil {
 			return n
 		}
@@ -160,9 +164,14 @@ type answer[T any] struct {
 // askIntake puts a request to one intake node after another until one answers, or ctx ends.
 // A silent node is not given up on, so a request may take effect more than once.
 func askIntake[T any](ctx context.Context, p *pool, ask func(context.Context, Process) (T, error)) (answer[T], error) {
+	return askOwner(ctx, p, 0, ask)
+}
+
+// askOwner is askIntake, but begins with a node that has said it owns one of some shards, if such a node is well.
+func askOwner[T any](ctx context.Context, p *pool, shards uint64, ask func(context.Context, Process) (T, error)) (answer[T], error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := request{pool: p, with: map[*intakeNode]bool{}, failed: map[*intakeNode]bool{}}
+	r := request{pool: p, shards: shards, with: map[*intakeNode]bool{}, failed: map[*intakeNode]bool{}}
 	answers := make(chan answer[T], len(p.nodes))
 	put := func(n *intakeNode) {
 		began := time.Now()
