@@ -14,6 +14,7 @@ import (
 	"hash/crc64"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick"
@@ -28,12 +29,18 @@ type codec struct {
 	out []byte
 }
 
-func encode(fields func(*codec)) []byte { return appendTo(make([]byte, 0, 512), fields) }
+// spareCodecs keep their buffers, so that a record is allocated once, at its size.
+var spareCodecs = sync.Pool{New: func() any { return new(codec) }}
+
+func encode(fields func(*codec)) []byte { return appendTo(nil, fields) }
 
 func appendTo(b []byte, fields func(*codec)) []byte {
-	c := codec{out: b}
-	fields(&c)
-	return c.out
+	c := spareCodecs.Get().(*codec)
+	defer spareCodecs.Put(c)
+	c.out = c.out[:0]
+	fields(c)
+	defer clear(c.out) // or a text would outlast its deletion
+	return append(b, c.out...)
 }
 
 // decode leaves the byte strings that it reads pointing into stored.
