@@ -21,9 +21,11 @@ func (kv indexedKV) Restore(b backend.Backend) error {
 	return kv.WatchableKV.Restore(retoldBackend{b, kv.retelling})
 }
 
-func (kv indexedKV) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
-	return indexedRead{kv.WatchableKV.Read(mode, trace), kv.doubted}
+func (kv indexedKV) Read(mode mvcc.ReadTxMode, _ *traceutil.Trace) mvcc.TxnRead {
+	return indexedRead{kv.WatchableKV.Read(mode, untraced()), kv.doubted}
 }
+
+func (kv indexedKV) Write(*traceutil.Trace) mvcc.TxnWrite { return kv.WatchableKV.Write(untraced()) }
 
 type indexedRead struct {
 	mvcc.TxnRead

@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/pkg/v3/schedule"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
@@ -84,6 +85,18 @@ func reachInto(etcd *etcdserver.EtcdServer, doubted chan struct{}) (in insides, 
 	headOf(openTx(writer).DB(), 1)
 	return in, nil
 }
+
+// untraced returns a trace that notes no step. etcd would time four for each key that it writes, for a warning that is not logged.
+func untraced() *traceutil.Trace {
+	trace := *silentTrace()
+	return &trace
+}
+
+var silentTrace = sync.OnceValue(func() *traceutil.Trace {
+	trace := traceutil.TODO()
+	*reach[bool](trace, "stepDisabled") = true
+	return trace
+})
 
 // cutLog is what etcd does when the log's file is full.
 //
