@@ -38,6 +38,9 @@ type actsKey struct{}
 func (n *Newsroom) Confirming(ctx context.Context) (_ context.Context, confirm func() error) {
 	a := &acts{cells: map[wick.Cell]bool{}}
 	return context.WithValue(ctx, actsKey{}, a), func() error {
+		if len(a.cells) == 0 { // as after nearly every message
+			return nil
+		}
 		err := n.archivedIn(ctx, slices.Collect(maps.Keys(a.cells)))
 		if err == nil {
 			n.awaitChores(ctx, deletePatience, a.deleted...)
