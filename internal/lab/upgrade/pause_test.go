@@ -39,7 +39,7 @@ var (
 	nodes    = flag.Int("nodes", nodesPerCell, "for TestPause: the size of the cell")
 )
 
-// TestPause measures how long a cell of level 6 serves nobody, if its desks are converted one after another:
+// TestPause measures how long a cell of level 6 serves nobody, if its desks are converted one after another, and then times its other operations:
 //
 //	go test ./internal/lab/upgrade -v -run TestPause -ended 900000 -sessions 40000
 func TestPause(t *testing.T) {
@@ -94,6 +94,33 @@ func TestPause(t *testing.T) {
 	if count := l.countListed(); count != *ended+*sessions {
 		t.Errorf("the inbox has %d conversations", count)
 	}
+	l.timeOperations(this)
+}
+
+// timeOperations restarts two desks in turn, backs the spool up, and restores that to a spare folder.
+func (l *load) timeOperations(this build) {
+	timed := func(what string, do func()) {
+		began := time.Now()
+		do()
+		l.t.Log(what, "took", time.Since(began))
+	}
+	for i, how := range []string{"a stop", "a kill"} {
+		d := l.desks[i%len(l.desks)]
+		[]func(){d.stop, d.kill}[i]()
+		timed("after "+how+", serving", func() {
+			d.start(this)
+			l.awaitWell(this)
+		})
+		timed("and then being ready", func() { eventually(l.t, "the desk", func() error { return l.apiAt(d, "/readyz", nil, nil) }) })
+	}
+	backup := filepath.Join(l.dir, "backup")
+	timed("a backup", func() { l.t.Log(must.Get(l.cluster(this, "backup", backup))(l.t)) })
+	for _, d := range l.desks {
+		d.stop()
+	}
+	spare := l.desks[0].intake
+	spare.Dir = filepath.Join(l.dir, "spare")
+	timed("a restore", func() { must.Get(l.run(this, "wick", "cluster", "restore", l.writeTOML("spare.toml", spare), backup))(l.t) })
 }
 
 func (l *load) countListed() (count int) {
