@@ -63,6 +63,7 @@ type Conversation struct {
 	links     wick.Links  // unless cfg has its own
 	recent    recent
 	previewed previewed
+	latest    latest
 	// lastIDs has, by kind, the last ID that this Open has given out. A folder that kept them could be copied.
 	lastIDs [format.Document + 1]atomic.Uint64
 

@@ -46,3 +46,32 @@ func benchmarkReturn(b *testing.B, sealed bool) {
 		})
 	}
 }
+
+// BenchmarkNewest times each return to a sealed history of 10,000 messages until its last is shown, through holds and loss.
+func BenchmarkNewest(b *testing.B) {
+	const entries = 10_000
+	r := rig.StartAsDeployed(b, newsroom.Config{})
+	office := r.SealMessages(false)
+	office.Publish(map[uint16][]string{0: {"ana"}})
+	s := r.Open(lanternpost.Config{Secret: lanternpost.Secret{1}, Fresh: true, Wick: wick.Config{Pacing: wick.Fast}})
+	must.Succeed(b, s.WaitReady(b.Context()))
+	for i := range entries {
+		s.Say(fmt.Sprint(strings.Repeat("word ", 20), i))
+	}
+	must.Succeed(b, s.WaitSent(b.Context()))
+	office.Editor("ana").Write(s.ID, lanternpost.FromEditor, "the last")
+	isLast := func(e lanternpost.Entry) bool { return string(e.Text) == "the last" }
+	var took []time.Duration
+	for b.Loop() {
+		began := time.Now()
+		cfg := wick.Config{Network: r.Network, Proxy: wick.NoProxy, Dir: b.TempDir()}
+		c := must.Get(lanternpost.Open(b.Context(), r.Address, lanternpost.Config{Wick: cfg, Secret: s.Config.Secret, Return: true}))(b)
+		for p := c.Preview(b.Context()); p == nil || !slices.ContainsFunc(p.Newest, isLast); p = c.Preview(b.Context()) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		took = append(took, time.Since(began).Round(100*time.Millisecond))
+		c.Close()
+	}
+	slices.Sort(took)
+	b.Log(took)
+}

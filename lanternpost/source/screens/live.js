@@ -74,10 +74,11 @@ async function followThread(ask) {
     while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
   }
 
-  // dropOmitted takes out the older replies that fresh leaves out, or patch would take all that follow them for new.
+  // dropOmitted takes out the older entries that fresh leaves out, or patch would take all that follow them for new.
   function dropOmitted(fresh) {
     if (!fresh.querySelector("#omitted")) return;
-    for (const old of replies()) {
+    if (!live.querySelector("#omitted")) live.querySelector("#items")?.before(fresh.querySelector("#omitted").cloneNode(true));
+    for (const old of live.querySelectorAll("#items > li")) {
       if (fresh.ownerDocument.getElementById(old.id)) continue;
       old.previousSibling.remove(); // the line break
       old.remove();
