@@ -13,7 +13,7 @@ import (
 const (
 	// A preview is drawn from the last previewEntries, newest first, until it has previewBytes. That is a few packets.
 	previewEntries = format.MaxPreviews - format.KeptAudiences
-	previewBytes   = 16 << 10
+	previewBytes   = 6 << 10
 )
 
 // PreviewFrom returns the first position that a preview may have.
