@@ -120,7 +120,9 @@ func (l *load) timeOperations(this build) {
 	}
 	spare := l.desks[0].intake
 	spare.Dir = filepath.Join(l.dir, "spare")
-	timed("a restore", func() { must.Get(l.run(this, "wick", "cluster", "restore", l.writeTOML("spare.toml", spare), backup))(l.t) })
+	timed("a restore", func() {
+		must.Get(l.run(this, "wick", "cluster", "restore", l.writeTOML("spare.toml", spare), backup))(l.t)
+	})
 }
 
 func (l *load) countListed() (count int) {
