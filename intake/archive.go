@@ -45,9 +45,6 @@ func (n *Node) Archived(ctx context.Context) error {
 	return n.explainRefusal(n.store.Log().Archived(ctx))
 }
 
-// Quicken has a lone node store its log four times a second for the next 10 to 20 minutes. The archives' providers see that.
-func (n *Node) Quicken() { n.store.Log().Quicken() }
-
 // heedArchives stops the node once an archive shows that its spool is not the cell's latest.
 func (n *Node) heedArchives() {
 	select {

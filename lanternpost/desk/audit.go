@@ -61,7 +61,6 @@ func (v *visit) event(action, detail string, ids ...tipline.ID) event {
 // recordReading notes that the editor is being shown a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
 func (d *Desk) recordReading(v *visit) error {
-	d.node.Quicken()
 	key := reading{v.editor.ID(), v.id}
 	now := d.now()
 	if last, ok := d.readings.Load(key); ok && now.Sub(last.(time.Time)) < readingLasts {

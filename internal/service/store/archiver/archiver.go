@@ -61,8 +61,6 @@ type Archiver struct {
 	trouble atomic.Pointer[string]
 	metrics metrics
 	lease   lease
-
-	quickUntil atomic.Int64 // in Unix seconds
 }
 
 // Open returns once the archives that answer have no objection to the spool. ctx bounds only the wait.

@@ -21,9 +21,6 @@ const (
 	// An early beat comes at least earlyGap after the last, and earlyShare times as long after as that took to store.
 	earlyGap   = 50 * time.Millisecond
 	earlyShare = 3
-	// In a quick spell a lone node makes quickBeats a second, whether or not it has anything to store.
-	quickBeats = 4
-	quickSpell = 10 * time.Minute
 )
 
 var errDeposed = errors.New("another node leads")
@@ -99,19 +96,14 @@ func (r *run) keepBeating() error {
 	}
 	r.tasks.Go(func() { r.end(r.follow(from)) })
 
-	tick := time.NewTicker(archivelog.BeatEvery / quickBeats)
+	tick := time.NewTicker(archivelog.BeatEvery)
 	defer tick.Stop()
 	var early <-chan time.Time
-	ticks := 0
 	for began := time.Now(); err == nil; {
 		onTime := false
 		select {
 		case <-tick.C:
-			ticks++
-			onTime = ticks%quickBeats == 0
-			if !onTime && !r.isQuick() {
-				continue
-			}
+			onTime = true
 		case <-early:
 		case <-r.hurry:
 			if early == nil && r.isWanted(last) {
@@ -126,15 +118,6 @@ func (r *run) keepBeating() error {
 		last, err = r.commit(last, onTime)
 	}
 	return err
-}
-
-// Quicken begins a quick spell, or prolongs it. It ends on the clock, and so does not show when it was last asked for.
-func (a *Archiver) Quicken() {
-	a.quickUntil.Store(time.Now().Truncate(quickSpell).Add(2 * quickSpell).Unix())
-}
-
-func (r *run) isQuick() bool {
-	return !r.local && r.replica.Lone() && time.Now().Unix() < r.quickUntil.Load()
 }
 
 func (r *run) commit(last beat, onTime bool) (next beat, err error) {
