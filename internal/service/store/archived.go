@@ -14,19 +14,22 @@ import (
 // Log returns the node's part in its cell's log.
 func (s *Store) Log() *archiver.Archiver { return s.archiver }
 
-// settle waits until a saved group may be confirmed, and returns the outcome of its commits.
-func (s *Store) settle(tenure context.Context, g *group) error {
+// settle waits until a saved group may be confirmed, and returns the outcome of its commits. It takes the revision of the tenure's
+// latest change, since a step that only reads need not wait for the archives' next beat. Taking a shard counts as a change.
+func (s *Store) settle(tenure context.Context, g *group, changed int64) error {
 	if !slices.ContainsFunc(g.commits, func(c commit) bool { return c.shard != nil && c.timed == nil }) {
 		return nil
 	}
-	if s.archiver.AwaitArchives(s.ctx, g.revision) != nil || s.archiver.AwaitLease(tenure, g.revision) != nil {
+	if s.archiver.AwaitArchives(s.ctx, changed) != nil || s.archiver.AwaitLease(tenure, g.revision) != nil {
 		return ErrLost
 	}
-	s.settling.Store(int64(time.Since(g.savedAt)))
+	if changed == g.revision {
+		s.settling.Store(int64(time.Since(g.savedAt)))
+	}
 	return nil
 }
 
-// Settling returns how long the latest commit waited to be confirmed, once it was saved. Only a lone node's wait for long.
+// Settling returns how long the latest change waited to be confirmed, once it was saved. Only a lone node's wait for long.
 func (s *Store) Settling() time.Duration { return time.Duration(s.settling.Load()) }
 
 // Time returns how long an empty commit takes to be saved. It leaves out any wait for an archive, which says nothing of the load.

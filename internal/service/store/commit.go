@@ -128,8 +128,12 @@ func (t *tenure) run(ctx context.Context, lost func()) error {
 	saved := make(chan *group, maxUnreported)
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
+		var changed int64
 		for g := range saved {
-			err := t.store.settle(ctx, g)
+			if slices.ContainsFunc(g.commits, func(c commit) bool { return len(c.ops) > 0 }) {
+				changed = g.revision
+			}
+			err := t.store.settle(ctx, g, changed)
 			for _, c := range g.commits {
 				c.done(err)
 			}

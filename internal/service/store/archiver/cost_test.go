@@ -87,3 +87,32 @@ func testALoneNodeWaitsForTheBeatOnlyIfAProviderCouldSeeAnEarlyOne(t *testing.T)
 		t.Errorf("a write waits %v for a local archive, and %v if one is remote", local, remote)
 	}
 }
+
+func TestALoneNodesReadingWaitsOnlyForTheChangesBeforeIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a := &storetest.Archive{}
+		c := newCell(t, 1, []*storetest.Archive{a})
+		n := c.nodes[0]
+		eventually(t, "it has a shard", func() bool { return n.shards[0].Load() != nil })
+		commit := func(changes []store.Change) <-chan error {
+			done := make(chan error, 1)
+			must.Succeed(t, n.shards[0].Load().Commit(changes, func(err error) { done <- err }))
+			return done
+		}
+		for i := range 5 {
+			puts := a.Puts.Load()
+			commit(changesOf(0, i+1))
+			time.Sleep(100 * time.Millisecond) // so that the two are saved apart
+			must.Succeed(t, <-commit(nil))
+			if a.Puts.Load() == puts {
+				t.Fatal("a reading was confirmed before the archive had the change that it may have seen")
+			}
+			puts = a.Puts.Load()
+			settling := n.store.Load().Settling()
+			must.Succeed(t, <-commit(nil))
+			if a.Puts.Load() > puts || n.store.Load().Settling() != settling {
+				t.Fatal("a reading waited for the next beat, or passed for a save")
+			}
+		}
+	})
+}
