@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/sim"
 )
@@ -86,7 +85,7 @@ func (w *world) keepLookoutBusy() {
 
 // share returns a seed's share of the traffic, which follows Zipf's law.
 func (h shape) share(seed uint64) float64 {
-	exponent := limits.Trial("zipf", 0.6)
+	const exponent = 0.6
 	const stride = 7919 // a prime, so that any run of seeds has ranks from all over
 	all := (math.Pow(float64(h.sessions)+0.5, 1-exponent) - math.Pow(0.5, 1-exponent)) / (1 - exponent)
 	return math.Pow(float64(1+seed*stride%uint64(h.sessions)), -exponent) / all
