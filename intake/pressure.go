@@ -82,6 +82,7 @@ func (n *Node) timeCommit() {
 		n.readers.saveTime.Store(int64(wait + n.store.Settling()))
 	}
 	n.pressure.Time(wait, settling)
+	n.protocol.Strained.Store(n.pressure.State(time.Now()).Strained)
 }
 
 // charge counts so many bytes of packets as queued, until release is called. If too many are

@@ -7,11 +7,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/sim"
@@ -88,11 +90,14 @@ func models() map[string]model {
 	tight.config = IntakeConfig{Capacity: 16, BlocksPerReply: 2}
 	deep := lossy()
 	deep.config.Capacity = 128
+	deepest := lossy()
+	deepest.config.Capacity = limits.MaxTarget
 	all := map[string]model{
 		"newsday": {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail}},
 		// A fifth of newsday's traffic, with fewer of the sessions that have none.
 		"newsday-dense": {conditions: lossy(), sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
 		"deep-stock":    {conditions: deep, sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
+		"fast-day":      {conditions: deepest, sessions: 1000, bursts: 10, surged: 0.2, faults: []fault{relaysFail}},
 		"worst-minute":  {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
 		"blackout":      {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
 		"site-lost":     {conditions: threeSites(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{siteLost}},
@@ -156,6 +161,38 @@ func TestADeepStockBuysSpeedForFewMorePackets(t *testing.T) {
 		if got := figures[name]; got > most {
 			t.Errorf("%s is %.4g, over %v", name, got, most)
 		}
+	}
+}
+
+func TestTheDeepestStockBuysMoreSpeed(t *testing.T) {
+	if *seeds < usualSeeds {
+		t.Skip("this is a short run")
+	}
+	t.Parallel()
+	figures := models()["fast-day"].run(t, 1<<32)
+	for name, most := range map[string]float64{"p99": 1.3, "blocks/message": 13.5} {
+		if got := figures[name]; got > most {
+			t.Errorf("%s is %.4g, over %v", name, got, most)
+		}
+	}
+}
+
+func TestExtraCopiesFollowTheCapacityAndGiveWayToStrain(t *testing.T) {
+	for _, c := range []struct {
+		capacity int
+		strained bool
+		copies   int
+	}{{64, false, 6}, {96, false, 6}, {128, false, 10}, {192, false, 14}, {192, true, 6}} {
+		conditions := gentle()
+		conditions.config = IntakeConfig{Capacity: c.capacity, Strained: new(atomic.Bool)}
+		w := newWorld(t, 1, conditions).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		w.config.Strained.Store(c.strained)
+		w.tally = tally{}
+		w.say(stream.Intake, id, 100)
+		w.run(w.Hold)
+		w.require(w.tally.spent[ForData] == c.copies, "%+v: a message took %d blocks", c, w.tally.spent[ForData])
 	}
 }
 
