@@ -29,7 +29,7 @@ func BenchmarkTrial(b *testing.B) {
 		h.lasts = 42 * time.Second
 		h.surge.at = 12 * time.Second
 		h.surge.share = limits.Trial("surged", 1)
-		h.strike = func(w *world, _ variation) time.Duration { return w.cutSites(7*time.Second, 1, 40*time.Second, 0) }
+		h.strike = func(w *world, _ variation) time.Duration { return w.cutSites(7*time.Second, int(limits.Trial("cuts", 1)), 40*time.Second, 0) }
 	}
 	h.sealing = sealedReply
 	h.beat = time.Duration(limits.Trial("beat", 110)) * time.Millisecond
