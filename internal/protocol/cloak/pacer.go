@@ -30,8 +30,7 @@ type Pacer struct {
 	level    pace.Level
 	stepDown time.Time // zero while the level is needed
 	next     time.Time
-	within time.Duration
-	early    int // the next slot has been brought forward
+	early    bool // the next slot has been brought forward
 
 	favour   bool      // it last began to race for the service's sake, with no bytes of its own
 	repaidAt time.Time // when all the slots that were spent so will have been earned again
@@ -43,7 +42,7 @@ func (p *Pacer) exponential(mean time.Duration) time.Duration {
 
 // draw picks the slot that follows the instant after.
 func (p *Pacer) draw(after time.Time) {
-	p.early = 0
+	p.early = false
 	if p.constant {
 		p.next = after.Add(limits.ConstantInterval)
 	} else {
@@ -57,26 +56,20 @@ func (p *Pacer) useSlot(now time.Time) {
 		p.repaidAt = when.Latest(p.repaidAt, now).Add(limits.FavourEvery)
 	}
 	from := when.Latest(p.next, now.Add(-maxCatchUp))
-	if p.early > 1 {
-		p.early--
-		p.next = from.Add(time.Duration(p.rand.Float64() * float64(p.within)*limits.Trial("then", 1)))
-		return
-	}
-	if p.early == 1 {
-		from = from.Add(time.Duration(float64(p.meanGap()) * limits.Trial("putoff", 0.75)))
+	if p.early {
+		from = from.Add(p.meanGap() / 2)
 	}
 	p.draw(from)
 }
 
 // bringForward has a quiet source's next slot come within a time. The slot after it is put off by half a gap, so
 // that a crowd sends sooner, and not much more.
-func (p *Pacer) bringForward(now time.Time, within time.Duration, slots int) {
+func (p *Pacer) bringForward(now time.Time, within time.Duration) {
 	if p.constant || p.level != pace.Quiet {
 		return
 	}
 	p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(within))))
-	p.early = slots
-	p.within = within
+	p.early = true
 }
 
 func (p *Pacer) meanGap() time.Duration {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/supply"
 )
 
@@ -124,7 +123,7 @@ func (s *Intake) followLookout(now time.Time, net supply.Network) {
 	if !s.Confirmed() { // nothing else would show that a welcome went unanswered
 		s.config.Lookout.watch()
 	}
-	if s.lossy() && limits.Trial("nolift", 0) == 0 { // the reserve is for an outage that will end, and each block now has the same small chance
+	if s.lossy() { // the reserve is for an outage that will end, and each block now has the same small chance
 		s.reserve.lift()
 	}
 	before := s.openings

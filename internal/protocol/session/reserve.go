@@ -108,9 +108,9 @@ func (r *reserve) size(full int) int {
 // floor returns how many blocks the trickle and bulk leave alone.
 func (r *reserve) floor(full int) int {
 	if r.atRest() {
-		return int(limits.Trial("floor", 1)*float64(full/floorShare)) + plainReserve(full)
+		return full/floorShare + plainReserve(full)
 	}
-	return int(limits.Trial("floor2", 1)*float64(full/floorShare))
+	return full / floorShare
 }
 
 // atRest reports that the source may think its stock full.
