@@ -30,7 +30,9 @@ type Pacer struct {
 	level    pace.Level
 	stepDown time.Time // zero while the level is needed
 	next     time.Time
-	early    bool // the next slot has been brought forward
+
+	early       int           // so many slots are brought forward
+	earlyWithin time.Duration // each to within this of the last
 
 	favour   bool      // it last began to race for the service's sake, with no bytes of its own
 	repaidAt time.Time // when all the slots that were spent so will have been earned again
@@ -42,7 +44,7 @@ func (p *Pacer) exponential(mean time.Duration) time.Duration {
 
 // draw picks the slot that follows the instant after.
 func (p *Pacer) draw(after time.Time) {
-	p.early = false
+	p.early = 0
 	if p.constant {
 		p.next = after.Add(limits.ConstantInterval)
 	} else {
@@ -56,20 +58,25 @@ func (p *Pacer) useSlot(now time.Time) {
 		p.repaidAt = when.Latest(p.repaidAt, now).Add(limits.FavourEvery)
 	}
 	from := when.Latest(p.next, now.Add(-maxCatchUp))
-	if p.early {
-		from = from.Add(p.meanGap() / 2)
+	early := p.early
+	if early == 1 {
+		from = from.Add(p.meanGap() * 3 / 4)
 	}
 	p.draw(from)
+	if early > 1 {
+		p.bringForward(from, p.earlyWithin, early-1)
+	}
 }
 
-// bringForward has a quiet source's next slot come within a time. The slot after it is put off by half a gap, so
+// bringForward has a quiet source's next slots each come within a time. The slot after them is put off by most of a gap, so
 // that a crowd sends sooner, and not much more.
-func (p *Pacer) bringForward(now time.Time, within time.Duration) {
+func (p *Pacer) bringForward(now time.Time, within time.Duration, slots int) {
 	if p.constant || p.level != pace.Quiet {
 		return
 	}
 	p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(within))))
-	p.early = true
+	p.early = slots
+	p.earlyWithin = within
 }
 
 func (p *Pacer) meanGap() time.Duration {

@@ -47,6 +47,28 @@ func TestAQuietSourceHurriesIfItsSlotsAreTooFew(t *testing.T) {
 	}
 }
 
+func TestTheSourcesThatALostSiteLeavesFewestBlocksSupplyFirst(t *testing.T) {
+	t.Parallel()
+	const few = 10
+	unlucky := 0
+	for seed := range uint64(150) {
+		w := newWorld(t, seed, threeSites()).open()
+		w.run(2 * time.Minute)
+		w.Filter = func(bool) bool { return false }
+		w.CrashSite(0, 0, time.Hour)
+		w.tally = tally{}
+		w.run(time.Millisecond)
+		if left := w.source.Stock(); left <= few {
+			unlucky++
+			w.run(3 * unloaded(w.View))
+			w.require(w.tally.forward >= 3, "%d blocks were left, and %d supplies were sent", left, w.tally.forward)
+		}
+	}
+	if unlucky < 5 {
+		t.Errorf("only %d sources were left so few", unlucky)
+	}
+}
+
 func TestAnOwnerThatInheritsAfterALostSiteSendsAsManyCopiesAsAnother(t *testing.T) {
 	copies := func(inherits bool) int {
 		w := newWorld(t, 1, threeSites()).open()

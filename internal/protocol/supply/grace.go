@@ -21,6 +21,9 @@ const (
 	thinShare = 2
 	// With less than one part in bareShare of its stock working, the intake would spend most replies on the rest.
 	bareShare = 8
+	// After a great loss every source sends one supply early. It sends more, up to mostEarly, in place of blocks that it lacks of safeStock.
+	safeStock = 16
+	mostEarly = 3
 	// roundsGrace is the grace period that a whole round of first aid would earn.
 	roundsGrace = 28 * time.Second
 	// convictedWithin of the relays that a fault has killed, those that it has silenced leave the view too.
@@ -32,6 +35,10 @@ type grace struct {
 	from  time.Time // when the stock ran dry; zero if it is not
 	until time.Time // zero if there is none now
 }
+
+// EarlySupplies returns how many supplies a quiet source sends early, after a view that has left it so many blocks.
+// Most of the stocks that are then lost whole are among the smallest.
+func EarlySupplies(held int) int { return min(1+max(safeStock-held, 0)/blocksPerSupply, mostEarly) }
 
 // survivors returns how many blocks a quiet source can count on to tell it of a waiting reply.
 func (s *Supplier) survivors(c Conditions) int {
