@@ -182,6 +182,35 @@ func TestANewcomerFillsItsStockThoughMostPacketsAreLost(t *testing.T) {
 	}
 }
 
+// One copy of a first message arrives, with a snapshot of a nearly full stock. All else is lost until the intake is dry.
+func TestASourceThatIsToldOfALossGoesOnSupplyingUntilItIsAnswered(t *testing.T) {
+	t.Parallel()
+	const sessions = 30
+	slow := 0
+	for seed, tried := uint64(0), 0; tried < sessions; seed++ {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		id := w.chat(false)
+		w.loseHalfUnseen()
+		w.run(2 * time.Minute)
+		w.config.BlocksPerReply = minCopies
+		if !w.until(unloaded(w.View), w.say(stream.Intake, id, 100)) {
+			continue
+		}
+		tried++
+		w.config.BlocksPerReply = 0
+		w.Filter = func(bool) bool { return false }
+		arrived := w.say(stream.Intake, id, 100)
+		w.run(15 * time.Second)
+		w.Filter = nil
+		if !w.until(30*time.Second, arrived) {
+			slow++
+		}
+	}
+	if slow > sessions/10 {
+		t.Errorf("%d replies of %d waited over 30 s more", slow, sessions)
+	}
+}
+
 // All talkers do so in a general outage, so it must end.
 func TestASourceInsistsOnlyForAWhile(t *testing.T) {
 	w := newWorld(t, 1, gentle()).open()
