@@ -30,9 +30,7 @@ type Pacer struct {
 	level    pace.Level
 	stepDown time.Time // zero while the level is needed
 	next     time.Time
-
-	early       int           // so many slots are brought forward
-	earlyWithin time.Duration // each to within this of the last
+	early    hurry
 
 	favour   bool      // it last began to race for the service's sake, with no bytes of its own
 	repaidAt time.Time // when all the slots that were spent so will have been earned again
@@ -44,7 +42,7 @@ func (p *Pacer) exponential(mean time.Duration) time.Duration {
 
 // draw picks the slot that follows the instant after.
 func (p *Pacer) draw(after time.Time) {
-	p.early = 0
+	p.early = hurry{}
 	if p.constant {
 		p.next = after.Add(limits.ConstantInterval)
 	} else {
@@ -59,24 +57,34 @@ func (p *Pacer) useSlot(now time.Time) {
 	}
 	from := when.Latest(p.next, now.Add(-maxCatchUp))
 	early := p.early
-	if early == 1 {
-		from = from.Add(p.meanGap() * 3 / 4)
+	if early.left == 1 {
+		from = from.Add(early.putOff)
 	}
 	p.draw(from)
-	if early > 1 {
-		p.bringForward(from, p.earlyWithin, early-1)
+	if early.left > 1 {
+		early.left--
+		p.hasten(from, early)
 	}
 }
 
-// bringForward has a quiet source's next slots each come within a time. The slot after them is put off by most of a gap, so
-// that a crowd sends sooner, and not much more.
+// A hurry is a run of quiet slots that come early.
+type hurry struct {
+	left   int
+	within time.Duration // of the slot before
+	putOff time.Duration // the slot after the last
+}
+
+// bringForward has a quiet source's next slots each come within a time. Each puts off the slot that follows them by
+// most of a gap, so that a crowd sends sooner, and not much more.
 func (p *Pacer) bringForward(now time.Time, within time.Duration, slots int) {
-	if p.constant || p.level != pace.Quiet {
-		return
+	if !p.constant && p.level == pace.Quiet {
+		p.hasten(now, hurry{slots, within, time.Duration(slots) * p.meanGap() * 2 / 3})
 	}
-	p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(within))))
-	p.early = slots
-	p.earlyWithin = within
+}
+
+func (p *Pacer) hasten(now time.Time, h hurry) {
+	p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(h.within))))
+	p.early = h
 }
 
 func (p *Pacer) meanGap() time.Duration {
