@@ -30,7 +30,7 @@ type Pacer struct {
 	level    pace.Level
 	stepDown time.Time // zero while the level is needed
 	next     time.Time
-	early    hurry
+	gaps     []time.Duration // after the next slots, if bringForward has drawn them
 
 	favour   bool      // it last began to race for the service's sake, with no bytes of its own
 	repaidAt time.Time // when all the slots that were spent so will have been earned again
@@ -42,9 +42,11 @@ func (p *Pacer) exponential(mean time.Duration) time.Duration {
 
 // draw picks the slot that follows the instant after.
 func (p *Pacer) draw(after time.Time) {
-	p.early = hurry{}
 	if p.constant {
 		p.next = after.Add(limits.ConstantInterval)
+	} else if len(p.gaps) > 0 {
+		p.next = after.Add(p.gaps[0])
+		p.gaps = p.gaps[1:]
 	} else {
 		p.next = after.Add(p.exponential(p.meanGap()))
 	}
@@ -55,36 +57,20 @@ func (p *Pacer) useSlot(now time.Time) {
 	if p.favour && p.level >= pace.Racing || p.level > p.top() {
 		p.repaidAt = when.Latest(p.repaidAt, now).Add(limits.FavourEvery)
 	}
-	from := when.Latest(p.next, now.Add(-maxCatchUp))
-	early := p.early
-	if early.left == 1 {
-		from = from.Add(early.putOff)
-	}
-	p.draw(from)
-	if early.left > 1 {
-		early.left--
-		p.hasten(from, early)
-	}
+	p.draw(when.Latest(p.next, now.Add(-maxCatchUp)))
 }
 
-// A hurry is a run of quiet slots that come early.
-type hurry struct {
-	left   int
-	within time.Duration // of the slot before
-	putOff time.Duration // the slot after the last
-}
-
-// bringForward has a quiet source's next slots each come within a time. Each puts off the slot that follows them by
-// most of a gap, so that a crowd sends sooner, and not much more.
+// bringForward has a quiet source's next slots each come within a time, and puts off the one after: a crowd sends sooner, and not much more.
 func (p *Pacer) bringForward(now time.Time, within time.Duration, slots int) {
-	if !p.constant && p.level == pace.Quiet {
-		p.hasten(now, hurry{slots, within, time.Duration(slots) * p.meanGap() * 2 / 3})
+	if p.constant || p.level != pace.Quiet {
+		return
 	}
-}
-
-func (p *Pacer) hasten(now time.Time, h hurry) {
-	p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(h.within))))
-	p.early = h
+	gaps := make([]time.Duration, slots)
+	for i := range gaps {
+		gaps[i] = time.Duration(p.rand.Float64() * float64(within))
+	}
+	p.next = when.Earliest(p.next, now.Add(gaps[0]))
+	p.gaps = append(gaps[1:], time.Duration(slots)*p.meanGap()*2/3+p.exponential(p.meanGap()))
 }
 
 func (p *Pacer) meanGap() time.Duration {
@@ -185,6 +171,7 @@ func (p *Pacer) Pace(now time.Time, least pace.Level, backlog float64, ceiling p
 func (p *Pacer) take(now time.Time, level pace.Level) {
 	p.level = level
 	p.stepDown = time.Time{}
+	p.gaps = nil
 	p.draw(now)
 }
 

@@ -49,8 +49,6 @@ const (
 	MaxCapacity = 4096
 	// PlainCapacity carries any burst of replies safely. A larger stock is refilled less often.
 	PlainCapacity = 64
-	// Beyond AmpleCapacity a reply gets more copies. That is quicker, and tells a watcher of all links a little more.
-	AmpleCapacity = 96
 	// MaxTarget is the most that a source keeps in stock, whatever the intake advertises.
 	MaxTarget = 192
 	// MaxSpan bounds the numbers from the oldest live block to the newest, and so the memory for

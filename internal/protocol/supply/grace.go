@@ -36,9 +36,12 @@ type grace struct {
 	until time.Time // zero if there is none now
 }
 
-// EarlySupplies returns how many supplies a quiet source sends early, after a view that has left it so many blocks.
+// EarlySupplies returns how many supplies a quiet source sends early, after a view that has thinned its stock.
 // Most of the stocks that are then lost whole are among the smallest.
-func EarlySupplies(held int) int { return min(1+max(safeStock-held, 0)/blocksPerSupply, mostEarly) }
+func EarlySupplies(blocks Blocks) int {
+	_, held := blocks.Count(0, MaxNumber)
+	return min(1+max(safeStock-held, 0)/blocksPerSupply, mostEarly)
+}
 
 // survivors returns how many blocks a quiet source can count on to tell it of a waiting reply.
 func (s *Supplier) survivors(c Conditions) int {
