@@ -187,7 +187,8 @@ func TestASourceThatIsToldOfALossGoesOnSupplyingUntilItIsAnswered(t *testing.T) 
 	t.Parallel()
 	const sessions = 30
 	slow := 0
-	for seed, tried := uint64(0), 0; tried < sessions; seed++ {
+	tried := 0
+	for seed := uint64(0); tried < sessions; seed++ {
 		w := newWorld(t, seed, gentle().losing(0)).open()
 		id := w.chat(false)
 		w.loseHalfUnseen()
