@@ -87,7 +87,7 @@ These are modelled, from some 5 µs a second for a dozer, 6 to 10 ms of the netw
 The lab's readers need at least as much memory again. So a quarter fits one machine of 32 cores and 64 GiB, with `--scale 0.25 --set network.intake=3`. The whole is bound by its warm-up and its memory, and needs about three such machines.
 
 **The question that only more machines can answer:** when a view changes in the surge, and every gateway must tell 16,000 links at once while a dead one's 16,000 dial again, do a million dozers keep the p99 under 2.3 s on 20 cores?
-Dozing does not thin that work, which grows with the links. A quarter has a quarter of the links at each gateway, and one cell.
+Dozing does not thin that work, which grows with the links. A quarter has a quarter of the links at each gateway, and one cell. [A million sessions](a-million.md) has the answer.
 
 ## An opening was not halved
 

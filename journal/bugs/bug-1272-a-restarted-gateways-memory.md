@@ -2,10 +2,11 @@
 
 **Found by** a whole run of `crowd` on 34c37f7a, in [the refused work](../refused-work.md).
 
-**How it showed.** It took 553 MiB of the 512 allowed. The others took 412 at most.
+**How it showed.** It took 553 MiB of the 512 allowed. The others took 412 at most. In a quarter of `crowd-dozing` it was 564.
 
-**The cause.** Every source sends its stubs at once, into one map. TLS doubles its buffer when a read ends inside a second record, and a directory's buffer grows by pieces.
+**The cause.** TLS keeps buffers of several times a link's longest record. Each directory for a new link grew a buffer that was never lent again. And garbage was allowed on top of a large heap.
 
-**Not mended.** The refused work reached 415 MiB, by tuning that was left out: a smaller map, one record for each read, a buffer reserved at once, and less garbage near the limit.
+**The mend.** Shorter records, a buffer borrowed by the frame's length, and less garbage: see [a million sessions](../a-million.md#what-was-mended-first).
+In the whole of `crowd-dozing` the restarted gateway took 347 MiB, and the largest 462. `crowd` itself was not run again.
 
-**The test.** None but the scenario.
+**The tests.** `TestASourcesLinkKeepsLittleMemoryAfterABurst` and `TestADirectoryForAStrangerReusesItsBuffer`, which both failed before.
