@@ -119,10 +119,10 @@ Of the 3,045 replies that took over 2.3 s, 2,804 belong to the surge. 1% is 737.
 | sent at | over 2.3 s | what happened then |
 | --- | --- | --- |
 | 131 to 135 s | 1,919 | A desk was killed at 133 s. Its shards were taken **1.2 to 1.3 s** later, where earlier runs took 0.3. The host was taking 53 to 64% of one survivor's machine, and every write waits for both survivors. |
-| 137 to 140 s | 641 | In another cell, a desk whose machine had lost 40 to 50% throughout came back into use at 137 s. Writes waited for it until it was left out again at 142 s. That had happened three times before. |
+| 137 to 140 s | 641 | In another cell, a desk whose machine had lost 40 to 50% throughout came back into use at 137 s. Writes waited for it until it was left out again at 142 s. That had happened four times before. |
 
 That is a fault on top of slower machines, and the report names the host as the limit. The match is by time alone, since we fetched the judgements, which do not say a reply's cell.
-**We do not know that steady machines would have met 2.3 s.** Nor did we find where the 1.2 s went; an election is the first suspect. It was not run again, since nothing was mended.
+**We do not know that steady machines would have met 2.3 s.** Nor did we find where the 1.2 s went; the suspects are an election, and the kernel's freeing of 1.3 GB before it resets a killed process's sockets. It was not run again, since nothing was mended.
 
 **What stands in the way** is one cell's takeover, and its slow desks, and not the crowd. Neither grows with the readers, so `worst-minute` on one machine is the place to work on them.
 
