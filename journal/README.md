@@ -11,6 +11,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [supply-model](supply-model.md): spin finds no fault in 2.2 million states, and catches ten planted bugs of eleven.
 - [pacing](pacing.md): a few public rates; constant pacing must be a clock; the first congestion test.
 - [downloads](downloads.md): a valve for the default, and streamed blocks for a source that chooses speed.
+- [a-million](a-million.md): `crowd-dozing` at a quarter and in full, a gateway's memory, and telling dozers of a view.
 - [dozing](dozing.md): an idle session on one packet in five minutes, and what that costs.
 - [uploads](uploads.md): 830 KiB/s up and 120 down through a third lost, and what each gain costs.
 - [congestion](congestion.md): the source chose the holds, so it can take them out, and read the queue from one packet.

@@ -68,7 +68,7 @@ In `blackout` the sources' 40,000 handshakes come at once, and the cell serves [
 
 ## More sources: cells
 
-![p99 and cores, for 1, 2, 4 and 8 cells](../docs/cells.svg)
+![p99 and cores, for 1, 2, 4 and 8 cells](cells.svg)
 
 One run each, on VMs, with an intake node and a gateway dying in the surge. Every promise held and everything arrived. The plot, and all rows but the last, are from before 6dc7c98, and against its limits.
 
