@@ -163,6 +163,7 @@ func (s *Session) Close() error {
 // AllowDownload says that the person has agreed to receive size more bytes on bulk streams. A source with Fast pacing may then make the
 // reply blocks for those as quickly as its link takes them, some ten times as quickly as otherwise. Call it once for each download, and again with
 // what is left after the next Dial. It may be called within a step. With any other pacing, and at the intake, it does nothing.
+// A negative size takes back so many bytes of what is left. Do that when a download is cancelled, or the service could still draw its blocks.
 func (s *Session) AllowDownload(size int64) {
 	if end, ok := s.driver().End().(sourceEnd); ok {
 		end.AllowDownload(size)

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -130,6 +131,7 @@ func (s *step) download() (err error) {
 		}
 		s.FailDownload(dl.Position)
 	}
+	s.allow(s.NextDownload())
 	for _, stream := range s.Abandoned {
 		if _, open := s.tx.Stream(wick.StreamID(stream)); open && !s.over {
 			err = errors.Join(err, s.tx.Reset(wick.StreamID(stream)))
@@ -140,7 +142,6 @@ func (s *step) download() (err error) {
 
 // tendDownload reports whether the newsroom has cut the download short.
 func (s *step) tendDownload(dl *device.Download) (cut bool, err error) {
-	s.allow(dl)
 	if !dl.Asked {
 		return false, s.request(dl)
 	}
@@ -164,10 +165,20 @@ type allowance struct {
 	file    string
 }
 
-// allow tells the session, once, how much of a download is to come. A stream outlasts its Dial, and what that was told does not.
+// allow tells the session, once, how much of a download is to come, and takes back all that is left once that is over. dl may be nil.
+// A stream outlasts its Dial, and what that was told does not. The session adds up what it is told within a moment, so the next
+// download is allowed only once the newsroom has its request.
 func (s *step) allow(dl *device.Download) {
-	next := allowance{s.tx.Session(), dl.File}
-	if last := s.c.allowed.Swap(&next); last == nil || *last != next {
+	var next *allowance
+	if dl != nil && dl.Asked {
+		if st, _ := s.tx.Stream(wick.StreamID(dl.Stream)); st.Saved > 0 || st.Received > 0 {
+			next = &allowance{s.tx.Session(), dl.File}
+		}
+	}
+	switch last := s.c.allowed.Swap(next); {
+	case last != nil && next == nil:
+		last.session.AllowDownload(math.MinInt64)
+	case next != nil && (last == nil || *last != *next):
 		next.session.AllowDownload(dl.Size - dl.Saved)
 	}
 }

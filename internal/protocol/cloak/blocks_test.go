@@ -511,3 +511,19 @@ func TestMemoryHoldsAgainstALiarWhateverWasAgreedTo(t *testing.T) {
 		t.Errorf("the oldest live credential: %v", err)
 	}
 }
+
+func TestADownloadThatIsTakenBackAllowsNoMoreBlocks(t *testing.T) {
+	p := newPair(64)
+	p.Pacer.fast = true
+	usual := p.Allowance(p.now)
+	p.AllowDownload(100_000_000)
+	agreed := p.Allowance(p.now)
+	p.AllowDownload(-1 << 40)
+	if left := p.Allowance(p.now); agreed <= usual || left != usual {
+		t.Errorf("it allows %d blocks, then %d once agreed, and %d once taken back", usual, agreed, left)
+	}
+	p.AllowDownload(100_000_000)
+	if again := p.Allowance(p.now); again != agreed {
+		t.Errorf("the next download is allowed %d blocks, and not %d", again, agreed)
+	}
+}
