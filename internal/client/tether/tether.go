@@ -5,16 +5,21 @@ package tether
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/base/when"
 )
 
 const (
-	// The pause before dialling again doubles from minRedial to promptRedial, which is about what a
-	// restarted gateway needs for its thousands of handshakes. The jitter spreads them over that time.
+	// The pause before dialling again doubles from minRedial, and is then promptRedial, which is about what a
+	// restarted gateway needs for its thousands of handshakes. They must come spread over that time: if they all began
+	// together, all would end together, at the last. So a source's links take their pauses one after the other.
 	minRedial    = 250 * time.Millisecond
-	promptRedial = 2 * time.Second
+	promptRedial = 3 * time.Second
+	// The few sources that had a reply within talkingWithin of losing a link are likely to have another waiting, and go first.
+	talkingWithin = 4 * time.Second
+	talkingRedial = time.Second
 	// Once a gateway has been away for promptFor it is not just restarting, and the pause is slowRedial.
 	promptFor  = time.Minute
 	slowRedial = 4 * time.Second
@@ -28,15 +33,26 @@ const (
 	longestAttempt = 4 * time.Second
 )
 
-// Redials are one source's. The channel holds a token for the link that has its head start.
-type Redials chan struct{}
+// Redials are one source's.
+type Redials struct {
+	ahead   chan struct{}  // holds a token for the link that has its head start
+	paused  chan time.Time // holds when a link last ended a pause, unless one is pausing
+	replied atomic.Pointer[time.Time]
+}
 
 // NewRedials returns those of a source that has yet to dial.
-func NewRedials() Redials { return make(Redials, 1) }
+func NewRedials() *Redials {
+	r := &Redials{ahead: make(chan struct{}, 1), paused: make(chan time.Time, 1)}
+	r.paused <- time.Time{}
+	return r
+}
+
+// Replied notes a reply that a watcher of the link could see too.
+func (r *Redials) Replied(now time.Time) { r.replied.Store(&now) }
 
 // Keep keeps one link up until ctx ends. connect returns the function that serves the link until it
 // breaks, or nil if it has made none. failed is called after either.
-func (r Redials) Keep(ctx context.Context, connect func(context.Context) (serve func()), failed func()) {
+func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve func()), failed func()) {
 	pause := minRedial
 	lost := time.Now()
 	for serve := connect(ctx); ; serve = r.inTurn(ctx, connect) {
@@ -49,26 +65,52 @@ func (r Redials) Keep(ctx context.Context, connect func(context.Context) (serve 
 			lost = time.Now()
 		}
 		failed()
-		when.Sleep(ctx, pause/2+rand.N(pause))
+		r.wait(ctx, pause, lost)
 		if ctx.Err() != nil {
 			return
 		}
-		pause = min(2*pause, promptRedial)
-		if time.Since(lost) > promptFor {
-			pause = slowRedial
-		}
+		pause = min(2*pause, talkingRedial)
 	}
 }
 
-// inTurn calls connect, once the source's other link has had its head start.
-func (r Redials) inTurn(ctx context.Context, connect func(context.Context) func()) (serve func()) {
+// wait takes the pause before the next attempt.
+func (r *Redials) wait(ctx context.Context, pause time.Duration, lost time.Time) {
+	replied := r.replied.Load()
+	switch {
+	case time.Since(lost) > promptFor:
+		when.Sleep(ctx, about(slowRedial))
+	case pause < talkingRedial || replied != nil && replied.Sub(lost).Abs() < talkingWithin:
+		when.Sleep(ctx, about(pause))
+	default:
+		r.waitInTurn(ctx)
+	}
+}
+
+// waitInTurn lets the source make one attempt each promptRedial. The first is at any time within that, since all lost their links together.
+func (r *Redials) waitInTurn(ctx context.Context) {
 	select {
-	case r <- struct{}{}:
+	case last := <-r.paused:
+		pause := promptRedial*3/4 + rand.N(promptRedial/2)
+		if time.Since(last) > promptRedial {
+			pause = rand.N(promptRedial)
+		}
+		when.Sleep(ctx, pause)
+		r.paused <- time.Now()
+	case <-ctx.Done():
+	}
+}
+
+func about(pause time.Duration) time.Duration { return pause/2 + rand.N(pause) }
+
+// inTurn calls connect, once the source's other link has had its head start.
+func (r *Redials) inTurn(ctx context.Context, connect func(context.Context) func()) (serve func()) {
+	select {
+	case r.ahead <- struct{}{}:
 	case <-ctx.Done():
 		return nil
 	}
 	began := time.Now()
-	timer := time.AfterFunc(longestAttempt, func() { <-r })
+	timer := time.AfterFunc(longestAttempt, func() { <-r.ahead })
 	serve = connect(ctx)
 
 	var headStart time.Duration // a failure earns none
