@@ -10,6 +10,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.org/wick/internal/base/when"
 )
 
 const (
@@ -27,14 +29,19 @@ const (
 	// The budget is in packets' worth of replies. It is never under leastBudget, and so spares a small newsroom whatever its network does.
 	packetSize  = 3000
 	leastBudget = 128
+	// Writes that leave together are acknowledged together, and would keep coming in waves. So the budget is spent evenly, in
+	// no less than spentWithin of the time that a write has, and evenOver's worth at a time.
+	spentWithin = 0.9
+	evenOver    = 500 * time.Millisecond
 	// Acknowledgements have stalled at under leastLanding a second, or under stalledBelow of the most that there have lately been.
 	leastLanding = 8
 	stalledBelow = 0.33
 	// The budget is lifted once it has refused nothing for liftAfter, or they have stalled for as long.
 	liftAfter = 5 * time.Second
 
-	// Measurements fade over recentMemory, and a session's use over useMemory.
+	// Measurements fade over recentMemory, the budget over budgetMemory, and a session's use over useMemory.
 	recentMemory = 1500 * time.Millisecond
+	budgetMemory = 3 * time.Second
 	useMemory    = 15 * time.Second
 	// A session is light if its use is under lightShare of that of the sessions that ask, as an average over meanOver writes.
 	lightShare = 0.6
@@ -76,7 +83,8 @@ type replies struct {
 
 	budget                  float64 // zero while there is none
 	inFlight, lightInFlight float64
-	sharing, waiting        int // the writers that have or want a part of it, and those that have been refused
+	paidUntil               time.Time // when the pace will have caught up with the writes so far
+	sharing, waiting        int       // the writers that have or want a part of it, and those that have been refused
 	meanUse                 float64
 
 	sent, onTime                    float64 // of the cohorts that have lately fallen due
@@ -104,7 +112,7 @@ func (m *Machine) Admit(now time.Time, a *Account, size int, written uint64) (re
 	use := w.use + float64(size) + writeUse
 	r.meanUse += (use - r.meanUse) / meanOver
 	w.light = use < lightShare*r.meanUse
-	fair := r.inFlight < r.budget && w.inFlight < r.budget/float64(max(r.sharing, 1))
+	fair := r.inFlight < r.budget && !now.Before(r.paidUntil) && w.inFlight < r.budget/float64(max(r.sharing, 1))
 	if r.budget > 0 && !fair && !(w.light && r.lightInFlight < r.budget) {
 		w.refused = now
 		r.refusedAt = now
@@ -140,6 +148,7 @@ func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (inFl
 			last.end = written
 			last.cohort.sent++
 			r.weigh(w, last, math.Ceil(size/packetSize))
+			r.pay(now, last.weight)
 			w.use += size + writeUse
 		}
 	}
@@ -170,6 +179,13 @@ func (r *replies) weigh(w *writer, which *write, weight float64) {
 	}
 }
 
+func (r *replies) pay(now time.Time, weight float64) {
+	if r.budget > 0 {
+		cost := time.Duration(weight / r.budget * spentWithin * float64(r.due))
+		r.paidUntil = when.Latest(r.paidUntil, now.Add(-evenOver)).Add(cost)
+	}
+}
+
 func (r *replies) dropFirst(w *writer) {
 	r.weigh(w, &w.writes[0], 0)
 	w.writes = slices.Delete(w.writes, 0, 1)
@@ -188,7 +204,7 @@ func (r *replies) measure(now time.Time, elapsed, due time.Duration) {
 	}
 	r.due = due
 	r.cohorts = append(r.cohorts, &cohort{due: now.Add(due)})
-	r.steer(now)
+	r.steer(now, fading(elapsed, budgetMemory))
 	for _, recent := range []*float64{&r.sent, &r.onTime, &r.landed, &r.landedWeight} {
 		*recent *= fading(elapsed, recentMemory)
 	}
@@ -201,7 +217,7 @@ func fading(elapsed, memory time.Duration) float64 {
 }
 
 // steer has the budget follow the rate of acknowledgements. So it grows while writes are quick, and shrinks while they are slow.
-func (r *replies) steer(now time.Time) {
+func (r *replies) steer(now time.Time, fading float64) {
 	r.mostLanded = max(r.mostLanded, r.landed)
 	if r.landed >= max(leastLanding, r.mostLanded*stalledBelow) {
 		r.flowingAt = now
@@ -218,10 +234,8 @@ func (r *replies) steer(now time.Time) {
 		}
 	case !r.pushingBack(now) && r.inFlight < r.budget, now.Sub(r.flowingAt) >= liftAfter:
 		r.budget = 0
-	case share > mostOnTime: // loss, and no queue, delays the rest
-		r.budget = max(r.budget, carried)
-	default:
-		r.budget = carried
+	case carried > r.budget || share <= mostOnTime: // or else loss, and no queue, delays the rest
+		r.budget = carried + (r.budget-carried)*fading
 	}
 }
 
