@@ -273,7 +273,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 		return true, k.takeOver(ctx, tab, silent)
 	}
 	// Of the changes that are due, make the most urgent. The next round finds the rest.
-	ops := k.endEarlierTenures()
+	ops := k.endEarlierTenures(tab)
 	if ops == nil {
 		ops = k.withdraw(tab)
 	}

@@ -88,12 +88,18 @@ func (k *keeper) countTakeovers(tab *table) {
 	}
 }
 
-// endEarlierTenures frees the shards that this node had before it was restarted or cut off.
-func (k *keeper) endEarlierTenures() (ops []replica.Op) {
+// endEarlierTenures takes back the shards that this node had before it was restarted or cut off, or else frees them.
+func (k *keeper) endEarlierTenures(tab *table) (ops []replica.Op) {
 	for name, f := range k.fences {
 		if name != k.tenure.name && addressOf(name) == k.tenure.store.cfg.Address {
 			fence := []byte(fenceSpace + name)
-			ops = append(ops, ifUnchanged(fence, f.revision, deleteOp(fence)))
+			then := []replica.Op{deleteOp(fence)}
+			for i, owner := range tab.owners {
+				if owner == name && tab.mayOwn(k.tenure.name) {
+					then = append(then, putOp(ownerKey(i), []byte(k.tenure.name)))
+				}
+			}
+			ops = append(ops, ifUnchanged(fence, f.revision, then...))
 		}
 	}
 	return ops

@@ -28,8 +28,10 @@ func (f *files) checkLatest() error {
 	saved := newSalvage(redone.revision)
 	kv := new(mvccpb.KeyValue)
 	err := f.db.walk(f.db.records, func(e element) error {
-		viewRecord(e, kv)
+		sound := viewRecord(e, kv)
 		switch {
+		case !sound:
+			return badRecord(kv)
 		case kv.ModRevision > past.Revision:
 			saved.take(string(e.key), kv)
 		case touched(kv.Key):
