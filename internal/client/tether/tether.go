@@ -5,7 +5,7 @@ package tether
 import (
 	"context"
 	"math/rand/v2"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"example.org/wick/internal/base/when"
@@ -14,9 +14,9 @@ import (
 const (
 	// The pause before dialling again doubles from minRedial, and is then promptRedial, which is about what a
 	// restarted gateway needs for its thousands of handshakes. They must come spread over that time: if they all began
-	// together, all would end together, at the last. So a source's links take their pauses one after the other.
+	// together, all would end together, at the last. So a source's links share one schedule.
 	minRedial    = 250 * time.Millisecond
-	promptRedial = 3 * time.Second
+	promptRedial = 2900 * time.Millisecond
 	// The few sources that had a reply within talkingWithin of losing a link are likely to have another waiting, and go first.
 	talkingWithin = 4 * time.Second
 	talkingRedial = time.Second
@@ -35,20 +35,22 @@ const (
 
 // Redials are one source's.
 type Redials struct {
-	ahead   chan struct{}  // holds a token for the link that has its head start
-	paused  chan time.Time // holds when a link last ended a pause, unless one is pausing
-	replied atomic.Pointer[time.Time]
+	ahead chan struct{} // holds a token for the link that has its head start
+
+	mu      sync.Mutex
+	next    time.Time // for all its links
+	replied time.Time
 }
 
 // NewRedials returns those of a source that has yet to dial.
-func NewRedials() *Redials {
-	r := &Redials{ahead: make(chan struct{}, 1), paused: make(chan time.Time, 1)}
-	r.paused <- time.Time{}
-	return r
-}
+func NewRedials() *Redials { return &Redials{ahead: make(chan struct{}, 1)} }
 
 // Replied notes a reply that a watcher of the link could see too.
-func (r *Redials) Replied(now time.Time) { r.replied.Store(&now) }
+func (r *Redials) Replied(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.replied = now
+}
 
 // Keep keeps one link up until ctx ends. connect returns the function that serves the link until it
 // breaks, or nil if it has made none. failed is called after either.
@@ -65,7 +67,7 @@ func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve
 			lost = time.Now()
 		}
 		failed()
-		r.wait(ctx, pause, lost)
+		when.Sleep(ctx, r.plan(time.Now(), pause, lost))
 		if ctx.Err() != nil {
 			return
 		}
@@ -73,31 +75,21 @@ func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve
 	}
 }
 
-// wait takes the pause before the next attempt.
-func (r *Redials) wait(ctx context.Context, pause time.Duration, lost time.Time) {
-	replied := r.replied.Load()
+// plan returns how long to wait before the next attempt at a link that was lost at a time.
+func (r *Redials) plan(now time.Time, pause time.Duration, lost time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	switch {
-	case time.Since(lost) > promptFor:
-		when.Sleep(ctx, about(slowRedial))
-	case pause < talkingRedial || replied != nil && replied.Sub(lost).Abs() < talkingWithin:
-		when.Sleep(ctx, about(pause))
-	default:
-		r.waitInTurn(ctx)
+	case now.Sub(lost) > promptFor:
+		return about(slowRedial)
+	case pause < talkingRedial || r.replied.Sub(lost).Abs() < talkingWithin:
+		return about(pause)
+	case now.Sub(r.next) > promptRedial: // all lost their links together, so the first is at any time
+		r.next = now.Add(rand.N(promptRedial))
+	case !now.Before(r.next):
+		r.next = now.Add(promptRedial - rand.N(promptRedial/8))
 	}
-}
-
-// waitInTurn lets the source make one attempt each promptRedial. The first is at any time within that, since all lost their links together.
-func (r *Redials) waitInTurn(ctx context.Context) {
-	select {
-	case last := <-r.paused:
-		pause := promptRedial*3/4 + rand.N(promptRedial/2)
-		if time.Since(last) > promptRedial {
-			pause = rand.N(promptRedial)
-		}
-		when.Sleep(ctx, pause)
-		r.paused <- time.Now()
-	case <-ctx.Done():
-	}
+	return r.next.Sub(now)
 }
 
 func about(pause time.Duration) time.Duration { return pause/2 + rand.N(pause) }

@@ -60,7 +60,7 @@ func TestACrowdReturnsEvenlyHoweverLongItsGatewaysWereAway(t *testing.T) {
 					t.Fatalf("after %v, half of the sources dialled within %v", outage, took)
 				}
 			}
-			if last := slices.Max(waits); last > promptRedial*5/4 {
+			if last := slices.Max(waits); last > promptRedial {
 				t.Errorf("after %v, the last took %v", outage, last)
 			}
 		})
