@@ -113,6 +113,23 @@ func (in insides) endLogFile() error {
 	return cutLog(*in.log)
 }
 
+// dropReleasedLogs removes the files that etcd has unlocked, but for the last two. etcd would look only twice a minute, and a
+// start reads them all. A closed log has unlocked those that it needs too.
+func (in insides) dropReleasedLogs(dir string) error {
+	paths := named(dir, "*.wal")
+	if len(paths) <= 2 {
+		return nil
+	}
+	in.logMu.Lock()
+	defer in.logMu.Unlock()
+	for ; len(paths) > 2 && !field(*in.log, "fp").IsNil() && tryLock(paths[0]) == nil; paths = paths[1:] {
+		if err := os.Remove(paths[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // indexSize returns how many keys are in memory. The public way is to walk them, during which nothing is applied.
 func indexSize(etcd *etcdserver.EtcdServer) int64 {
 	lock := reach[sync.RWMutex](etcd, "kv", "WatchableKV", "store", "kvindex", "RWMutex")

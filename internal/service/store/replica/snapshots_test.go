@@ -89,3 +89,28 @@ func TestASnapshotHoldsUpNoWriteAndOutrunsNoDatabase(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheLogBeforeASnapshotIsDroppedAndThatAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n := start(t, create(t, 3)...)[0]
+		dir := datadir.ToWALDir(n.cfg.Dir)
+		addFiles := func(want int) {
+			for range 3 {
+				churn(t, n, 1)
+				must.Succeed(t, n.endLogFile())
+			}
+			time.Sleep(2 * linkEvery)
+			if files := named(dir, "*.wal"); len(files) != want {
+				t.Fatalf("the log has %d files, want %d", len(files), want)
+			}
+		}
+		addFiles(4)
+		churn(t, n, limits.LogEntries)
+		addFiles(4) // from the one that has the snapshot
+		n.halt()
+		must.Succeed(t, n.inside.dropReleasedLogs(dir))
+		if log := readLog(dir, 0, false); log.damage != nil {
+			t.Fatal("after a stop:", log.damage)
+		}
+	})
+}
