@@ -113,21 +113,11 @@ func (in insides) endLogFile() error {
 	return cutLog(*in.log)
 }
 
-// dropReleasedLogs removes the files that etcd has unlocked, but for the last two. etcd would look only twice a minute, and a
-// start reads them all. A closed log has unlocked those that it needs too.
-func (in insides) dropReleasedLogs(dir string) error {
-	paths := named(dir, "*.wal")
-	if len(paths) <= 2 {
-		return nil
-	}
+// hasReleased reports whether etcd needs a file of its log no more. A closed log has unlocked those that it needs too.
+func (in insides) hasReleased(path string) bool {
 	in.logMu.Lock()
 	defer in.logMu.Unlock()
-	for ; len(paths) > 2 && !field(*in.log, "fp").IsNil() && tryLock(paths[0]) == nil; paths = paths[1:] {
-		if err := os.Remove(paths[0]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return !field(*in.log, "fp").IsNil() && tryLock(path) == nil
 }
 
 // indexSize returns how many keys are in memory. The public way is to walk them, during which nothing is applied.

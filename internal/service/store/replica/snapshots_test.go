@@ -108,7 +108,7 @@ func TestOnlyTheLogBeforeASnapshotIsDroppedAndThatAtOnce(t *testing.T) {
 		churn(t, n, limits.LogEntries)
 		addFiles(4) // from the one that has the snapshot
 		n.halt()
-		must.Succeed(t, n.inside.dropReleasedLogs(dir))
+		must.Succeed(t, n.dropReleasedLogs())
 		if log := readLog(dir, 0, false); log.damage != nil {
 			t.Fatal("after a stop:", log.damage)
 		}
