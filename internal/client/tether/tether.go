@@ -35,6 +35,7 @@ const (
 
 // Redials are one source's.
 type Redials struct {
+	begin sync.Once
 	ahead chan struct{} // holds a token for the link that has its head start
 
 	mu      sync.Mutex
@@ -42,19 +43,19 @@ type Redials struct {
 	replied time.Time
 }
 
-// NewRedials returns those of a source that has yet to dial.
-func NewRedials() *Redials { return &Redials{ahead: make(chan struct{}, 1)} }
-
-// Replied notes a reply that a watcher of the link could see too.
-func (r *Redials) Replied(now time.Time) {
+// Heard notes a frame. A reply on a padded link must not count, or the service could make that link's return show.
+func (r *Redials) Heard(now time.Time, visibleReply bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.replied = now
+	if visibleReply {
+		r.replied = now
+	}
 }
 
 // Keep keeps one link up until ctx ends. connect returns the function that serves the link until it
 // breaks, or nil if it has made none. failed is called after either.
 func (r *Redials) Keep(ctx context.Context, connect func(context.Context) (serve func()), failed func()) {
+	r.begin.Do(func() { r.ahead = make(chan struct{}, 1) })
 	pause := minRedial
 	lost := time.Now()
 	for serve := connect(ctx); ; serve = r.inTurn(ctx, connect) {

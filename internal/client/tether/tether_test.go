@@ -18,10 +18,8 @@ func firstLinks(t *testing.T, outage time.Duration, talking bool) (waits []time.
 	var mu sync.Mutex
 	var links sync.WaitGroup
 	for range sources {
-		r := NewRedials()
-		if talking {
-			r.Replied(cut.Add(-time.Second))
-		}
+		r := new(Redials)
+		r.Heard(cut.Add(-time.Second), talking)
 		linked := sync.OnceFunc(func() {
 			mu.Lock()
 			defer mu.Unlock()
