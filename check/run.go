@@ -163,7 +163,8 @@ func (c *seedCmd) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		w.write(line{Kind: stuck, Text: err.Error()})
-		w.order(drainFile, "") // or the editors would never turn to the audit, which shows what is lost
+		// Or the editors would never turn to the audit, which shows what is lost. It would take for lost what is still arriving.
+		w.tell(ctx, drainFile, w.find("source"), drained, time.Minute)
 	}
 	return w.audit(ctx)
 }
