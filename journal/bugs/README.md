@@ -707,6 +707,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2547](bug-2547-two-cells-stood-still.md): two runs of two cells stood still.
 - [2594 and 2595](bug-2594-what-files-for-sources-left.md): an agreement that cannot be taken back, and an editor's file that starts again.
 - [2630 and 2631](bug-2630-two-leaks-in-recovery.md): a renewal shows whose two gateways left the view, and an outage tells a reader's opening from a source's.
+- [2801](bug-2801-a-sound-session-called-damaged.md): a node that had lost its shards called a sound session damaged.
 - [K2](bug-K2-a-cut-document-counts-twice.md): a document that starts again still counts what had come before.
 - [K3](bug-K3-a-restart-dropped-acknowledged-bytes.md): a restart behind `Accept` dropped bytes that it had acknowledged.
 - [K4](bug-K4-a-purge-deletes-a-teams-tip.md): a purge deletes a tip that its administrator cannot see.

@@ -6,6 +6,6 @@
 
 **Cause.** That is the price of [absence notes](../absence-notes.md#what-the-old-rules-kept-and-these-can-lose). The fault model names it under limit 2, but the third desk is a witness, and the earlier design did better.
 
-**Fix.** None.
+**Fix.** In part. A disk that is [seen to be a copy](../copies-that-show.md) no longer counts. What is left takes snapshots, or both archives, and is put there as a limit.
 
-**Test.** `TestWhatNotesCanLose`, in `model`, shows both cases. It is not marked.
+**Test.** `TestTwoCopiedDisksWaitForTheThird`. `TestWhatNotesCanLose`, in `model`, shows what is left.

@@ -6,6 +6,6 @@
 
 **Cause.** The leader can neither [note the absence](../absence-notes.md) nor commit that the archives are down. Nothing is lost.
 
-**Fix.** None.
+**Fix.** None. It is [put as a limit](../copies-that-show.md#what-is-left-put-as-limits).
 
-**Test.** None but that run.
+**Test.** `TestACellThatLosesADeskWithEveryArchiveGoesOnAtACommand` holds the wait, and the way on.
