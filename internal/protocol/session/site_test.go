@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/sim"
+	"example.org/wick/sphinx"
 )
 
 // A hurried refill would cost each source some twenty packets and eighty blocks in these seconds.
@@ -242,4 +244,25 @@ func TestBytesThatLeftOnDoubtfulBlocksGoAgainWithTheNextSupply(t *testing.T) {
 func (s *Intake) stockedSince() func() bool {
 	before := s.stock.Snapshot().Closed
 	return func() bool { return !slices.Equal(before, s.stock.Snapshot().Closed) }
+}
+
+// Its source had not yet seen the view, so most of its blocks are dead.
+func TestASupplyFromBeforeALostSiteIsNotTakenForFresh(t *testing.T) {
+	const sessions = 40
+	taken := 0
+	worth := 0.0
+	for seed := range uint64(sessions) {
+		w := newWorld(t, seed, threeSites()).open()
+		late := w.source.supplier.Issue(w.Now, 16, sphinx.PayloadSize, supply.Prompt)
+		w.CrashSite(0, 0, time.Hour)
+		w.run(time.Millisecond)
+		stock := supply.NewStock(w.config.Capacity)
+		stock.Take(late, w.View)
+		count, sum := stock.Usable()
+		taken += count
+		worth += sum
+	}
+	if each := worth / float64(taken); each < 0.3 || each > 0.55 {
+		t.Errorf("a block is worth %.2f, where three in eight work", each)
+	}
 }

@@ -44,6 +44,19 @@ func unseenRelaysSurviving(then, now Network) float64 {
 	return surviving(then, now, 1) * surviving(then, now, 2)
 }
 
+// unseenRelaysSurviving is the same for a supply, which may have been made in a view that has since passed. Nothing
+// names that view's nodes, so each unseen layer is taken to have fared as the supply's first hops have.
+func (s *Supply) unseenRelaysSurviving(net Network) float32 {
+	listed := float32(0)
+	for i := range s.Blocks {
+		if net.Accepts(s.Blocks[i].FirstHop()) {
+			listed++
+		}
+	}
+	share := listed / float32(max(len(s.Blocks), 1))
+	return share * share
+}
+
 // surviving returns the share of a tier's nodes in then that now still accepts.
 func surviving(then, now Network, tier int) float64 {
 	nodes := then.Nodes(tier)
