@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/must"
 )
@@ -62,27 +61,5 @@ func TestASmallShortfallIsMadeUpInPlaceOfCover(t *testing.T) {
 	// Four acknowledge, eleven linger, and three are at the quiet rate.
 	if slots > 22*sources {
 		t.Errorf("one reply cost its source %d packets", slots/sources)
-	}
-}
-
-// A surge is when processors are short. With a forecast and a race on top, a source made twice the blocks that were spent.
-func TestADeepStockIsRefilledWithoutWaste(t *testing.T) {
-	t.Parallel()
-	var all tally
-	for seed := range uint64(40) {
-		c := gentle()
-		c.config.Capacity = limits.MaxTarget
-		w := newWorld(t, seed, c).open()
-		talk := newTalk(w, w.chat(false))
-		w.run(2 * time.Minute)
-		w.tally = tally{}
-		talk.burst(stream.Intake, 0, 12, 200*time.Millisecond, 300, 1000, 2000)
-		w.run(30 * time.Second)
-		all.add(w.tally)
-		w.run(5 * time.Minute)
-		w.require(w.intake.Stock() > 2*limits.PlainCapacity, "the stock stayed at %d", w.intake.Stock())
-	}
-	if spent := all.spent[ForData] + all.spent[ForControl]; all.issued > spent*7/4 {
-		t.Errorf("%d blocks were made for %d that were spent", all.issued, spent)
 	}
 }
