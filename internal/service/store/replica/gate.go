@@ -77,6 +77,7 @@ func (g *gate) majorityHas(followers []member) uint64 {
 // These count a leader's ticks, one each signEvery.
 const (
 	// A follower is late while it lacks what a majority had leastSlack ago, or up to mostSlack ago if the leader's own disk is slow.
+	// If every majority has a slow disk, it has two of that disk's syncs.
 	leastSlack = 2
 	mostSlack  = 20
 	// Each tick at which it is late gives it two strikes, and any other takes one away.
@@ -103,7 +104,7 @@ type follower struct {
 
 // tick lets one signEvery pass. A follower that is gone gets no slack.
 func (p *pace) tick(g *gate, followers []member, slack int, gone func(address string) bool) {
-	p.majority = slices.Insert(p.majority[:min(len(p.majority), mostSlack)], 0, g.majorityHas(followers))
+	p.majority = slices.Insert(p.majority[:min(len(p.majority), max(slack, mostSlack))], 0, g.majorityHas(followers))
 	maps.DeleteFunc(p.followers, func(id uint64, _ *follower) bool { return !isVoter(id, followers) })
 	for _, m := range followers {
 		f := cmp.Or(p.followers[m.ID], &follower{rest: leastRest / 2, witnesses: map[uint64]bool{}})

@@ -213,7 +213,7 @@ func (k *gatekeeper) keepNoting() {
 // tick returns the notes that are due.
 func (k *gatekeeper) tick(g *gate) (lagging []absence) {
 	followers := slices.DeleteFunc(votersOf(k.s.members()), func(m member) bool { return m.ID == g.self })
-	slack := min(leastSlack+int(2*max(k.s.SyncTime(), k.s.MajoritySync())/signEvery), mostSlack)
+	slack := max(min(leastSlack+int(2*k.s.SyncTime()/signEvery), mostSlack), int(2*k.s.MajoritySync()/signEvery))
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.pace.tick(g, followers, slack, k.s.signs.isGone)

@@ -64,6 +64,18 @@ func slowDown(t *testing.T, delay time.Duration, nodes ...*testNode) {
 	}
 }
 
+// excusedBy counts the nodes that a leader has ever left out.
+func excusedBy(leader *testNode) (count int) {
+	leader.keeper.mu.Lock()
+	defer leader.keeper.mu.Unlock()
+	for _, excused := range leader.keeper.gate.excused {
+		if excused {
+			count++
+		}
+	}
+	return count
+}
+
 // Bug 2320.
 func TestTwoVerySlowDisksCostAWriteTheirDelayAndNoElection(t *testing.T) {
 	t.Parallel()
@@ -75,6 +87,9 @@ func TestTwoVerySlowDisksCostAWriteTheirDelayAndNoElection(t *testing.T) {
 			slowDown(t, delay, nodes[first:first+2]...)
 			for i := range 12 {
 				must.Succeed(t, nodes[i%3].testWrite(t.Context(), 3*delay))
+			}
+			if noted := excusedBy(nodes[0]); noted > 0 {
+				t.Errorf("%d nodes were left out, and so lag by a round", noted)
 			}
 			if now := nodes[0].voter.Status().GetTerm(); now != term {
 				t.Errorf("the term went from %d to %d", term, now)
