@@ -225,6 +225,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
 - [editors-calls](editors-calls.md): frames of our own would save 2% of the intake, and went; one line of the audit log now covers ten minutes.
 - [intake-costs](intake-costs.md): what an opening and a reply cost the intake; blocks left the heap, and its CPU was not halved.
+- [desk-cost](desk-cost.md): a further reply costs the desks a tenth less, and not half; one desk alone takes 1 ms; direct writes do not pass the disk's queue.
 - [daybook](daybook.md): states and chunks share one value for each group, and a session has four keys for seven; the start is a third shorter, and the CPU was not halved.
 - [starved-desks](starved-desks.md): new work waits for work that has begun, and a node that is only behind keeps its shards; what still stops `big-cell`.
 - [smaller](smaller.md): what went to make the code smaller, and what it cost.
