@@ -20,6 +20,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/pressure"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
@@ -274,20 +275,26 @@ func BenchmarkBulkReply(b *testing.B) {
 		slices.Sort(took)
 		return took
 	}
-	report := func(when string, took []time.Duration) {
+	report := func(b *testing.B, when string, took []time.Duration) {
 		b.ReportMetric(took[len(took)/2].Seconds()*1000, when+"-p50-ms")
 		b.ReportMetric(took[len(took)*99/100].Seconds()*1000, when+"-p99-ms")
 	}
 	before := singles(func(n int) bool { return n < 200 })
-	var meanwhile []time.Duration
-	for i := 0; b.Loop(); i++ {
-		id := mara.bulk("POST", "", object{"id": fmt.Sprint(i), "text": fmt.Sprint(i, strings.Repeat(" words", 50)), "conversations": ids}).ID
-		meanwhile = append(meanwhile, singles(func(n int) bool { return n%10 > 0 || !mara.bulk("GET", "/"+id, nil).Done })...)
-		if sent := mara.bulk("GET", "/"+id, nil).Sent; sent != len(ids) {
-			b.Fatalf("%d were sent", sent)
+	measure := func(b *testing.B) {
+		var meanwhile []time.Duration
+		for b.Loop() {
+			name := fmt.Sprint(rand.Uint64())
+			id := mara.bulk("POST", "", object{"id": name, "text": name + strings.Repeat(" words", 50), "conversations": ids}).ID
+			meanwhile = append(meanwhile, singles(func(n int) bool { return n%10 > 0 || !mara.bulk("GET", "/"+id, nil).Done })...)
+			if sent := mara.bulk("GET", "/"+id, nil).Sent; sent != len(ids) {
+				b.Fatalf("%d were sent", sent)
+			}
 		}
+		slices.Sort(meanwhile)
+		report(b, "before", before)
+		report(b, "meanwhile", meanwhile)
 	}
-	slices.Sort(meanwhile)
-	report("before", before)
-	report("meanwhile", meanwhile)
+	b.Run("all have just left", measure) // so the node still expects acknowledgements of them
+	time.Sleep(pressure.AwayAfter)
+	b.Run("all are known to be away", measure)
 }
