@@ -24,6 +24,8 @@ const (
 	// The budget begins once fewer than jammedBelow are on time, and does not fall while more than mostOnTime are.
 	jammedBelow = 0.3
 	mostOnTime  = 0.5
+	// It also needs more than queuedAbove of the acknowledgements to come late. Those of sources that have just left never come, and show no queue.
+	queuedAbove = 0.25
 	// A write of several packets takes longer with no queue, since it needs them all. So it earns the budget so much more.
 	batchCredit = 1.25
 	// The budget is in packets' worth of replies. It is never under leastBudget, and so spares a small newsroom whatever its network does.
@@ -87,10 +89,10 @@ type replies struct {
 	sharing, waiting        int       // the writers that have or want a part of it, and those that have been refused
 	meanUse                 float64
 
-	sent, onTime                    float64 // of the cohorts that have lately fallen due
-	landed, landedWeight            float64 // lately, a second
-	mostLanded                      float64
-	refusedAt, flowingAt, stalledAt time.Time
+	sent, onTime                     float64 // of the cohorts that have lately fallen due
+	landed, landedWeight, landedLate float64 // lately, a second
+	mostLanded                       float64
+	refusedAt, flowingAt, stalledAt  time.Time
 }
 
 // Admit decides on a write of some size to a session's stream, which has had so many bytes. It returns zero, or else when to ask again.
@@ -157,6 +159,8 @@ func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (inFl
 		first := w.writes[0]
 		if now.Before(first.cohort.due) {
 			first.cohort.onTime++
+		} else {
+			r.landedLate += 1 / recentMemory.Seconds()
 		}
 		r.landed += 1 / recentMemory.Seconds()
 		earned := first.weight
@@ -205,7 +209,7 @@ func (r *replies) measure(now time.Time, elapsed, due time.Duration) {
 	r.due = due
 	r.cohorts = append(r.cohorts, &cohort{due: now.Add(due)})
 	r.steer(now, fading(elapsed, budgetMemory))
-	for _, recent := range []*float64{&r.sent, &r.onTime, &r.landed, &r.landedWeight} {
+	for _, recent := range []*float64{&r.sent, &r.onTime, &r.landed, &r.landedWeight, &r.landedLate} {
 		*recent *= fading(elapsed, recentMemory)
 	}
 	r.mostLanded *= fading(elapsed, useMemory)
@@ -229,7 +233,8 @@ func (r *replies) steer(now time.Time, fading float64) {
 	switch {
 	case r.budget == 0:
 		flowed := now.Sub(r.stalledAt) > r.due // since the writes that are being judged were admitted
-		if flowed && r.sent >= leastLanding && share < jammedBelow && r.inFlight > carried {
+		queued := r.landedLate > r.landed*queuedAbove
+		if flowed && queued && r.sent >= leastLanding && share < jammedBelow && r.inFlight > carried {
 			r.budget = carried
 		}
 	case !r.pushingBack(now) && r.inFlight < r.budget, now.Sub(r.flowingAt) >= liftAfter:

@@ -27,6 +27,7 @@ type conversation struct {
 	Account
 	every          time.Duration // between its replies, on average
 	from, until    time.Duration
+	gone           bool // its source has left without a word
 	outbox, flight []*letter
 	retryAt        time.Time
 	written, acked uint64
@@ -105,7 +106,7 @@ func (r *route) serve(c *conversation, since time.Duration) {
 	}
 	// A packet also carries the replies before it.
 	for i, l := range slices.Backward(c.flight) {
-		if !l.ack.IsZero() && !r.now.Before(l.ack) {
+		if !c.gone && !l.ack.IsZero() && !r.now.Before(l.ack) {
 			c.acked += 500 * uint64(i+1)
 			c.flight = c.flight[i+1:]
 			break
@@ -170,6 +171,21 @@ func TestWhatRefusesNoReply(t *testing.T) {
 			if r.refusals > 0 {
 				t.Errorf("seed %d: %d were refused in %s", seed, r.refusals, name)
 			}
+		}
+	}
+}
+
+func TestAReplyToManyWhoHaveJustLeftRefusesNoOther(t *testing.T) {
+	for seed := range uint64(3) {
+		r := newRoute(seed, 1000)
+		r.add(150, 3*time.Second, 0, time.Hour)
+		for i := range 2000 {
+			at := 10*time.Second + time.Duration(i/13)*routeTick
+			r.add(1, routeTick, at, at+routeTick)[0].gone = true
+		}
+		r.run(30 * time.Second)
+		if r.refusals > 0 {
+			t.Errorf("seed %d: %d were refused", seed, r.refusals)
 		}
 	}
 }
