@@ -144,6 +144,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [true-pages](true-pages.md): a note has its own form, trouble has a name, and a tab checks who is answering it.
 - [bulk-reply](bulk-reply.md): a try is on the disk before it is made; how many copies go at once; a send that outlasts its page; 393 words become 108.
 - [pages-tried](pages-tried.md): both jobs from screenshots; a note that went to the next source; a stricter judge of what is unread.
+- [first-minute](first-minute.md): the codename follows the first message; which test covers each thing that the pages must do.
 - [one-front-door](one-front-door.md): the page and the program call one package of screens; `html/template` costs 0.8 MB of the 5, and stays.
 - [retyped-link](retyped-link.md): guessing against the checksum points at one slip, but not at two.
 - [catalogues](catalogues.md): gettext, with the English as the key; the choice of language stays on the source's device.

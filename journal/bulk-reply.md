@@ -35,7 +35,7 @@ Now a send adds an entry to the tab's history. Back passes through that, and so 
 
 ## The source's first minute
 
-393 words stood before *Send*, and `first.test.js` now counts 108, with the codename and the question of who reads. It leaves out the bar, and the newsroom's own greeting and teams.
+[The codename has since moved](first-minute.md). 393 words stood before *Send*, and `first.test.js` then counted 108, with the codename and the question of who reads. It leaves out the bar, and the newsroom's own greeting and teams.
 No fact was dropped: each is under a summary on the same screen or the first. The page links to no copy of the program, since a site that could change the page could change that too.
 
 A reload keeps only the fact that a codename was shown, in `history.state`, and the next screen says to throw it away. Keeping the words, or the chosen files, there would write them to the browser's profile.

@@ -760,3 +760,4 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K166](bug-K166-ports-picked-and-bound-later.md): tests picked a port, closed it, and bound it later.
 - [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
 - [2741](bug-2741-a-million-misses-its-p99.md): `crowd-dozing` misses its p99 when a desk dies in the surge.
+- [2781](bug-2781-gone-is-not-jammed.md): a reply to many who had just left held other replies back.
