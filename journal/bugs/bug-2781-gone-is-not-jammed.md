@@ -15,5 +15,7 @@ The benchmark, on two cores of a busy machine, with the program, the desk and th
 | before | are known to be away | 7.8 s | 50 and 49 | 91 and 120 |
 | mended, at a higher load | have just left | 15.3 s | 50 and 106 | 126 and 459 |
 | the same run | are known to be away | 13.3 s | 50 and 92 | 126 and 244 |
+| mended, once more | have just left | 9.5 s | 50 and 57 | 90 and 165 |
+| the same run | are known to be away | 8.7 s | 50 and 52 | 90 and 157 |
 
 Two more runs were starved, and gave no figures in their time. A reply to 2,000 sources who are all connected has not been timed.
