@@ -122,7 +122,7 @@ Of the 3,045 replies that took over 2.3 s, 2,804 belong to the surge. 1% is 737.
 | 137 to 140 s | 641 | In another cell, a desk whose machine had lost 40 to 50% throughout came back into use at 137 s. Writes waited for it until it was left out again at 142 s. That had happened four times before. |
 
 That is a fault on top of slower machines, and the report names the host as the limit. The match is by time alone, since we fetched the judgements, which do not say a reply's cell.
-**We do not know that steady machines would have met 2.3 s.** Nor did we find where the 1.2 s went; the suspects are an election, and the kernel's freeing of 1.3 GB before it resets a killed process's sockets. It was not run again, since nothing was mended.
+**We do not know that steady machines would have met 2.3 s.** Nor did we trace the 1.2 s: by reading, it is the survivors' patience, which is three times the longest recent gap in the signs of life, and so grows on a starved machine ([quick-takeover](quick-takeover.md)). It was not run again, since nothing was mended.
 
 **What stands in the way** is one cell's takeover, and its slow desks, and not the crowd. Neither grows with the readers, so `worst-minute` on one machine is the place to work on them.
 
