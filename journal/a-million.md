@@ -58,6 +58,18 @@ Now a link that has brought no packet for a minute is told at a random moment wi
 | Each link draws its own moment, afresh. | A slow pass over all links would last longer at a larger gateway, or be out of step at a restarted one, and a service could tell their sources apart. A fixed moment for each link would mark the link. |
 | The gateway reads its own editions for that rule. | Its own view is half a second ahead of them, so the edition that brought the news would have looked mild. |
 
+**It lowers the peak, and saves no work that showed.** These are 1,440 readers on two gateways, with a third of a layer failing at 50 s. Old and new ran side by side, on a core each, three times. Thousandths of a core:
+
+| | before | after |
+| --- | --- | --- |
+| gateways at rest | 36, 40, 42 | 40, 44, 42 |
+| gateways, the worst five seconds | 74, 86, 81 | 58, 70, 67 |
+| readers, likewise | 76, 100, 86 | 34, 46, 48 |
+| gateways, the mean of 30 s | 42, 48, 49 | 43, 49, 48 |
+| readers, likewise | 20, 26, 24 | 20, 25, 29 |
+
+We had expected several editions to become one. Why the sum did not fall was not looked into.
+
 A dozer that wakes within those 20 s sends its first packet by the older view. No attack was run against this, and no second reader has looked at it.
 
 **Readers have machines of their own,** by the role `reader`. Otherwise their views would have queued in the same tunnels as the sources' replies.
@@ -141,5 +153,7 @@ A profile of 2,500 sources in a short `newsday` has no top to mend, and **they w
 | the conversation's steps, half of that reading its JSON | 7% |
 | sealing packets | 5% |
 | the folder | 4% |
+
+`WICK_LAB_SOURCE_CPUS` gives them processors of their own after the warm-up, and the report then tells their fullness from the nodes'. It was tried only on `smoke`, so it is off: a fixed half could starve either side of a surge.
 
 One thread for each process would save the scheduler's share, but a surge would fill it. More garbage would save half of the collector's, in the lab alone. A commit's second sync tells a damaged last frame from a torn one, so it stays.

@@ -6,6 +6,15 @@
 
 **The cause.** Not known. It may be only the spool's growth, which was not sampled.
 
-**Not mended.** Run it for longer, and sample the heap and the spool apart.
+**A second look,** at 821aa87d: 35 minutes of 1,000 sessions, with a fifth of `long-day`'s chat, three tenths of its churn, and folding after a minute. It shared two cores with other work.
+
+| minute | 5 | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| live heap, MB, the mean of three desks | 62 | 55 | 61 | 67 | 65 | 74 |
+| a desk's folder, MB, the median | 120 | 120 | 143 | 166 | 164 | 207 |
+
+So both still rose. From the tenth minute to the twenty-fifth, raft's entries and etcd's index grew most, but both also fell at times. Nothing of ours stood out of the profiles' noise.
+
+**Not mended.** Run it for longer, with a finer heap profile.
 
 **The test.** None.
