@@ -6,7 +6,8 @@
 
 **The cause.** Not known. It may be only the spool's growth, which was not sampled.
 
-**A second look,** at 821aa87d: 35 minutes of 1,000 sessions, with a fifth of `long-day`'s chat, three tenths of its churn, and folding after a minute. It shared two cores with other work.
+**A second look,** at 821aa87d: 35 minutes of 1,000 sessions, with a fifth of `long-day`'s chat, three tenths of its churn, and folding after a minute. **Its two cores were overloaded,** with a median reply of 6.9 s and standstills in its last five minutes, so backlogs may be what rose.
+No promise was broken. One upload of the 181,469 items counted as undelivered: it was acknowledged during a run of takeovers, and read back whole, but no desk had recorded its arrival. We did not find why.
 
 | minute | 5 | 10 | 15 | 20 | 25 | 30 |
 | --- | --- | --- | --- | --- | --- | --- |
