@@ -59,8 +59,12 @@ func (d *Device) Newest(frames []format.Entry, letters []sealing.Letter, thread 
 		frames = d.verified(frames, letters, thread, trust)
 	}
 	seen := map[format.EntryID]bool{}
+	joined := d.Preview.Had == 0 // a reply that follows those which the device had must leave none out
 	for _, f := range frames {
-		if (f.Kind == format.Message || f.Kind == format.Reply) && f.File == nil && !seen[f.ID] && d.isNews(f) {
+		if e, listed := d.find(f.ID); listed && f.Kind == format.Reply && e.Position < d.Preview.Had {
+			joined = true
+		}
+		if (f.Kind == format.Message || f.Kind == format.Reply && joined) && f.File == nil && !seen[f.ID] && d.isNews(f) {
 			newest = append(newest, f)
 		}
 		seen[f.ID] = true

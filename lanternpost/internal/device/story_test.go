@@ -433,3 +433,14 @@ func TestAVoidingThatOutlastsItsSessionStillGoesAfterItsMessages(t *testing.T) {
 	k.comeBack(format.Entry{ID: format.LegacyID(format.Message, 0, []byte("a")), Kind: format.Message, Body: []byte("a")}, welcome)
 	k.wantWritten("b", "void")
 }
+
+func TestAPreviewSkipsNoReplyAfterThoseThatTheDeviceHad(t *testing.T) {
+	for want, previewed := range map[int][]format.Entry{0: {reply(3, "c"), reply(4, "d")}, 2: {reply(1, "a"), reply(2, "b"), reply(3, "c")}} {
+		k := begin(t)
+		k.hear(reply(1, "a"))
+		k.Preview = &Preview{Had: k.Entries}
+		if shown := k.Newest(previewed, nil, nil, nil); len(shown) != want {
+			t.Errorf("of %+v it shows %+v", previewed, shown)
+		}
+	}
+}
