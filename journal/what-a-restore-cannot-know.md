@@ -84,3 +84,42 @@ Its commands now make the spare, on a third stick. And a masthead with one recip
 | 2542 | `mirror` waits for every cell's signature in the refilled archive, and not only for the mark that the first cell writes. The limit is the same 300 s. |
 | 2543 | A fault that swaps a desk's folder waits for a backup that runs on that machine, which writes `last-backup` there. That this was the writer is from reading. |
 | 2545 | `hostile` restarts the first layer before its stand-in begins on a new spool, so that no relay remembers the real one. |
+
+## 2101: a lone desk with a bucket
+
+The row said a second for each write. Measuring showed that **steps which only read waited too**: their empty commit checks the fence, and then waited for the next beat.
+Such a step now waits only until the archives have the changes before it, and for the lease, as in a cell of three.
+
+These are means of ten, in virtual time, with a log 50 ms away, once each. The test that measured them is in 5428cfc6.
+
+| | before | a quicker beat (5428cfc6) | **readings do not wait** |
+| --- | --- | --- | --- |
+| a conversation's page, with nothing new | 0.57 s | 0.24 | 0.01 |
+| its first showing, with news | 2.57 | 0.77 | 1.59 |
+| a reply | 0.58 | 0.24 | 0.59 |
+| a label | 4.57 | 1.24 | 2.59 |
+| puts a second | 1.0 | 3.7 | 1.0 |
+
+The quicker beat was four a second, for 10 to 20 minutes after an editor read a conversation. It lost, though it is faster for writes: it shows the provider when editors work, and nearly quadruples the requests that are paid for.
+A label is still three writes in a row: its line of the audit log, itself, and its outcome. Not waiting for the lines would make that one, and would let a lost disk take them. So the row stays, for writes.
+
+## Runs of the record
+
+Each ran once, two at a time on four processors of a busy machine.
+
+| code | held |
+| --- | --- |
+| 1bff2f5e | 79029 `restore`, 79019 `upgrade-restore`, 79090 `recent-upgrade-restore`, 79091 `hostile`, 82101 `sealed-restore` |
+| ae6cdd8f | 82102 `cells-mirror`, 82104 `lone-restore`, 82105 `restore`, 82106 `upgrade-restore`, 82107 `salvage` |
+| a7d0aa87 | 82108 `cells-upgrade-restore`, 82109 `restore`, 82110 `lone-restore`, 82111 `cells-restore`, 82113 `recent-upgrade-restore`, 82114 `restore`, 82115 `lone` |
+
+Timing is no part of a seed, and in none of those did a reply have to be written again. So 79029 was run once more with a recorder that kept two sources away across the backup. Eight replies were written again, and every promise held.
+
+**These failed, and stay failed.**
+
+| seed | what showed | why |
+| --- | --- | --- |
+| 82103 `cells-restore`, ae6cdd8f | P49: three of 188 last searches said that they were incomplete | Probably K34's stall: a cell that misses a probe counts as silent. Searches then took up to 10 s, since Go tests had been started on the same processors. Not mended. |
+| 82112 `sealed-restore`, a7d0aa87 | P28: for 11 s a device showed replies 30 and 37 to 40, with a notice between | 2821. A long history's preview left a gap after what the device had. It now shows replies only if it reaches back to one of those. Test: TestAPreviewSkipsNoReplyAfterThoseThatTheDeviceHad. |
+
+On a new device a preview still begins in the middle, as it is meant to. By reading, the judge would call that a skipped reply too, if the recorder saw such a screen.
