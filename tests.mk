@@ -92,6 +92,7 @@ test-cells:
 test-pure:
 	$(GO) vet -tags purego ./sphinx ./internal/base/x25519
 	$(GOTEST) -tags purego ./sphinx ./internal/base/x25519
+	$(GOTEST) ./internal/network/link -run ReusesItsBuffer
 	$(GOTEST) ./internal/lab/attack -run '$(PURE_ATTACKS)'
 
 test-simulations:

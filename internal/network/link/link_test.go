@@ -209,19 +209,6 @@ func TestAStrangerCannotKeepALargeBuffer(t *testing.T) {
 	}
 }
 
-func TestADirectoryForAStrangerReusesItsBuffer(t *testing.T) {
-	_, far := pair(t)
-	directory := make([]byte, 2*smallBuffer)
-	allocations := testing.AllocsPerRun(1000, func() {
-		far.Queue(1, directory)
-		release(far.socket.pending) // as a flush does
-		far.socket.pending = nil
-	})
-	if allocations > 0 {
-		t.Errorf("each write made %v allocations", allocations)
-	}
-}
-
 func TestFramesThatASourceSendsAtOnceDoNotMix(t *testing.T) {
 	const senders = 4
 	const each = 100
