@@ -154,6 +154,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [attacking-downloads](attacking-downloads.md): a file's readers, and the budget of a fast download, tried by someone who wrote neither.
 - [files-to-sources](files-to-sources.md): an editor's file is a reply with a document's record; archived before it is filed; a download is only its stream.
 - [editors-outbox](editors-outbox.md): an editor's file is kept in the folder, and sent again by itself after a kill.
+- [interfaces-timed](interfaces-timed.md): what editors, sources and operators call, on small and large inputs; the worst gaps.
 - [newest-first](newest-first.md): a long history follows a preview, which no rule of the log reads.
 - [browser-storage](browser-storage.md): a file system under Go's `os`, an owner checked in every transaction, and a store that stayed full.
 - [browser-speed](browser-speed.md): slowed four times, replies and uploads meet their targets, and so does the opening, with one stretch in place of two and a quicker Argon2id.

@@ -20,3 +20,17 @@ What lies between is unknown, so the rule is narrower: only what is verified, wa
 **The terminal** wipes the preview, and prints the whole conversation in its order. Printing only what was missing would have pushed the newest out of sight. A script gets no preview, since it may write as soon as it has entered.
 
 **Not done (2761).** A new device cannot write until the history is here.
+
+## Measured
+
+`BenchmarkNewest` returns to 10,000 sealed messages, through holds of 450 ms and 10% loss at each hop, while the last session is still open. It leaves out the codename's stretch.
+With a preview of 16 KiB, fifteen returns showed the last reply after 5.0 to 14.8 s, with a median of 7.1. Two took over 10 s.
+
+Most of that is five trips one way: the opening, the probe and the preview. The size matters a little. In virtual time, forty returns each, to 1,000 plain messages:
+
+| preview | median | 37th of 40 | slowest |
+| --- | --- | --- | --- |
+| 16 KiB | 7.5 s | 10.5 | 14.8 |
+| **6 KiB** | 7.2 | 9.1 | 12.6 |
+
+On the real programs, with 400 long replies, holds of 20 ms and no loss, from pressing the button: 6.1 and 6.6 s in Chromium's WebAssembly, and 4.8 to 5.1 s in the program's page. The rest came after 20 to 23 s.

@@ -13,3 +13,7 @@ The mend is a call that sets what is left, in place of one that adds.
 | all three desks | 503, "It is safe to try again" | nothing | 16 sealed parts, which were still there 40 s later. The code removes them after an hour, which was not waited for. |
 
 A retry under the same `id` filed the file once. To resume, the editor's program would have to keep the file, which is now only ever in memory.
+
+**Mended.** For 2595 see [the editors' outbox](../editors-outbox.md). For 2594, `AllowDownload` takes a negative size, and a conversation takes all back when a download ends or is cancelled.
+A call that sets what is left would not serve `wick-connect`, which adds as its client reads. A second call was built first, and did not fit the trusted core's bound.
+No forged report is needed to draw the blocks: a flood on the chat does. In 30 s it got 13.7 MB through to a source that had cancelled, against 6.1 MB to one that had never agreed. `TestACancelledDownloadLeavesNoBlocksToDraw` now holds the two within a quarter.
