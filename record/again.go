@@ -1,12 +1,15 @@
 package main
 
 // A restore that has lost the archives too cannot know who has since voided a codename. So it sends a return none of the replies
-// that waited at the backup, and tells editors to write them again. They do, and P13 then wants those on the source's screen.
+// that waited at the backup, and tells editors to write them again. They do, so that the run goes on to see those arrive.
+// The first reply was still not delivered, so the judge breaks P13 for it (bug 1841).
 
 import (
 	"slices"
 	"strings"
 )
+
+const writtenAgain = "written again"
 
 // A replyState is what a desk says of an entry. Only a reply has a Delivery.
 type replyState struct{ Kind, Author, Text, Delivery string }
@@ -23,7 +26,7 @@ func (p *person) hasAgain(tok string) bool {
 	if p.again[tok] == "" && p.editors != nil {
 		if e := p.editors.reply(p.w.desks); e.good() {
 			p.again[tok] = e.Toks[0]
-			mark("written again after a stale restore: "+tok, "")
+			mark(writtenAgain, tok)
 		}
 	}
 	_, shown := p.shown.Load(p.again[tok])

@@ -22,6 +22,7 @@ type storm struct {
 	calm      when.RWMutex // each fault reads it, and a disaster writes it
 	disks     sync.Mutex   // held from the loss of a disk until the cluster is whole again
 	archiving sync.Mutex
+	rollBacks int // under disks
 }
 
 func names(nodes []*node) string {
@@ -131,6 +132,12 @@ func (s *storm) swapDisk(r *rand.Rand, n *node, op string) bool {
 		must(os.RemoveAll(to))
 		if op != "wipe" {
 			sh(s.dir, "cp", "-a", "--sparse=always", from, to)
+		}
+		if op == "roll back" {
+			s.rollBacks++
+			if s.rollBacks%2 == 1 { // as a snapshot, which has no stamp to show that it is a copy
+				must(os.RemoveAll(filepath.Join(to, "member", "last-served")))
+			}
 		}
 		return func() { s.start(n) }
 	})
