@@ -71,6 +71,7 @@ type plan struct {
 	Desks    []string
 	Bucket   string
 	Terse    bool
+	Slow     bool   // each desk is alone with a bucket, and so takes a second for a write (bug 2101)
 	Opener   string // the age identity to which documents are sealed, if they are
 }
 
@@ -139,6 +140,7 @@ func (c *planCmd) Run() error {
 		}
 	}
 	p := plan{Work: c.Work, Address: service, Gateways: c.Gateway, Bucket: c.Bucket, Terse: c.Terse}
+	p.Slow = c.Bucket != "" && len(c.Intake) == c.Cells
 	if c.Sealed {
 		p.Opener, err = c.signMasthead()
 		if err != nil {
