@@ -68,6 +68,7 @@ A request at its owner goes deeper than 16 KiB, so those two changes probably ga
 ## Requests to the owner
 
 `GET /api/shards` tells a script which shards a desk owns, and the lab's editors ask every two seconds. It is a hint, so a wrong one costs only the hop.
+They now ask only with `WICK_LAB_TO_OWNER=1`, which `reply-cost` sets, since no real editor does.
 In `takeover` at 0.15 of its size the desks' p99 was 0.86, 0.56, 0.66 and 0.74 s, against 0.48, 1.29, 0.65 and 0.60 before.
 
 **The editors' program still keeps to one desk,** so its users do not get that part of the gain. It waits out a silent desk's whole time limit. If it used all three, any paused desk would stall a reply to many, for some 2% of the desks' CPU.
