@@ -56,6 +56,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [unseen-loss](unseen-loss.md): both ends send more when half of the listed relays are dead, within bounds that a crowd can bear.
 - [recovery](recovery.md): four causes of long waits after correlated loss; a signed outage beat a signed counter, a loss that the loops measure, and trials of poor nodes.
 - [a-burst-on-a-thinned-stock](a-burst-on-a-thinned-stock.md): after a lost site, a burst of sealed replies needs a supply; three rules that bring it sooner, and why a larger budget does not fit.
+- [spending-copies](spending-copies.md): fourteen copies from the deepest stock, why the default stays 64, and early supplies for the thinnest stocks.
 - [attacks-on-the-signals](attacks-on-the-signals.md): what the signals of recovery give away, and what the slowest replies of a flap wait for.
 - [websocket](websocket.md): the whole link runs inside, and the gateway's one loop reads it, so every limit holds.
 - [ping](ping.md): measured loss and delay match the arithmetic.
