@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pquerna/otp/totp"
@@ -100,16 +101,19 @@ func (c *editorCmd) shred(ctx context.Context) {
 // tryDeleting has someone look at a listed conversation, and try to delete the version that is shown.
 // A desk may say that there is none only once a deletion was sent and not refused. Otherwise it has lost it.
 func (c *editorCmd) tryDeleting(ctx context.Context, by *editorCmd, path, token string) (status int, answer []byte) {
+	count, _ := c.perhapsErased.LoadOrStore(path, new(atomic.Int32))
+	unrefused := count.(*atomic.Int32)
 	status, answer = by.try(ctx, anyDesk, path+"?from=999999999", token, nil)
 	if status == http.StatusOK {
 		var shown struct{ Version string }
 		json.Unmarshal(answer, &shown) // with none, the desk refuses
+		unrefused.Add(1)               // first, since another may look before this is answered
 		status, answer = by.try(ctx, anyDesk, path+"?version="+shown.Version, token, deletion{})
-		if status/100 != 4 {
-			c.perhapsErased.Store(path, true)
+		if status/100 == 4 {
+			unrefused.Add(-1)
 		}
 	}
-	if _, excused := c.perhapsErased.Load(path); status == http.StatusNotFound && !excused {
+	if status == http.StatusNotFound && unrefused.Load() == 0 {
 		c.record.write(line{Kind: lost, Text: path + " was listed, nobody has deleted it, and a desk says that there is none"})
 	}
 	return status, answer
