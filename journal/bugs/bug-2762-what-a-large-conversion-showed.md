@@ -5,7 +5,7 @@ The made-up day's segments are in no archive in that test, so the desks complain
 
 **2762.** The desks are converted and started one after another, and the third started 20 s after the second. Three minutes later the first two served, and `status` said of the third that it lacked 3,654 writes.
 Its database and its log had not been written since the second of its start, and no snapshot was on its way. It was asleep in `awaitLog`, and the others' raft streams were connected to it. In the other run, with a gap of 14 s, it served after 13 s.
-The log on the disk had just been made shorter (f937dbca). That this is the cause is only a guess. Whether a restart of the third desk ends it was not tried.
+The cause was not found. Whether a restart of the third desk ends it was not tried.
 
 **2763.** Once the inbox's first page had said that it was whole, its pages listed 132,927 conversations of 133,000. The test counts them, and looks neither at their IDs nor at `incomplete` on later pages.
 So it is not known whether they were lost, moved past the cursor while the pages were turned, or left out with a warning. The second run was to show that, and met 2762 first.
