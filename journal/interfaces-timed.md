@@ -41,10 +41,10 @@ A cell of three real desks, by `TestPause`, with 3,000 open sessions beside the 
 | --- | --- | --- |
 | convert one desk's spool | 1.3 to 1.5 | 10 to 20 |
 | convert three in turn, until all are ready | 11 | 56 |
-| restart one desk, until it serves: after a stop; after a kill | 1.7; 1.9 | **3.7; 4.4** |
-| back the spool up; restore that | 1.5; 0.3 | not measured |
+| restart one desk, until it serves: after a stop; after a kill | 1.7; 1.9 | **4.8; 4.4** |
+| back the spool up; restore that | 1.5; 0.3 | 9.5; 2.7 |
 
-The first large run ran out of time at its backup, and its inbox listed 73 too few (2763). In the second, the last desk never caught up (2762). See [those](bugs/bug-2762-what-a-large-conversion-showed.md).
+The large size was run three times, and the slower figures are given. In one run the last desk never caught up: see [2762](bugs/bug-2762-what-a-large-conversion-showed.md).
 A full day is 900,000 conversations, and was not run. So K99 stands as it was.
 
 ## The worst gaps

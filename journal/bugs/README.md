@@ -705,7 +705,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2544](bug-2544-a-converted-disk-called-damaged.md): a converted disk was called damaged.
 - [2546](bug-2546-a-restored-cell-waits-for-removed-nodes.md): a restored cell waited for nodes that had been removed.
 - [2547](bug-2547-two-cells-stood-still.md): two runs of two cells stood still.
-- [2762 and 2763](bug-2762-what-a-large-conversion-showed.md): a last desk that never caught up, and an inbox that was 73 short.
+- [2762 and 2763](bug-2762-what-a-large-conversion-showed.md): a last desk that never caught up, and a count that ignored `incomplete`.
 - [2594 and 2595](bug-2594-what-files-for-sources-left.md): an agreement that cannot be taken back, and an editor's file that starts again.
 - [2630 and 2631](bug-2630-two-leaks-in-recovery.md): a renewal shows whose two gateways left the view, and an outage tells a reader's opening from a source's.
 - [2801](bug-2801-a-sound-session-called-damaged.md): a node that had lost its shards called a sound session damaged.

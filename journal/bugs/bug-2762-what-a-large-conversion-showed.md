@@ -8,4 +8,5 @@ Its database and its log had not been written since the second of its start, and
 The cause was not found. Whether a restart of the third desk ends it was not tried.
 
 **2763.** Once the inbox's first page had said that it was whole, its pages listed 132,927 conversations of 133,000. The test counts them, and looks neither at their IDs nor at `incomplete` on later pages.
-So it is not known whether they were lost, moved past the cursor while the pages were turned, or left out with a warning. The second run was to show that, and met 2762 first.
+A third run, at 5208735d, counted twice and looked at both. The first count was 3,484 short, and 88 of its pages said that they were incomplete. The second had all 133,000, each once, and no such page.
+So nothing was lost, and the list had said that it might lack some. The fault is the test's, which should count again after such a page. That run did not meet 2762, with a gap of 21 s.
