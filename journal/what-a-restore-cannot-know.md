@@ -111,7 +111,8 @@ Each ran once, two at a time on four processors of a busy machine.
 | --- | --- |
 | 1bff2f5e | 79029 `restore`, 79019 `upgrade-restore`, 79090 `recent-upgrade-restore`, 79091 `hostile`, 82101 `sealed-restore` |
 | ae6cdd8f | 82102 `cells-mirror`, 82104 `lone-restore`, 82105 `restore`, 82106 `upgrade-restore`, 82107 `salvage` |
-| a7d0aa87 | 82108 `cells-upgrade-restore`, 82109 `restore`, 82110 `lone-restore`, 82111 `cells-restore`, 82113 `recent-upgrade-restore`, 82114 `restore`, 82115 `lone` |
+| a7d0aa87 | 82108 `cells-upgrade-restore`, 82109 `restore`, 82110 `lone-restore`, 82111 `cells-restore`, 82113 `recent-upgrade-restore`, 82114 `restore`, 82115 `lone`, 82116 `cells-restore`, 82117 `lone-restore` |
+| 742fe931 | 82112 `sealed-restore`, once on the mend of 2821 |
 
 Timing is no part of a seed, and in none of those did a reply have to be written again. So 79029 was run once more with a recorder that kept two sources away across the backup. Eight replies were written again, and every promise held.
 
