@@ -219,6 +219,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [one-beat](one-beat.md): groups on one beat, and as few threads as the load allows, take 8% off the intake; Go's monitor was half of its wake-ups.
 - [one-sync](one-sync.md): the database is synced in the background and rounds do not overlap, so a commit takes 1.6 syncs and not 7.
 - [pushing-back](pushing-back.md): an overloaded cell waited for reply blocks; a budget that follows acknowledgements refuses the excess.
+- [blackout](blackout.md): a restarted cell saves 0.9 s sooner, and sources return to their gateways evenly; the handshakes still make it miss.
 - [hops-floor](hops-floor.md): ciphers in AVX2 take only a twentieth off a relay; what 128 gateways and 15,600 links showed; and why the change of keys is not spread.
 - [cold-hops](cold-hops.md): full lanes and fewer wake-ups take 13% off a relay and 43% off an authority, which is half of what we wanted; the rest is by the packet.
 - [huge-pages](huge-pages.md): they take 4% off a relay and about 10% off the intake; what else a cold hop spends, and what grows at a million.

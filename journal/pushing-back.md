@@ -56,3 +56,37 @@ So the first two goals are missed. The seeded test, whose capacity is steady, me
 
 - **Nothing is refused for the first 5 s,** and what is taken then must drain. A budget that was always on would cut that short, and slow `newsday`'s surge.
 - **A refusal costs a desk much of what a write does:** the request, the call to the owner, a step, and a wait for a commit. With the desks short of time, a request took 1 to 3 s. A refusal need not wait for a commit.
+
+## Spending the budget evenly
+
+Writes that left together were acknowledged together, so admissions came in waves of 6 s. They are now paced, and the budget follows the acknowledgements more slowly.
+After the first 25 s of one run each, deliveries in any 3 s were 150 to 2,700 a second before, and 1,250 to 2,150 after. **It did not move the goals.**
+
+The same flood, with everything on four threads and the sources' folders in memory, but for the first:
+
+| | before | seed 8421 | 8422 | 8423 |
+| --- | --- | --- | --- | --- |
+| delivered a second: the mean, and the best 10 s | 1,407; 2,224 | 1,400; 2,026 | 1,516; 2,235 | 1,525; 2,420 |
+| that share, of 85% | 63% | **69%** | **68%** | **63%** |
+| a light conversation's p99, of 5 s | 6.9 | **7.2** | **6.0** | **7.8** |
+
+The processors were full. Seed 8422 took 2,200 a second at first and 1,300 later, for about the same CPU at the desks, so a reply gets dearer as the flood goes on. We did not find why. The 15 s after the backlog were not measured again.
+
+**We found no earlier sign that is safe.** In the first 3 s an empty commit took 0.2 to 0.3 s, which an ordinary surge reaches too. Judging writes after 3 s, and not 4, would have kept out only an eighth of those in flight.
+With the desks and editors on two threads, the lab's own editors fell over a minute behind, so that run says nothing of a cell that is short of processors.
+
+## The faults of a cell, on fresh seeds
+
+Each ran once, as written, side by side on a quiet machine. **All 21 exited 0.** [`blackout`](blackout.md) still misses, and so does [seed 9312](bugs/bug-2841-an-upload-after-an-outage.md) of `two-of-three-return`.
+
+| p99; slowest, s | threads | 8411 | 8412 | 8413 |
+| --- | --- | --- | --- | --- |
+| `silent-desk-then-crash` | 2 | 4.8; 7.2 | 5.3; 7.0 | 5.0; 6.0 |
+| `two-of-three-return`, after 120 s down | 4 | 125; 129 | 127; 130 | 127; 130 |
+| `two-old-disks` | 2 | 44; 48 | 44; 46 | 44; 48 |
+| `wipe-and-crash` | 2 | 18.7; 20.5 | 18.8; 20.2 | 2.4; 5.3 |
+| `slow-disks` | 2 | 2.9; 5.5 | 3.1; 6.0 | 2.9; 4.0 |
+| `very-slow-disks` | 2 | 7.9; 9.7 | 7.4; 10.6 | 6.9; 8.4 |
+| `overload` | 4 | 22; 30 | 20; 27 | 20; 33 |
+
+`two-old-disks` took 41 s on earlier seeds with four threads, and `wipe-and-crash` at most 9. We did not look into that difference.

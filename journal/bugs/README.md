@@ -699,6 +699,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [2145](bug-626-a-backup-had-a-part-under-another-key.md#2145-it-came-back): a backup replaced a part that an earlier spool in its folder needs.
 - [2165](bug-2165-memory-when-a-site-is-lost.md): an intake node went over its memory when a site was lost.
 - [2320](bug-2320-a-slow-leader-starves-a-sound-desk.md): while two desks have very slow disks, the third's writes are not saved.
+- [2841](bug-2841-an-upload-after-an-outage.md): a 5 MB upload does not end within a scenario's time after an outage.
 - [2480](bug-2480-a-name-that-changed-hands-under-level-2.md): a name that changed hands under level 1 or 2 keeps its conversations.
 - [2540](bug-2540-two-old-disks-start-without-the-third.md): two old disks start without the third, which has later writes.
 - [2541](bug-2541-a-desk-and-the-archives-at-once.md): a desk and the archives, lost at once, stop the cell.

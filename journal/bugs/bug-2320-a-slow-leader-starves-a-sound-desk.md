@@ -1,11 +1,19 @@
 # 2320: while two desks have very slow disks, the third's writes are not saved
 
-**Open. Found by** `very-slow-disks`, in which two desks of three take 1.5 s for each sync. Its p99 was 22 s, against a limit of 8. Nothing was lost.
+**Found by** `very-slow-disks`, in which two desks of three take 1.5 s for each sync. Its p99 was 22 s, against a limit of 8. Nothing was lost.
 
-**How it showed.** One of the slow desks led, and kept the lead. Their groups took one or two syncs. The sound desk saved none for 12 s and more at a time, and the others took its shards.
+**The cause.** A node sends and answers nothing while it syncs. That outlasted raft's timeouts, and the sound desk's tries, which went by its own disk.
 
-**The cause.** Not proved. A leader sends no heartbeat while it syncs, and a follower gives up on it within a second, so the sound desk probably has no leader for most of the time. The slow follower's own timer stands still while it syncs.
+**The fix.** Signs of life carry each node's sync time. While every majority has a slow disk, raft's clock runs slowly, and tries and rounds go by that disk. One slow leader is replaced as before, and so is one that hangs.
 
-**To try.** Send heartbeats from outside etcd's loop. Passing the lead to the sound desk may not do: a vote takes a sync, which is longer than that desk waits for one.
+| | p99; slowest, s | |
+| --- | --- | --- |
+| that alone | 8.11; 9.3 | seed 132. Half of the editors' next requests just missed a round |
+| and a group leaves right after an answer | 17.9; 21.2 | seed 132. The slow follower was left out, and then lagged by rounds |
+| and a follower has two of the majority's syncs | 7.90; 9.7, 7.42; 10.6, and 6.91; 8.4 | seeds 8411 to 8413 |
 
-**The test.** None.
+So the limit is met, with little to spare: a conversation's request can wait two rounds for the last, and take two itself.
+
+**The tests.** `TestTwoVerySlowDisksCostAWriteTheirDelayAndNoElection` and `TestTwoVerySlowDisksElectALeaderWhenTheSoundNodeIsLost` fail without the first mend. No test fails without the other two.
+
+**The cost.** With slow disks a round has a tenth of a sync to spare, for a thirty-second, and a leader that stalls keeps the lead for four syncs or more.

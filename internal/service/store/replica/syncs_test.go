@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
@@ -85,9 +86,12 @@ func TestTwoVerySlowDisksCostAWriteTheirDelayAndNoElection(t *testing.T) {
 			nodes := startWired(t, 3).nodes
 			term := nodes[0].voter.Status().GetTerm()
 			slowDown(t, delay, nodes[first:first+2]...)
-			for i := range 12 {
-				must.Succeed(t, nodes[i%3].testWrite(t.Context(), 3*delay))
+			var writes errgroup.Group
+			for i := range 90 {
+				writes.Go(func() error { return nodes[i%3].testWrite(t.Context(), 3*delay) })
+				time.Sleep(delay / 7)
 			}
+			must.Succeed(t, writes.Wait())
 			if noted := excusedBy(nodes[0]); noted > 0 {
 				t.Errorf("%d nodes were left out, and so lag by a round", noted)
 			}
