@@ -124,13 +124,14 @@ These are all the runs, each on two threads of a busy host. In every run after t
 | --- | --- | --- | --- | --- |
 | `flapping-site`, before | 27201 | 5.6; 8.2 | 2.5 | |
 | `flapping-site` | 27205 | **10.7;** 15.8 | 8.7 | and a source's p99 of **8.3** |
+| before, and after, side by side | 27208 | **8.3;** 13.2, and **6.7;** 10.5 | 5.5, 4.9 | in both an upload of 5 MB outlasted the drain |
 | `after-the-flap` | 27203 | **17; 24** | 10 | `layers` was on the same threads, by mistake |
 | | 27206 | **6.08;** 11.7 | 2.1 | |
 | `site-and-authority` | 27202 | **36;** 40; **69** | 14 | beside `layers` too |
 | | 27204 | 9.9; 15; 35 | 3.3 | |
 | | 27207 | 8.5; 17; **never** | 1.0 | **one upload undelivered** |
 
-So the flaps still miss, and these runs cannot rule out that they are slower than before. The simulation sends as many packets in them as it did.
+So the flaps still miss. The one pair shows them no slower than before, on as many packets, but the two sides also differ by that day's other changes.
 In 27207 one newcomer had no answer in 109 s (2180). And an upload of 1.35 MB had not ended after 118 s, though receipts flowed; those of 27204 went at 3 KiB/s (2721). Probably its source takes the unseen loss for congestion.
 
 The short forms of `outage`, `hoard`, `readers` and `casting-vote` kept their limits, and `flicker` named 0.21 of the gateways, where luck gives 0.17. They ran before the discount of late supplies.
