@@ -7,10 +7,12 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -91,5 +93,35 @@ func TestARecoveryGoesOnOnlyIfMostAuthoritiesCannotBeVouchingForTheCell(t *testi
 				t.Errorf("the recovery gives %v, and has claimed the archive: %t", err, claimed)
 			}
 		})
+	}
+}
+
+// Every authority has answered the recovery, so each could have refused to vouch for the node afterwards.
+func TestANodeThatReturnsAfterItsRecoveryConfirmsNothing(t *testing.T) {
+	virtual.Test(t, testANodeThatReturnsAfterItsRecoveryConfirmsNothing)
+}
+
+func testANodeThatReturnsAfterItsRecoveryConfirmsNothing(t *testing.T) {
+	if known.Bug(t, "2981", "the replaced node has confirmed a write") {
+		return
+	}
+	s, a := startWatched(t)
+	ctx := testservice.Context(t)
+	must.Succeed(t, s.Nodes[0].Archived(ctx))
+	s.Stop(0)
+	elsewhere := s.Configs[0]
+	elsewhere.Dir = t.TempDir()
+	must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{}))(t)
+
+	a.Down.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	old, err := intake.Listen(ctx, s.Configs[0])
+	if err != nil {
+		return
+	}
+	defer old.Close()
+	if old.Swap(ctx, intake.Entry{Key: "lost", Value: []byte{1}}) == nil {
+		t.Error("the replaced node has confirmed a write, which the recovered spool lacks")
 	}
 }
