@@ -138,6 +138,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [what-a-source-means](what-a-source-means.md): one form for a screen and a conversation; what is held back; when a pipe has fetched its replies; what was not mended.
 - [deleting](deleting.md): overwriting in place beat shredding keys, and leaves nothing after six minutes; its cost was measured only on a busy machine.
 - [second-refuting](second-refuting.md): fourteen mends tried on the real programs, six arguments for limits, and a second reading of their tests.
+- [third-refuting](third-refuting.md): eight more arguments for limits, of which one stands, and what a restore can still lose (2981).
 - [last-rows](last-rows.md): names that changed hands, a restore that reads the view, and three arguments for limits.
 - [old-data](old-data.md): what earlier releases' bugs stored, what is repaired, and why the rest cannot be.
 - [setting-aside](setting-aside.md): a purge moves a flood to the archive and destroys no tip; the spool keeps each head.
