@@ -2,7 +2,7 @@ package main
 
 // A restore that has lost the archives too cannot know who has since voided a codename. So it sends a return none of the replies
 // that waited at the backup, and tells editors to write them again. They do, so that the run goes on to see those arrive.
-// The first reply was still not delivered, so the judge breaks P13 for it (bug 1841).
+// That is limit 2 of the fault model. The judge does not take the desk's word that it applies.
 
 import (
 	"slices"
@@ -31,4 +31,14 @@ func (p *person) hasAgain(tok string) bool {
 	}
 	_, shown := p.shown.Load(p.again[tok])
 	return p.again[tok] != "" && shown
+}
+
+// mayPassOver reports that the reply of a mark was written before every disk and archive was lost, and that its source then returned to no history.
+func (c *court) mayPassOver(mark *Event) bool {
+	_, name := kindOf(mark.Err)
+	f := c.files[name]
+	return f != nil && f.offers[mark.Err] != nil && slices.ContainsFunc(f.wipes, func(w wipe) bool {
+		returned := func(e *Event) bool { return e.Kind == "view" && e.T > w.from && e.View.NoHistory }
+		return w.archiveToo && f.offers[mark.Err].T0 < w.from && slices.ContainsFunc(f.events, returned)
+	})
 }

@@ -227,7 +227,7 @@ func judge(events []*Event) (status int) {
 			c.hold(e.Err == "", "P65 a restore failed", e, e.Arg)
 		case e.Kind == "mark":
 			c.hold(e.Op != "stuck", "P13 not everything went on once the faults were over", e, e.Err)
-			c.hold(e.Op != writtenAgain, "P13 a reply that waited at a backup was never sent, and had to be written again (bug 1841)", e, e.Err)
+			c.hold(e.Op != writtenAgain || c.mayPassOver(e), "P13 a reply had to be written again, and limit 2 does not excuse that", e, e.Err)
 			c.hold(e.Op != "plain text", "P37 a disk or a log has plain text", e, e.Err)
 			c.hold(e.Op != "alarm", "P14 a log tells of a panic, or calls a sound disk damaged", e, e.Err)
 			c.hold(e.Op != "left in the archive", "P56 parts are in the archive 45 s after everything was deleted", e, e.Toks)
