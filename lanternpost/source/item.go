@@ -33,7 +33,7 @@ func unfinished(e lanternpost.Entry) bool {
 
 // gapItem is the newsroom's word that it has left some of the history out.
 func gapItem(l *words.Language, status lanternpost.Status) Item {
-	item := Item{Key: "gap", Notice: true, Time: time.Now(), DayOnly: true}
+	item := Item{Key: "gap", Notice: true, Time: today(), DayOnly: true}
 	item.Text = l.Say("The newsroom cannot reach some earlier messages just now. You can still write, and get replies. To see them, reconnect later.")
 	if status.Stored && !status.Unavailable {
 		item.Text = l.Say("The newsroom has locked away what was written before it began to seal messages. The editors still have that, but your codename no longer brings it back.")
@@ -53,7 +53,7 @@ func restoreItem(l *words.Language, status lanternpost.Status) Item {
 // unshownItem is the newsroom's word that another device has sent or fetched something, which a withheld history keeps from this one.
 func unshownItem(l *words.Language, status lanternpost.Status) Item {
 	text := l.Say("Your codename has been used on another device. The replies that it fetched, and what it sent, are not shown here, because your codename brings back no history. If that was not you, someone else has your codename.")
-	return Item{Key: fmt.Sprint("unshown-", status.Unshown), Notice: true, Time: time.Now(), DayOnly: true, Text: text}
+	return Item{Key: fmt.Sprint("unshown-", status.Unshown), Notice: true, Time: today(), DayOnly: true, Text: text}
 }
 
 func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.Time) Item {
@@ -199,3 +199,6 @@ func (c *Client) speed(position int, saved int64, now time.Time) float64 {
 	}
 	return 0
 }
+
+// today dates a notice that has no time of its own. A finer one would make each view news, so that a page would never rest, or count as shown.
+func today() time.Time { return time.Now().Truncate(24 * time.Hour) }

@@ -11,7 +11,7 @@ import (
 // addPreview puts a long history's newest messages after what the device had, and before what has yet to leave it.
 func (c *Client) addPreview(v *View, p *lanternpost.Preview, status lanternpost.Status) {
 	text := c.Language().Say("Earlier messages, and all files, are still coming back. Wait for them before you write.")
-	items := []Item{{Key: "coming", Notice: true, Previewed: true, Time: time.Now(), DayOnly: true, Text: text}}
+	items := []Item{{Key: "coming", Notice: true, Previewed: true, Time: today(), DayOnly: true, Text: text}}
 	for _, e := range p.Newest {
 		item := c.item(e, status, time.Now())
 		item.Key = fmt.Sprint("newest-", e.EntryID)
@@ -27,4 +27,5 @@ func (c *Client) addPreview(v *View, p *lanternpost.Preview, status lanternpost.
 	}
 	v.Items = slices.Insert(v.Items, at, items...)
 	v.Coming = true
+	v.Shown = func() {} // what has arrived of the history is hidden
 }

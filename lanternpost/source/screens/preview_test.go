@@ -2,6 +2,7 @@ package screens
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,15 @@ func testALongHistoryShowsItsNewestFirst(t *testing.T, foldAfter time.Duration) 
 		}
 		if err := v.client.Send(t.Context(), "", "too soon"); err != lanternpost.ErrReturning {
 			t.Fatalf("writing gives %v", err)
+		}
+		v.want(v.Page(t.Context(), "void"), "Void your codename?", "still coming", "Void my codename")
+		version := func() string {
+			return regexp.MustCompile(`data-version="[^"]+"`).FindString(v.Thread(t.Context(), ""))
+		}
+		drawn := version()
+		time.Sleep(time.Millisecond)
+		if version() != drawn {
+			t.Error("the page is drawn again with no news, and so never counts as shown")
 		}
 	}
 	showsNewest(v)
