@@ -46,13 +46,15 @@ func testDeletingAStrangersDocumentsFreesTheArchiveThatTheyFilled(t *testing.T) 
 	source := r.Begin()
 	upload(t, stranger, 10_000)
 	must.Succeed(t, stranger.WaitSent(t.Context()))
+	upload(t, source, 10_000)
+	must.Succeed(t, source.WaitSent(t.Context()))
 	parts := files(disk + "/archive")
 	others := disk + "/others' documents"
 	must.Succeed(t, os.WriteFile(others, make([]byte, diskroom.Of(disk).Free-size/10), 0o600))
 
 	content := upload(t, source, 10_000)
 	time.Sleep(90 * time.Second)
-	if document(t, room, source.ID, 0).Document.Verdict != lanternpost.Unfinished {
+	if document(t, room, source.ID, 1).Document.Verdict != lanternpost.Unfinished {
 		t.Fatal("a document has taken the log's room")
 	}
 	if !room.Archive().Failing() {
@@ -62,8 +64,11 @@ func testDeletingAStrangersDocumentsFreesTheArchiveThatTheyFilled(t *testing.T) 
 	must.Succeed(t, room.Delete(t.Context(), stranger.ID))
 	must.Succeed(t, room.Archived(t.Context()))
 	testnet.Eventually(t, "the stranger's parts are removed", func() bool { return len(files(disk+"/archive")) < len(parts) })
+	parts = files(disk + "/archive")
+	must.Succeed(t, room.DeleteDocument(t.Context(), source.ID, 0))
+	testnet.Eventually(t, "those beside the document that waits are removed", func() bool { return len(files(disk+"/archive")) < len(parts) })
 	must.Succeed(t, os.Remove(others))
 	must.Succeed(t, source.WaitSent(t.Context()))
-	download(t, room, source.ID, 0, content)
+	download(t, room, source.ID, 1, content)
 	testnet.Eventually(t, "the archive is sound", func() bool { return !room.Archive().Failing() })
 }

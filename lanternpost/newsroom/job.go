@@ -55,7 +55,6 @@ func (n *Newsroom) start(j job, permits chan struct{}, fn func(context.Context) 
 		return
 	}
 	n.jobs[j] = false
-	n.countMover(j, 1)
 	n.working.Go(func() {
 		stack.Grow()
 		select {
@@ -97,27 +96,25 @@ func (n *Newsroom) again(j job) bool {
 	defer n.mu.Unlock()
 	if !n.jobs[j] || n.ctx.Err() != nil {
 		delete(n.jobs, j)
-		n.countMover(j, -1)
 		return false
 	}
 	n.jobs[j] = false
 	return true
 }
 
-// isMoving reports whether a box's mover is at work. Whatever it sets out with later is not deleted.
+// isMoving reports whether a box's mover is on a trip. Whatever it sets out with later is not deleted.
+// One that waits to try again does not count, since it may be waiting for the room that a removal would make.
 func (n *Newsroom) isMoving(box wick.SessionID) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.movers[box] > 0
 }
 
-// countMover spares isMoving a search of the jobs. The caller holds n.mu.
-func (n *Newsroom) countMover(j job, change int) {
-	if j.kind != movingJob {
-		return
-	}
-	n.movers[j.id] += change
-	if n.movers[j.id] == 0 {
-		delete(n.movers, j.id)
+func (n *Newsroom) countMover(box wick.SessionID, change int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.movers[box] += change
+	if n.movers[box] == 0 {
+		delete(n.movers, box)
 	}
 }
