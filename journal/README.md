@@ -155,6 +155,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [first-screen](first-screen.md): nothing is dialled before a codename, green means that all has arrived, and what went from the source's program.
 - [bundles](bundles.md): many files are one tar file and so one document; an opener that expands nothing; what a longer upload shows.
 - [attacking-downloads](attacking-downloads.md): a file's readers, and the budget of a fast download, tried by someone who wrote neither.
+- [attacking-the-last-changes](attacking-the-last-changes.md): a lying service, the outbox, previews, restores and a full folder, tried on the real programs.
 - [files-to-sources](files-to-sources.md): an editor's file is a reply with a document's record; archived before it is filed; a download is only its stream.
 - [editors-outbox](editors-outbox.md): an editor's file is kept in the folder, and sent again by itself after a kill.
 - [interfaces-timed](interfaces-timed.md): what editors, sources and operators call, on small and large inputs; the worst gaps.
