@@ -54,10 +54,22 @@ test("a source's first minute", { timeout }, async (t) => {
     await page.reload();
     await tab.see("If you have none, erase this conversation below");
     await picture("reloaded-unnoted");
+    assert(await startsInSight(".notice"), "the warning begins out of sight");
+    assert(await tab.isInSight("#main .primary"));
     await tab.press("Erase from this browser");
     await tab.see("Begin a conversation");
     await page.reload();
     await tab.see("Begin a conversation");
+  });
+
+  await t.test("the button that brings a conversation back is in view", async () => {
+    await tab.press("I already have a codename");
+    await tab.see("Bring your conversation back");
+    await picture("return");
+    const seen = [await tab.isInSight("h1"), await tab.isInSight("#main .primary")];
+    await tab.press("Begin a new one instead");
+    await tab.see("Begin a conversation");
+    assert.deepEqual(seen, [true, true]);
   });
 
   await t.test("the advice names only what can be had from that page, and every fact is one tap away", async () => {
