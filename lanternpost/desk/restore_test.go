@@ -231,7 +231,7 @@ func testEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
 	restore := c.endLog(0)
 	ada.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "Do not come on Friday"})
 	restore()
-	ada.await("/", "restored from a backup", true)
+	ada.await("/", "restored from a backup or its log", true)
 	ada.want(200, "GET", "/api/conversations", nil, `"restored":"`)
 	ada.want(200, "POST", api+"/messages", map[string]any{"id": "2", "text": "See you soon"})
 	ada.want(200, "GET", api, nil, `"restored":{"day":"`, `"length":1}`)
