@@ -263,6 +263,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [second-reading-level-7](second-reading-level-7.md): whether the tests that changed with level 7 are as strict, and the rules for recovery.
 - [second-reading-archive-log](second-reading-archive-log.md): whether the tests that changed with the log are as strict, and which promises are weaker.
 - [ordinary-clients](ordinary-clients.md): SOCKS5, ports, 256 streams, and why `serve` refuses a loopback address.
+- [a-newcomers-walk](a-newcomers-walk.md): both jobs of the pages from screenshots, and a tip line set up and restored from the manual alone.
 - [a-stranger](a-stranger.md): the developers' manual, followed by someone who had not written it.
 - [planning](planning.md): the runs behind `wick network plan`, and where it is rough.
 - [phones](phones.md): the mobile package, and a changed network.
