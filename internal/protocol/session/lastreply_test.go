@@ -38,3 +38,23 @@ func TestALastReplyTellsOfAGoodEndAndHidesNoLoss(t *testing.T) {
 		w.require(last.Answer(knock) == nil, "an earlier life is answered")
 	}
 }
+
+// The last reply is sealed under the intake's present keys, so the source must not move on from those.
+func TestASessionThatIsOverKeepsTheKeysOfItsLastReply(t *testing.T) {
+	w := newWorld(t, 1, gentle().losing(0)).open()
+	w.run(time.Minute)
+	w.intake.Close()
+	w.intake.Flush(w.Now, w.View) // and its replies are lost
+
+	w.source.rekey.dueAt = w.Now
+	if reply, _ := w.answerTo(w.knock()); reply != nil {
+		must.Succeed(t, w.hand(reply))
+	}
+
+	later := w.Now.Add(2 * limits.FarewellFor)
+	knock := must.Get(ParseHello(sim.ServiceKEM, w.source.hello(later)))(t)
+	replies := w.intake.LastReply().Answer(knock)
+	w.require(replies != nil, "the last reply does not answer its source")
+	must.Succeed(t, w.source.Take(later, replies[0].Message))
+	w.require(w.source.Cause() == Closed, "it ended as %q", w.source.Cause())
+}

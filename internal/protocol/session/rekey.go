@@ -325,7 +325,7 @@ func (s *Intake) knocked(now time.Time, h *Hello) {
 	switch {
 	case h.life < s.life:
 		s.answerKnock(h.verdict(Superseded, Puzzle{}))
-	case !differ && !h.rekey:
+	case !differ && (!h.rekey || s.cause != Running): // a session that is over keeps the keys of its last reply
 	case offer > k.answered:
 		fresh, _, enc, err := encapsulate(h.offer, rekeyInfo(&h.secret, &s.bond))
 		if err != nil {
