@@ -84,6 +84,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [changing-members](changing-members.md): an old disk also forgets who the members are; whom to wait for, and what to do when nobody knows.
 - [restart](restart.md): a proof goes on from the sum that reading the disk made, and the best log stands at once; what is left is etcd's index; a sweep spares a page once.
 - [copies-that-show](copies-that-show.md): copied disks and rebooted machines add doubt to a start, and what is left is put as limits.
+- [last-check-and-scripts](last-check-and-scripts.md): the last outside run of the check, and the earlier testers' scripts.
 - [more-shapes](more-shapes.md): twenty more shapes of the check, and the three that failed.
 - [absence-notes](absence-notes.md): how a majority starts alone, in place of pledges: the model, the rules, what they cost and what they can lose.
 - [what-a-restore-cannot-know](what-a-restore-cannot-know.md): a restore asks the authorities, and the arguments about waiting replies and lost keys.
