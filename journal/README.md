@@ -259,6 +259,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [fault-model](fault-model.md): the rule by which a known issue becomes a limit, each candidate's argument, and the attempt to refute it.
 - [refused-work](refused-work.md): the fixes and failing seeds of work that did not land.
 - [outside-tests](outside-tests.md): each pass of the testers, its finds, and what is next.
+- [last-outside-check](last-outside-check.md): the record on the last code, the promises that are weaker, and a second reading of the changed tests.
 - [outside-check-level-7](outside-check-level-7.md): the first outside check of the log and the notes, with each seed, and the promises that are weaker.
 - [faults-of-the-tests](faults-of-the-tests.md): unsteady tests, and excuses in the judges.
 - [second-reading-level-7](second-reading-level-7.md): whether the tests that changed with level 7 are as strict, and the rules for recovery.
