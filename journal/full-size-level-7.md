@@ -133,6 +133,42 @@ The small scenarios of faults in a cell ran on seeds 9311 and 9312 at e1f65fe8, 
 
 That last left one item undelivered. A second run of the seed did too: an upload of 5 MB, which had only 70 s after the desks returned.
 
+## Beside 5bf3af76, at the round's end
+
+`newsday` as written, the two commits in turn, on 32 threads without IFMA. Nothing was undelivered.
+
+| | exit | reply p99 | desk, p99 | desks' cores | network's | packets, millions | host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5bf3af76 | 0, 0, 3 | 1.935, 1.939, **3.15** | 0.17, 0.15, 1.59 | 2.07, 1.98, 2.40 | 5.76, 5.62, 6.77 | 2.48, 2.48, 2.70 | 95, 89, 1,167 |
+| 46fd63d4 | 3, 0, 3 | **1.951,** 1.940, **23.0** | 0.24, 0.23, 21.3 | 2.30, 2.33, 2.82 | 6.00, 6.02, 7.36 | 2.48, 2.48, 2.78 | 12, 19, 982 |
+
+**So the round made a good day no quicker, and 6% dearer,** where the target was a quarter cheaper. The desks cost 14% more. They now also write the log to two archives, and wait for all three disks; those were not timed apart.
+
+**On a starved host the new code did far worse.** Its slowest 1% waited 22.6 s at the editor, and 0.04 at the desk, which is what a reply that is pushed back looks like.
+The two hosts took about as much in all. We do not know when the old code's did, so one pair does not say how much is the pushing back. That is K105.
+
+Where a reply's time went in the first of the new code's runs, in ms. The least is 390, and 660 at p99.
+
+| phase | median | p99 | mean | mean of the slowest 1% |
+| --- | --- | --- | --- | --- |
+| at the editor | 0 | 94 | 5 | 11 |
+| the desk and its commit | 45 | 158 | 46 | 56 |
+| until the winning copy left | 0 | 745 | 82 | 425 |
+| its three holds | 599 | 1,602 | 642 | 1,663 |
+| links, ticks and queues | 173 | 281 | 174 | 175 |
+| the source's save | 2 | 76 | 8 | 29 |
+
+| cores | computing | kernel | waiting for a core |
+| --- | --- | --- | --- |
+| relays | 2.13 | 0.64 | 1.32 |
+| gateways | 0.44 | 0.36 | 0.38 |
+| desks | 1.75 | 0.55 | 1.48 |
+| the lab's sources | 4.60 | 1.31 | 5.94 |
+
+The machines are 4% of the slowest replies' wait. The rest is holds and lost copies, which only [more copies](spending-copies.md) shorten, and those fill this machine in the surge.
+
 ## The tests on two cores
 
 At c2cae0f7 they took 137 minutes, and no test failed. But 17 packages of the tests in virtual time never ran, since the build cache was cleared under them. So it is not a pass.
+
+At 290a5ddf, beside a full machine, the lane in virtual time passed whole, in 135 minutes. That run was stopped in the next lane. So no single run has passed on two cores.

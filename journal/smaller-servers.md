@@ -37,6 +37,11 @@ Loading a session no longer reads its vault. One check stays, for a session that
 It imports nothing of `internal/service` or `internal/protocol` (`TestLanternpostKeepsToThePublicAPIOfServicesAndSessions`). Package `intake` gained five small names for that.
 The converter and `sweep` still reach the store, through `internal/command/rewrite` and `internal/command/everycell`. A public `rewrite` was tried (66e0d638), and showed the store's own types. So Lanternpost cannot yet be a module of its own.
 
+## At the round's end
+
+`lanternpost-desk` has 99,321 lines, `wick` 65,389 and `wick-node` 16,531. So **two of the three servers are larger than they began,** and the last mends added to each.
+Splitting `session` would bring `wick` about to its first count. It was weighed again and not done: it would export the keys and packets, and delete nothing.
+
 ## Not done
 
 - **The source's half of `session` and `supply`,** about 3,000 lines, is what keeps `wick` over. Both ends share the packets, keys and handshake, and 6,700 lines of tests look inside both. A split would export all of that.
