@@ -167,6 +167,15 @@ Where a reply's time went in the first of the new code's runs, in ms. The least 
 
 The machines are 4% of the slowest replies' wait. The rest is holds and lost copies, which only [more copies](spending-copies.md) shorten, and those fill this machine in the surge.
 
+The round's last code, 117a0d1c, ran once each on a calm host. Both exited 0.
+
+| | reply: p99; slowest | desk, p99 | starved | network's cores | an intake node, MiB | host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `newsday` | 1.933; 5.8 | 0.16 | 0.0% | 6.02 | 1,330 | 18 |
+| `site-lost` | 3.88; 13.5 | 1.28 | 1.8% | 7.60 | 1,513 | 48 |
+
+`site-lost` still misses the aim of 3 and 12 s. Its surge made the machine 94% busy, and its report names the lab as the limit.
+
 ## The tests on two cores
 
 At c2cae0f7 they took 137 minutes, and no test failed. But 17 packages of the tests in virtual time never ran, since the build cache was cleared under them. So it is not a pass.

@@ -3,7 +3,7 @@
 `long-day` had twice lost a machine before its end. This is its first verdict: 2100203, seed 2605, on one machine of 32 threads with other work beside it at a lower priority.
 That machine could not open 40,000 sessions in a minute beside that work, and four starts were given up. So the warm-up was 240 s and not 90, which the report records.
 
-![the intake nodes' memory over the hour](../docs/long-day.svg)
+![the intake nodes' memory over the hour](long-day.svg)
 
 **It exits 3.** All 1,558,414 messages and documents arrived, no session was refused, and no promise was broken. The reply p99 was 1.92 s, and the slowest 9.4. Two limits were missed.
 

@@ -32,7 +32,7 @@ In the middle two, a source [wrote each reply twice](end-to-end.md#a-replys-seco
 
 ## A long day
 
-![the intake nodes' memory over the hour](../docs/long-day.svg)
+![the intake nodes' memory over the hour](long-day.svg)
 
 **`long-day` exits 3** (2100203, one run on A beside other work, with a longer warm-up). The line stayed open, all 1,558,414 messages and documents arrived, the p99 was 1.92 s and the slowest 9.4.
 Memory levels off near 1,150 MiB, after twenty minutes and not ten. The wiped node took **1,753 MiB** as it opened its new copy, and the worst ten seconds had a p99 of **4.53 s** against 4 ([journal](long-day.md)).
@@ -116,6 +116,6 @@ Chromium slowed 4.3 times, on a busy machine, opens a conversation in 14.1 to 18
 
 One thread relays 20,000 to 48,000 packets a second. Without IFMA, more threads raise that by two thirds ([journal](registers.md)).
 
-![p99 against loss, and against blocks spent](../docs/performance.svg)
+![p99 against loss, and against blocks spent](performance.svg)
 
 Each point there is one small run from before 817f1e4. At 0, 10, 20 and 30% loss a hop, a message took 2.1, 5.2, 8.7 and 12.8 blocks.

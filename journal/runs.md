@@ -191,7 +191,7 @@ aeb6ec3's **6.7, 6.5 and 6.7 s** (exit 0), on 1.9 blocks a message against 2.4, 
 No promise was broken in any. A deeper queue alone gains a fifth. Mending halves the wait on fewer blocks. The
 rest comes from spending more, in the right places.
 
-![p99 against loss, and against blocks spent](../docs/performance.svg)
+![p99 against loss, and against blocks spent](performance.svg)
 
 Each point is one run on S, of 2,798 messages, so the last digit of a p99 is luck:
 `scenarios/extra/capacity.toml --scale 0.05 --set warmup=60s --set duration=120s --set drain=120s`, with

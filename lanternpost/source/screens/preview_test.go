@@ -69,9 +69,13 @@ func testALongHistoryShowsItsNewestFirst(t *testing.T, foldAfter time.Duration) 
 		version := func() string {
 			return regexp.MustCompile(`data-version="[^"]+"`).FindString(v.Thread(t.Context(), ""))
 		}
-		drawn := version()
-		time.Sleep(time.Millisecond)
-		if version() != drawn {
+		rests := false
+		for range 10 { // just after unlocking, a step of connecting is news
+			drawn := version()
+			time.Sleep(time.Millisecond)
+			rests = rests || version() == drawn
+		}
+		if !rests {
 			t.Error("the page is drawn again with no news, and so never counts as shown")
 		}
 	}
