@@ -22,7 +22,7 @@ var (
 )
 
 // A Writer is what one run of one leader knows of one archive. Each method's History is the latest that this run has
-// committed. The caller works on one segment and one snapshot at a time, and may give either up at any point.
+// committed. The caller confirms what it has stored in that order, and may give any of it up at any point.
 type Writer struct {
 	keys      uint64
 	surveyed  bool
@@ -82,7 +82,7 @@ func (w *Writer) Renew(beat uint64) { w.retired = max(w.retired, beat) }
 
 // Segment returns the segment to store next, if any. The caller still has every change since the beat numbered oldest.
 func (w *Writer) Segment(h History, at time.Time, oldest uint64) (o Object, due bool) {
-	if !w.ready() || w.broken(oldest) || h.Last <= max(w.head, w.segment) {
+	if !w.Extends(oldest) || h.Last <= max(w.head, w.segment) {
 		return o, false
 	}
 	w.segment = h.Last
@@ -107,6 +107,12 @@ func (w *Writer) Snapshot(h History, at time.Time, oldest uint64) (o Object, due
 	w.snapshot = h.Last
 	return Object{Era: h.Era, Keys: w.keys, Beat: h.beat(h.Last), Time: at.Unix()}, true
 }
+
+// Head returns the beat at which the archive's chain ends, or zero. A segment may begin later, where one that has been stored ends.
+func (w Writer) Head() uint64 { return w.head }
+
+// Extends reports whether segments can be added to that chain.
+func (w Writer) Extends(oldest uint64) bool { return w.ready() && !w.broken(oldest) }
 
 func (w Writer) ready() bool { return w.surveyed && w.stopped == nil }
 

@@ -8,19 +8,27 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/base/stall"
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/replica"
 )
 
-// A request is given requestPatience, and the time that its bytes take at leastRate. One that hangs holds its lane up for that long.
+// A request may stand still for requestPatience, and the time that its bytes take at leastRate. They may all be in a
+// socket's buffer, and an archive of a service's own reports no progress.
 const (
 	requestPatience = 10 * time.Second
 	leastRate       = 128 << 10 // bytes a second
-	// A part that is fetched may be a full one, and a whole listing is of some thousands of names.
+	// A part that is fetched may be a full one.
 	fetchedSize = 4 << 20
+	// surveyPatience is for a listing of the whole log. A store may walk many delete markers before its first page.
+	surveyPatience = time.Minute
 )
 
-// An archive is the cell's folder in one, with a limit on the time of each request.
+func patienceFor(size int) time.Duration {
+	return requestPatience + time.Duration(size/leastRate)*time.Second
+}
+
+// An archive is the cell's folder in one, which gives up on a request that stalls.
 type archive struct {
 	archivelog.Archive
 	keys    archivelog.Keys
@@ -38,11 +46,9 @@ func archivesOf(cfg replica.Config, m *metrics) (archives []archive, _ error) {
 	return archives, err
 }
 
-func (a archive) request(ctx context.Context, verb string, size int, do func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, requestPatience+time.Duration(size/leastRate)*time.Second)
-	defer cancel()
+func (a archive) request(ctx context.Context, verb string, patience time.Duration, do func(context.Context) error) error {
 	a.metrics.requests.WithLabelValues(verb).Inc()
-	if err := do(ctx); err != nil {
+	if err := stall.Do(ctx, patience, do); err != nil {
 		return fmt.Errorf("could not %s the log in %v: %w", verb, a, err)
 	}
 	return nil
@@ -50,12 +56,12 @@ func (a archive) request(ctx context.Context, verb string, size int, do func(con
 
 func (a archive) put(ctx context.Context, name string, body []byte) error {
 	a.metrics.bytes.WithLabelValues("put").Add(float64(len(body)))
-	return a.request(ctx, "put", len(body), func(ctx context.Context) error { return a.Put(ctx, a.keys.Folder()+name, body) })
+	return a.request(ctx, "put", patienceFor(len(body)), func(ctx context.Context) error { return a.Put(ctx, a.keys.Folder()+name, body) })
 }
 
 func (a archive) get(ctx context.Context, o archivelog.Object) (p archivelog.Part, err error) {
 	p.Object = o
-	err = a.request(ctx, "get", fetchedSize, func(ctx context.Context) (err error) {
+	err = a.request(ctx, "get", patienceFor(fetchedSize), func(ctx context.Context) (err error) {
 		p.Body, err = a.Get(ctx, a.keys.Folder()+a.keys.Name(o))
 		return err
 	})
@@ -64,17 +70,17 @@ func (a archive) get(ctx context.Context, o archivelog.Object) (p archivelog.Par
 }
 
 func (a archive) delete(ctx context.Context, o archivelog.Object) error {
-	return a.request(ctx, "delete", 0, func(ctx context.Context) error { return a.Delete(ctx, a.keys.Folder()+a.keys.Name(o)) })
+	return a.request(ctx, "delete", requestPatience, func(ctx context.Context) error { return a.Delete(ctx, a.keys.Folder()+a.keys.Name(o)) })
 }
 
 // list returns what sorts later than after, which is empty for the whole log.
 func (a archive) list(ctx context.Context, after string) (archivelog.Listing, error) {
-	size := 0
-	if after == "" {
-		size = fetchedSize
-	}
+	return a.listWithin(ctx, after, surveyPatience)
+}
+
+func (a archive) listWithin(ctx context.Context, after string, patience time.Duration) (archivelog.Listing, error) {
 	var names []string
-	err := a.request(ctx, "list", size, func(ctx context.Context) (err error) {
+	err := a.request(ctx, "list", patience, func(ctx context.Context) (err error) {
 		names, err = a.List(ctx, a.keys.Folder(), a.keys.Folder()+after)
 		return err
 	})

@@ -13,7 +13,9 @@
 //	record.go    what each beat commits, and so what every node knows
 //	run.go       as the leader, commit the beats
 //	tail.go      and keep the changes between them
-//	lane.go      store those in one archive, with snapshots
+//	segments.go  store those in one archive, with snapshots
+//	lane.go      confirm them
+//	lag.go       tell every node whether that is in time
 //	upkeep.go    read them back, and prune
 //	reach.go     by way of the other nodes, if only they reach an archive
 //	barrier.go   wait until they are stored
@@ -57,17 +59,16 @@ type Archiver struct {
 	refuse  context.CancelCauseFunc
 	running sync.WaitGroup
 
-	run     atomic.Pointer[run] // nil unless this node leads
-	trouble atomic.Pointer[string]
-	metrics metrics
-	lease   lease
+	run      atomic.Pointer[run] // nil unless this node leads
+	reported lastReport
+	metrics  metrics
+	lease    lease
 }
 
 // Open returns once the archives that answer have no objection to the spool. ctx bounds only the wait.
 func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	a := &Archiver{replica: r, cfg: r.Config(), metrics: newMetrics()}
 	a.ctx, a.refuse = context.WithCancelCause(r.Context())
-	a.trouble.Store(new(string))
 	rec, err := a.adopt(ctx)
 	if err != nil {
 		return nil, err
@@ -90,6 +91,8 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	grantMethod.Serve(a.cfg.Methods, a.serveGrant)
 	requestMethod.Serve(a.cfg.Methods, a.serveRequest)
 	pruneMethod.Serve(a.cfg.Methods, a.servePrune)
+	lagMethod.Serve(a.cfg.Methods, a.serveLag)
+	a.running.Go(a.keepAskingLag)
 	a.running.Go(a.keepLeading)
 	a.running.Go(a.keepReading)
 	if err := a.awaitFirstConfirmation(ctx); err != nil {
@@ -124,14 +127,6 @@ func (a *Archiver) Refusal() error {
 
 func isRefusal(err error) bool {
 	return errors.Is(err, archivelog.ErrSuperseded) || errors.Is(err, archivelog.ErrBehind)
-}
-
-// Trouble says what is wrong with the log, or is empty. It never waits.
-func (a *Archiver) Trouble() string {
-	if r := a.run.Load(); r != nil {
-		return r.trouble()
-	}
-	return *a.trouble.Load()
 }
 
 // check lists the archives, and then reads the record through a majority (rule 9). If the spool is not the cell's latest,
@@ -186,7 +181,7 @@ func (a *Archiver) keepLeading() {
 	for a.ctx.Err() == nil {
 		_, changed := a.replica.Leader()
 		if a.replica.Leading() {
-			err := a.lead(changed)
+			err := a.lead()
 			if isRefusal(err) {
 				err = a.check(a.ctx) // a leader that was deposed meets its successor's beats
 			}
@@ -209,26 +204,20 @@ func (a *Archiver) keepLeading() {
 func (a *Archiver) keepReading() {
 	var last int64
 	var looked time.Time
-	for still := 0; sleep(a.ctx, pollEvery*2); {
+	for sleep(a.ctx, pollEvery*2) {
 		now := time.Now()
-		rec, revision, err := a.read()
+		_, revision, err := a.read()
 		if isRefusal(err) {
 			if !a.replica.Lone() {
 				sleep(a.ctx, farewell)
 			}
 			a.refuse(err)
 		}
-		still++
 		if revision != last {
-			still = 0
 			last = revision
 			a.lease.with(func(l *archivelog.Lease) { l.Beat(looked, time.Now()) })
 		}
 		looked = now
-		if time.Duration(still)*pollEvery*2 > barrierPatience {
-			rec.Trouble = "no node writes the cell's log: see that the cell has a leader, and that every node names the same archives"
-		}
-		a.trouble.Store(&rec.Trouble)
 	}
 }
 

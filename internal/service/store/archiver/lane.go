@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/internal/service/store/archivelog"
 )
@@ -17,34 +14,21 @@ import (
 const (
 	// surveyEvery is how often the whole log is listed (rule 5).
 	surveyEvery = time.Minute
-	// mostLag is how far an archive may trail before that is trouble (rule 10).
-	mostLag = 2 * archivelog.BeatEvery
 	// alarmFor is how long a loss stays among the troubles. The next snapshot may have mended it before anyone has looked.
 	alarmFor = time.Minute
-	// partGap spreads a snapshot that nothing waits for, so that it takes no processor from the replies: 2 GiB take a minute or two.
-	partGap = 100 * time.Millisecond
-	// putsAtOnce keeps a distant archive's round trips from holding up one that a barrier, or a recovered cell, does wait for.
-	putsAtOnce = 4
-	// An archive on this machine may share the spool's disk. It gets a snapshot once its segments have leastRenewed, and twice the spool.
-	leastRenewed = 64 << 20
-	// Segments are put ahead only while the lane is at most mostAhead beats behind, and they are small. More would slow a narrow link further.
-	mostAhead    = 5
-	largestAhead = 1 << 20
 )
 
-// A lane is a run's work on one archive. Segments, listings and confirmations share one goroutine, so that
-// no listing is older than what the writer knows. A snapshot's parts are put from another.
+// A lane is a run's work on one archive. Listings and confirmations share one goroutine, so that no listing is
+// older than what the writer knows. Puts have their own, so that no listing holds one up: see segments.go.
 type lane struct {
 	run      *run
 	in       archive
 	wake     chan struct{}
-	put      chan stored             // a snapshot's outcome
 	listings chan archivelog.Listing // for upkeep
 
-	// These belong to keepStoring.
+	// These belong to keepConfirming.
 	surveyed time.Time         // zero if a survey is due
 	previous archivelog.Object // the last that was confirmed
-	grown    int64             // bytes of segments since a snapshot was begun
 
 	// The rest are under the run's lock.
 	writer    archivelog.Writer
@@ -57,26 +41,23 @@ type lane struct {
 	unrenewed error         // why the last snapshot failed
 	unkempt   error         // why the last upkeep failed
 	surveying int           // the tick at which the survey that is under way began, or zero
-	storing   bool          // a segment is being put or confirmed
 	pruned    uint64        // the snapshot before which nothing is left
 	founding  bool          // no segment can be stored until the snapshot is
 	forged    int
 	lostAt    time.Time
-}
 
-// stored is the outcome of putting a snapshot's or a segment's parts.
-type stored struct {
-	beat  beat
-	last  archivelog.Object
-	size  int64
-	began time.Time // of the last part's put
-	err   error
+	putting     int       // how many segments are on their way
+	unconfirmed []stored  // what has arrived, in that order
+	grown       int64     // bytes of segments since a snapshot was begun
+	doubted     bool      // a survey is due: an archive that has failed may come back with less
+	soundUntil  time.Time // see lag.go
 }
 
 func newLane(r *run, in archive) *lane {
+	soundUntil, _ := r.reported.get()
 	return &lane{
-		run: r, in: in, writer: archivelog.NewWriter(in.keys.Revocations()),
-		wake: make(chan struct{}, 1), put: make(chan stored, 1), listings: make(chan archivelog.Listing, 1),
+		run: r, in: in, writer: archivelog.NewWriter(in.keys.Revocations()), soundUntil: soundUntil,
+		wake: make(chan struct{}, 1), listings: make(chan archivelog.Listing, 1),
 	}
 }
 
@@ -87,13 +68,11 @@ func (l *lane) with(use func(latest beat) error) error {
 	return use(l.run.latest)
 }
 
-func (l *lane) keepStoring() {
+func (l *lane) keepConfirming() {
 	for ctx := l.run.ctx; ctx.Err() == nil; {
 		select {
 		case <-l.wake:
-			l.note(l.advance(ctx))
-		case s := <-l.put:
-			l.note(l.confirmSnapshot(ctx, s))
+			l.note(l.surveyAndConfirm(ctx))
 		case <-ctx.Done():
 		}
 	}
@@ -111,11 +90,11 @@ func (l *lane) note(err error) {
 	if err == nil || r.ctx.Err() != nil {
 		return
 	}
-	l.surveyed = time.Time{} // an archive that was away may come back with less
 	r.metrics.troubles.Inc()
 	r.mu.Lock()
 	first := l.failure == nil
 	l.failure = err
+	l.doubted = true
 	r.announce()
 	r.mu.Unlock()
 	if first {
@@ -123,164 +102,94 @@ func (l *lane) note(err error) {
 	}
 }
 
-// advance stores whatever the latest beat makes due.
-func (l *lane) advance(ctx context.Context) error {
-	if l.surveyed.IsZero() || time.Since(l.surveyed) >= surveyEvery {
+// surveyAndConfirm makes whichever listings are due.
+func (l *lane) surveyAndConfirm(ctx context.Context) error {
+	r := l.run
+	r.mu.Lock()
+	doubted := l.doubted
+	l.doubted = false
+	r.mu.Unlock()
+	if doubted || l.surveyed.IsZero() || time.Since(l.surveyed) >= surveyEvery {
 		if err := l.survey(ctx); err != nil {
 			return err
 		}
 	}
-	r := l.run
-	used, _ := r.replica.Usage()
 	r.mu.Lock()
-	b := r.latest
-	segment, due := l.writer.Segment(b.History, b.Time, r.tail.oldest)
-	var changes []archivelog.Change
-	if due {
-		changes = r.tail.since(segment.From)
-		l.storing = true
-	}
-	if l.snapshot == 0 {
-		if l.in.Local() && l.grown > max(leastRenewed, 2*used) {
-			l.writer.Renew(l.confirmed.History.Last)
-		}
-		l.beginSnapshot(b, due)
-	}
+	l.advance()
+	arrived := slices.Clone(l.unconfirmed)
 	r.mu.Unlock()
-	if !due {
+	if len(arrived) == 0 {
 		return nil
 	}
-	began := time.Now()
-	s := l.store(ctx, segment, b, 0, each(changes))
-	l.grown += s.size
-	err := l.confirm(ctx, s)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	l.storing = false
-	l.took = time.Since(began)
-	l.slow++
-	if l.took < archivelog.LeaseFor/2 {
-		l.slow = 0
-	}
-	return err
+	return l.confirm(ctx, arrived)
 }
 
-// putAhead puts a beat's segment while a slow archive still has an earlier one in hand, so that the log trails by one request and not three.
-// It confirms nothing: to the rules it is a put that was given up, and came late. The caller has the lock.
-func (l *lane) putAhead(b beat) {
-	r := l.run
-	if !l.storing || l.in.Local() || l.failure != nil || b.Ticks-l.confirmed.Ticks > mostAhead || r.tail.size > largestAhead || r.ctx.Err() != nil {
-		return
-	}
-	writer := l.writer
-	if segment, due := writer.Segment(b.History, b.Time, r.tail.oldest); due {
-		changes := each(r.tail.since(segment.From))
-		r.tasks.Go(func() { l.store(r.ctx, segment, b, 0, changes) })
-	}
-}
-
-func each(changes []archivelog.Change) iter.Seq2[archivelog.Change, error] {
-	return func(yield func(archivelog.Change, error) bool) {
-		for _, c := range changes {
-			if !yield(c, nil) {
-				return
-			}
-		}
-	}
-}
-
-// beginSnapshot starts one if it is due. The caller has the lock.
-func (l *lane) beginSnapshot(b beat, atLeisure bool) {
-	r := l.run
-	o, due := l.writer.Snapshot(b.History, b.Time, r.tail.oldest)
-	if !due {
-		return
-	}
-	l.snapshot = b.History.Last
-	l.grown = 0
-	l.founding = !atLeisure
-	gap := time.Duration(0)
-	if atLeisure {
-		gap = partGap
-	}
-	r.tasks.Go(func() { l.put <- l.store(r.ctx, o, b, gap, r.replica.Snapshot(r.ctx, b.revision)) })
-}
-
-// store puts the last part once all the others are stored (rule 8). Those go several at a time, with a gap after each.
-func (l *lane) store(ctx context.Context, o archivelog.Object, b beat, gap time.Duration, changes iter.Seq2[archivelog.Change, error]) stored {
-	others, putting := errgroup.WithContext(ctx)
-	others.SetLimit(putsAtOnce)
-	var last archivelog.Part
-	var size int64
-	for part, err := range l.in.keys.Seal(o, b.History, changes) {
-		if err != nil || putting.Err() != nil {
-			return stored{err: cmp.Or(others.Wait(), err, ctx.Err())}
-		}
-		size += int64(len(part.Body))
-		if part.Last {
-			last = part
-			break
-		}
-		others.Go(func() error { return l.in.put(putting, l.in.keys.Name(part.Object), part.Body) })
-		sleep(putting, gap)
-	}
-	if err := others.Wait(); err != nil {
-		return stored{err: err}
-	}
-	return stored{b, last.Object, size, time.Now(), l.in.put(ctx, l.in.keys.Name(last.Object), last.Body)}
-}
-
-func (l *lane) confirmSnapshot(ctx context.Context, s stored) error {
-	err := l.confirm(ctx, s)
-	l.with(func(beat) error {
-		l.snapshot = 0
-		l.founding = false
-		l.unrenewed = err
-		return nil
-	})
-	if err == nil {
-		l.surveyed = time.Time{} // which leads to pruning
-		signal(l.wake)
-	}
-	return err
-}
-
-// confirm lists what could overtake an object that has been put. That is the fence. The listing also reaches back to
+// confirm lists what could overtake the objects that have been put. That is the fence. The listing also reaches back to
 // the last confirmation, so that an archive which has been emptied or put back confirms nothing more until it is mended.
-func (l *lane) confirm(ctx context.Context, s stored) error {
-	if s.err != nil {
-		return s.err
-	}
-	var from string
+func (l *lane) confirm(ctx context.Context, arrived []stored) error {
+	var starts []string
 	l.with(func(beat) error {
-		from = l.writer.Tail(s.last).Prefix()
+		for _, s := range arrived {
+			starts = append(starts, l.writer.Tail(s.last).Prefix())
+		}
 		return nil
 	})
+	patience := surveyPatience // a run's first reaches back to the start
 	if l.previous.Last {
-		from = min(from, l.previous.Prefix())
+		starts = append(starts, l.previous.Prefix())
+		patience = requestPatience
 	}
-	listing, err := l.in.list(ctx, from)
+	listing, err := l.in.listWithin(ctx, slices.Min(starts), patience)
 	if err == nil && l.previous.Last && !slices.Contains(listing.Objects, l.previous) {
 		err = l.survey(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	return l.with(func(latest beat) error {
-		if err := l.writer.Stored(latest.History, s.last, listing); err != nil {
-			return err
+	return l.with(func(latest beat) (failure error) {
+		l.unconfirmed = slices.Delete(l.unconfirmed, 0, len(arrived))
+		for _, s := range arrived {
+			err := l.confirmOne(latest, s, listing)
+			l.endSnapshot(s.last, err)
+			failure = cmp.Or(failure, err)
 		}
-		if s.beat.revision >= l.confirmed.revision {
-			l.confirmed = s.beat
-			l.previous = s.last
-		}
-		if s.began.After(l.leased) {
-			l.leased = s.began
-		}
-		l.failure = nil
 		l.run.announce()
-		return nil
+		if failure == nil {
+			l.advance()
+		}
+		return failure
 	})
+}
+
+// confirmOne takes the listing that followed an object's put. The caller has the lock.
+func (l *lane) confirmOne(latest beat, s stored, listing archivelog.Listing) error {
+	// The archive may have been away between two parts.
+	if slices.ContainsFunc(s.last.Parts(), func(o archivelog.Object) bool { return !slices.Contains(listing.Objects, o) }) {
+		listing.Objects = slices.DeleteFunc(slices.Clone(listing.Objects), func(o archivelog.Object) bool { return o == s.last })
+	}
+	if err := l.writer.Stored(latest.History, s.last, listing); err != nil {
+		return err
+	}
+	if s.beat.revision >= l.confirmed.revision {
+		l.confirmed = s.beat
+		l.previous = s.last
+	}
+	if s.began.After(l.leased) {
+		l.leased = s.began
+	}
+	l.failure = nil
+	l.vouch(s)
+	if s.last.Snapshot() {
+		l.surveyed = time.Time{} // which leads to pruning
+		signal(l.wake)
+		return nil
+	}
+	l.took = time.Since(s.began)
+	l.slow++
+	if l.took < archivelog.LeaseFor/2 {
+		l.slow = 0
+	}
+	return nil
 }
 
 // survey lists the whole log, and puts the era's claim again if that is missing.
@@ -325,7 +234,11 @@ func (l *lane) surveyOnce(ctx context.Context) (claim string, _ error) {
 
 // noteLoss raises the alarm if the archive lacks something that it had. The caller has the lock.
 func (l *lane) noteLoss() {
-	if l.confirmed.revision == 0 || !errors.Is(l.writer.Trouble(), archivelog.ErrIncomplete) {
+	if !errors.Is(l.writer.Trouble(), archivelog.ErrIncomplete) {
+		return
+	}
+	l.soundUntil = time.Time{}
+	if l.confirmed.revision == 0 {
 		return
 	}
 	if l.lostAt.IsZero() || time.Since(l.lostAt) > alarmFor {
@@ -352,10 +265,12 @@ func (l *lane) isDown() bool {
 // trouble is in words for an operator. The caller has the lock.
 func (l *lane) trouble() string {
 	switch {
-	case l.trails() && l.failure != nil:
+	case (l.lags() || l.trails()) && l.failure != nil:
 		return fmt.Sprintf("%v lacks the cell's latest writes, so a recovery from it would lose them: %.300v", l.in, l.failure.Error())
-	case l.trails():
+	case l.lags():
 		return fmt.Sprintf("%v lacks the cell's latest writes, so a recovery from it would lose them: it is slow, or is being sent a snapshot", l.in)
+	case l.trails():
+		return fmt.Sprintf("%v is slow to list the cell's log, so receipts and deletions wait", l.in)
 	case !l.lostAt.IsZero() && time.Since(l.lostAt) < alarmFor:
 		return fmt.Sprintf("%v had lost or damaged part of the cell's log, which is written again: find out why", l.in)
 	case l.forged > 0:

@@ -130,7 +130,7 @@ func (r *run) followTo(ctx context.Context, last record) bool {
 		if rec.History != last.History {
 			return nil
 		}
-		r.take(beat{rec, e.Revision}, changes)
+		r.take(beat{record: rec, revision: e.Revision}, changes)
 		return errReached
 	})
 }

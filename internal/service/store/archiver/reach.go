@@ -9,12 +9,14 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/base/stall"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 )
 
 const (
-	// A request is overdue after overdueAfter, or twice as long as the last of its kind took. So an archive that is slow for all gets no copies.
+	// A request is overdue once it has stood still for overdueAfter, or twice as long as the last of its kind took.
+	// So an archive that is slow for all gets no copies, and nor does a narrow link.
 	overdueAfter = archivelog.BeatEvery / 3
 	largePut     = 256 << 10
 	// detourFor is how long the node that last succeeded is asked first, before this one tries again.
@@ -95,17 +97,19 @@ func (d *detour) make(ctx context.Context, q request) (_ []string, failure error
 	defer cancel()
 	ways, patience := d.plan(q.kind())
 	outcomes := make(chan outcome, len(ways))
+	overdue := time.NewTimer(patience)
+	defer overdue.Stop()
+	ctx = stall.Notify(ctx, func() { overdue.Reset(patience) })
 	var deadline <-chan time.Time
 	begun := 0
 	for ended := 0; ended < len(ways); {
-		var overdue <-chan time.Time
 		if begun < len(ways) {
 			go func(via string) { outcomes <- d.try(ctx, via, q) }(ways[begun])
 			begun++
-			overdue = time.After(patience)
+			overdue.Reset(patience)
 		}
 		select {
-		case <-overdue:
+		case <-overdue.C:
 		case o := <-outcomes:
 			if o.err == nil {
 				d.note(q.kind(), o)

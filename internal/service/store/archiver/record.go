@@ -45,7 +45,6 @@ type record struct {
 
 	// Kept is the revision of the beat from which the next leader should keep changes. It is zero until an archive confirms.
 	Kept    int64   `json:",omitzero"`
-	Trouble string  `json:",omitzero"`
 	Refusal refusal `json:",omitzero"`
 }
 

@@ -29,9 +29,10 @@ var errDeposed = errors.New("another node leads")
 type beat struct {
 	record
 	revision int64
+	proposed time.Time // just before its commit; zero in another run's
 }
 
-// A run is one stretch in which a node writes the log. It ends at the first doubt about a beat (rules 3 and 4).
+// A run is one stretch in which a node writes the log. It outlasts a change of term, unless another node leads (rules 3 and 4).
 type run struct {
 	*Archiver
 	id    uint64
@@ -44,16 +45,17 @@ type run struct {
 
 	claimedIn atomic.Pointer[archive] // one that has shown a later claim
 
-	mu      sync.Mutex // for the rest, and for the lanes'
-	tail    *tail      // which ends at latest
-	latest  beat
-	wanted  int64         // the latest revision that has been waited for
-	changed chan struct{} // closed and replaced when a waiter should look again
+	mu       sync.Mutex // for the rest, and for the lanes'
+	tail     *tail      // which ends at latest
+	latest   beat
+	proposed map[uint64]time.Time // of the beats that have yet to be taken
+	wanted   int64                // the latest revision that has been waited for
+	changed  chan struct{}        // closed and replaced when a waiter should look again
 }
 
 // lead makes one run, and returns why it ended.
-func (a *Archiver) lead(deposed <-chan struct{}) error {
-	r := &run{Archiver: a, id: rand.Uint64() | 1, hurry: make(chan struct{}, 1), changed: make(chan struct{})}
+func (a *Archiver) lead() error {
+	r := &run{Archiver: a, id: rand.Uint64() | 1, hurry: make(chan struct{}, 1), changed: make(chan struct{}), proposed: map[uint64]time.Time{}}
 	r.ctx, r.end = context.WithCancelCause(a.ctx)
 	r.local = !slices.ContainsFunc(a.archives, func(in archive) bool { return !in.Local() })
 	for _, in := range a.archives {
@@ -62,10 +64,15 @@ func (a *Archiver) lead(deposed <-chan struct{}) error {
 	r.tasks.Go(func() { r.end(r.keepBeating()) })
 	a.run.Store(r)
 	defer a.run.Store(nil)
-	select {
-	case <-deposed:
-		r.end(errDeposed)
-	case <-r.ctx.Done():
+	for r.ctx.Err() == nil {
+		_, changed := a.replica.Leader()
+		if !a.replica.Leading() {
+			r.end(errDeposed)
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+		}
 	}
 	r.tasks.Wait()
 	if errors.Is(context.Cause(r.ctx), archivelog.ErrSuperseded) {
@@ -85,7 +92,7 @@ func (r *run) keepBeating() error {
 	}
 	rec.Run = r.id
 	rec.Ticks = 0
-	last := beat{rec, revision}
+	last := beat{record: rec, revision: revision}
 	last, err = r.commit(last, true)
 	if err != nil {
 		return err
@@ -123,7 +130,6 @@ func (r *run) keepBeating() error {
 func (r *run) commit(last beat, onTime bool) (next beat, err error) {
 	next = last
 	next.Time = r.cfg.Now()
-	next.Trouble = r.trouble()
 	if kept := r.kept(); kept != 0 {
 		next.Kept = kept
 	}
@@ -131,6 +137,7 @@ func (r *run) commit(last beat, onTime bool) (next beat, err error) {
 		next.Ticks++
 	}
 	r.mu.Lock()
+	r.proposed[last.History.Last+1] = time.Now()
 	var writers []archivelog.Writer
 	for _, l := range r.lanes {
 		writers = append(writers, l.writer)
@@ -140,7 +147,27 @@ func (r *run) commit(last beat, onTime bool) (next beat, err error) {
 	next.History = last.History.Next(r.id, writers...)
 	ctx, cancel := context.WithTimeout(r.ctx, beatPatience)
 	defer cancel()
-	next.revision, err = r.replica.CommitBeat(ctx, next.encode(), last.revision)
+	// A change of term drops a commit, or only its answer. Of the tries at one beat, just one can succeed.
+	conflict := false
+	err = r.replica.Persist(ctx, func(ctx context.Context) (err error) {
+		if !r.replica.Leading() {
+			return errDeposed
+		}
+		next.revision, err = r.replica.CommitBeat(ctx, next.encode(), last.revision)
+		conflict = errors.Is(err, replica.ErrConflict)
+		if conflict {
+			return nil
+		}
+		return err
+	})
+	if err != nil || !conflict {
+		return next, err
+	}
+	rec, revision, err := r.read()
+	if err == nil && rec.History != next.History {
+		err = replica.ErrConflict
+	}
+	next.revision = revision
 	return next, err
 }
 
@@ -156,12 +183,12 @@ func (r *run) follow(from int64) error {
 		if err != nil {
 			return err
 		}
-		r.take(beat{rec, e.Revision}, changes)
+		r.take(beat{record: rec, revision: e.Revision}, changes)
 		changes = nil
 		if rec.Run == r.id && !started {
 			started = true
 			for _, l := range r.lanes {
-				r.tasks.Go(l.keepStoring)
+				r.tasks.Go(l.keepConfirming)
 				r.tasks.Go(l.keepUp)
 			}
 		}
@@ -180,15 +207,17 @@ func (r *run) take(b beat, changes []archivelog.Change) {
 	if b.Run != r.id {
 		return
 	}
+	b.proposed = r.proposed[b.History.Last]
+	delete(r.proposed, b.History.Last)
 	r.latest = b
 	archived := uint64(math.MaxUint64)
 	held := uint64(math.MaxUint64)
 	for _, l := range r.lanes {
 		archived = min(archived, l.confirmed.History.Last)
+		l.advance()
 		if l.snapshot != 0 && l.snapshot >= l.confirmed.History.Last {
 			held = min(held, l.snapshot)
 		}
-		l.putAhead(b)
 		signal(l.wake)
 	}
 	r.tail.trim(archived, held)

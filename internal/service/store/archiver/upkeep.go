@@ -1,11 +1,15 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 )
@@ -15,6 +19,11 @@ const (
 	rereadParts = 16
 	rereadBytes = 4 << 20
 )
+
+// The log gains an object a second, and each is read back and deleted. With upkeepAtOnce requests, each may take over three seconds.
+const upkeepAtOnce = 8
+
+var errDamaged = errors.New("a part did not read back")
 
 const pruneMethod peer.Method[peer.None, peer.None] = "wick.prune-log/1"
 
@@ -52,8 +61,10 @@ func (a *Archiver) servePrune(ctx context.Context, none peer.None) (peer.None, e
 // An upkeep is what a lane remembers of its reading back.
 type upkeep struct {
 	*lane
-	readAt map[archivelog.Object]int // the turn at which each part was last read and found sound, or zero
-	turn   int
+	mu      when.Mutex                // for readAt, while parts are read side by side
+	readAt  map[archivelog.Object]int // the turn at which each part was last read and found sound, or zero
+	turn    int
+	deleted map[archivelog.Object]bool // by the last pruning, which the next listing may be older than
 }
 
 // keepUp reads back what each survey has listed, and then prunes (rules 5 and 14).
@@ -101,12 +112,13 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 	if err := u.readBack(ctx, needed); err != nil || u.base() != base {
 		return err
 	}
-	for _, o := range listing.Objects {
-		if needless[o] {
-			if err := u.in.delete(ctx, o); err != nil {
-				return err
-			}
-		}
+	doomed := slices.DeleteFunc(slices.Clone(listing.Objects), func(o archivelog.Object) bool { return !needless[o] || u.deleted[o] })
+	if err := sideBySide(ctx, doomed, u.in.delete); err != nil {
+		return err
+	}
+	u.deleted = map[archivelog.Object]bool{}
+	for _, o := range doomed {
+		u.deleted[o] = true
 	}
 	return u.with(func(beat) error {
 		u.pruned = base.Beat.Number
@@ -114,35 +126,59 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 	})
 }
 
-// readBack reads every part that is new, and then those that were read longest ago. It stops at the first that is damaged.
-func (u *upkeep) readBack(ctx context.Context, parts []archivelog.Object) error {
-	slices.SortStableFunc(parts, func(o, p archivelog.Object) int { return u.readAt[o] - u.readAt[p] })
-	count := 0
-	size := 0
-	for _, o := range parts {
-		again := u.readAt[o] != 0
-		if again && (count >= rereadParts || size >= rereadBytes) {
-			break
-		}
-		part, err := u.in.get(ctx, o)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if u.in.keys.Verify(part) != nil {
-			return u.with(func(beat) error {
-				u.writer.Damaged(o)
-				u.noteLoss()
-				return nil
-			})
-		}
-		u.readAt[o] = u.turn
-		if again {
-			count = count + 1
-			size = size + len(part.Body)
-		}
-		if len(part.Body) >= rereadBytes { // like a snapshot's parts, and for the same reason
-			sleep(ctx, partGap/2)
+// sideBySide stops at the first failure.
+func sideBySide(ctx context.Context, objects []archivelog.Object, do func(context.Context, archivelog.Object) error) error {
+	group, working := errgroup.WithContext(ctx)
+	group.SetLimit(upkeepAtOnce)
+	for _, o := range objects {
+		if working.Err() == nil {
+			group.Go(func() error { return do(working, o) })
 		}
 	}
-	return nil
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// readBack reads every part that is new, and then those that were read longest ago. It stops at one that is damaged.
+func (u *upkeep) readBack(ctx context.Context, parts []archivelog.Object) error {
+	slices.SortStableFunc(parts, func(o, p archivelog.Object) int { return u.readAt[o] - u.readAt[p] })
+	unread := slices.DeleteFunc(slices.Clone(parts), func(o archivelog.Object) bool { return u.readAt[o] != 0 })
+	err := sideBySide(ctx, unread, func(ctx context.Context, o archivelog.Object) error {
+		_, err := u.verify(ctx, o)
+		return err
+	})
+	size := 0
+	for i, o := range parts[len(unread):] {
+		if err != nil || i >= rereadParts || size >= rereadBytes {
+			break
+		}
+		var read int
+		read, err = u.verify(ctx, o)
+		size += read
+	}
+	if errors.Is(err, errDamaged) {
+		return nil
+	}
+	return err
+}
+
+// verify tells the writer of a part that is damaged, and then fails with errDamaged.
+func (u *upkeep) verify(ctx context.Context, o archivelog.Object) (size int, _ error) {
+	part, err := u.in.get(ctx, o)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if u.in.keys.Verify(part) != nil {
+		return 0, u.with(func(beat) error {
+			u.writer.Damaged(o)
+			u.noteLoss()
+			return errDamaged
+		})
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.readAt[o] = u.turn
+	if len(part.Body) >= rereadBytes { // like a snapshot's parts, and for the same reason
+		sleep(ctx, partGap/2)
+	}
+	return len(part.Body), nil
 }

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/virtual"
+)
+
+func TestANodeThatKeepsFailingBeginsFewTerms(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := create(t, 3)
+		nodes := start(t, configs...)
+		failing := applicant{Address: configs[2].Address, Cluster: nodes[2].Era(), ID: uint64(nodes[2].etcd.MemberID())}
+		nodes[2].halt()
+		admit := func() bool {
+			for _, n := range nodes[:2] {
+				if n.leading() {
+					_, err := n.admit(patient(t), failing)
+					return err == nil
+				}
+			}
+			return false
+		}
+		admitted := 0
+		for range 40 {
+			if admit() {
+				admitted++
+			}
+			time.Sleep(time.Second)
+		}
+		if admitted < freeAdmissions || admitted > 8 {
+			t.Errorf("it is admitted %d times in 40", admitted)
+		}
+		time.Sleep(mostAdmitPause + shortRun)
+		if !admit() || !admit() {
+			t.Error("it is still held back after a rest")
+		}
+	})
+}
