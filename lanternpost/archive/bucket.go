@@ -51,7 +51,7 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 		return nil, err
 	}
 	transport.DialContext = netio.DialWithin(connectTimeout)
-	versions := &versionWatch{next: onlyTheStore{transport}}
+	versions := &versionWatch{next: onlyTheStore{&storeClock{next: progressWatch{transport}, secretKey: cfg.SecretKey}}}
 	client, err := minio.New(u.Host, &minio.Options{
 		Creds:     credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, ""),
 		Secure:    u.Scheme == "https",
@@ -122,22 +122,6 @@ func (b *Bucket) confirmDamage(ctx context.Context, name, key string, read int) 
 		}
 	}
 	return errNotTheStore
-}
-
-// Delete implements Archive.
-func (b *Bucket) Delete(ctx context.Context, name string) error {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/"}) {
-		if object.Err != nil {
-			return object.Err
-		}
-		if err := b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{}); err != nil {
-			return err
-		}
-	}
-	if b.versions.suspended.Load() {
-		return b.deleteVersions(ctx, name+"/")
-	}
-	return ctx.Err()
 }
 
 // Numbers implements Archive.

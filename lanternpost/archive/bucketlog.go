@@ -40,11 +40,10 @@ func (l bucketLog) List(ctx context.Context, folder, after string) (names []stri
 }
 
 func (l bucketLog) Delete(ctx context.Context, name string) error {
-	err := l.bucket.client.RemoveObject(ctx, l.bucket.name, name, minio.RemoveObjectOptions{})
-	if err != nil || !l.bucket.versions.suspended.Load() {
+	if err := l.bucket.remove(ctx, name, ""); err != nil {
 		return err
 	}
-	return l.bucket.deleteVersions(ctx, name)
+	return l.bucket.deleteVersions(ctx, name, func(key string) bool { return key == name })
 }
 
 // Local takes a store on this machine for the operator's own, as a folder is.

@@ -1,12 +1,9 @@
 package archive
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"sync/atomic"
-
-	"github.com/minio/minio-go/v7"
 )
 
 // ErrKeepsVersions means that a bucket only hides what it is told to delete.
@@ -34,25 +31,6 @@ func (w *versionWatch) RoundTrip(request *http.Request) (*http.Response, error) 
 		}
 	}
 	return answer, err
-}
-
-// deleteVersions removes what a deletion has only hidden. If the key may not, the checks say so, and deletions go on.
-func (b *Bucket) deleteVersions(ctx context.Context, prefix string) (err error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, WithVersions: true}) {
-		err = object.Err
-		if err == nil && !object.IsDeleteMarker { // without its marker, an older version would show again
-			err = b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{VersionID: object.VersionID})
-		}
-		if err != nil {
-			break
-		}
-	}
-	denied := minio.ToErrorResponse(err).Code == minio.AccessDenied
-	if err == nil || denied {
-		b.versions.denied.Store(denied)
-		return ctx.Err()
-	}
-	return err
 }
 
 // checkDeletes fails if the last thing that was deleted from an archive is still there, as an old version.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/stall"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
@@ -58,15 +59,14 @@ func NewClient(a Archive, node *intake.Node, cells *fanout.Cells, dir string, lo
 
 // use runs fn on the archive, and gives up if that hangs.
 func (c *Client) use(ctx context.Context, fn func(context.Context, Archive) error) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	var err error
-	if !c.health.right.Load() {
-		_, err = c.checkMark(ctx)
-	}
-	if err == nil {
-		err = fn(ctx, c.store)
-	}
+	err := stall.Do(ctx, requestTimeout, func(ctx context.Context) error {
+		if !c.health.right.Load() {
+			if _, err := c.checkMark(ctx); err != nil {
+				return err
+			}
+		}
+		return fn(ctx, c.store)
+	})
 	if err != nil {
 		c.health.errors.Add(1)
 		return fmt.Errorf("%w: %w", ErrFailed, err)

@@ -80,6 +80,11 @@ func (c *Client) Probe(ctx context.Context) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	reading.Go(func() { c.keepReading(ctx) })
+	for _, a := range Copies(c.store) {
+		if bucket, is := a.(*Bucket); is {
+			reading.Go(func() { c.keepClearingMarkers(ctx, bucket) })
+		}
+	}
 	for {
 		err := c.probe(ctx)
 		if ctx.Err() != nil {

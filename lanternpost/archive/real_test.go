@@ -83,7 +83,30 @@ func TestRealStores(t *testing.T) {
 			}
 		})
 	}
+	t.Run("MinIO keeps no marker with versioning suspended", func(t *testing.T) { keepsNoMarker(t, servers["MinIO"]) })
 	t.Run("each mends the other, and restores the cell alone", func(t *testing.T) { mendEachOther(t, servers["MinIO"], servers["SeaweedFS"]) })
+}
+
+func keepsNoMarker(t *testing.T, s store) {
+	ctx := t.Context()
+	bucket := s.bucket(t, "suspended")
+	must.Succeed(t, s.client.EnableVersioning(ctx, "suspended"))
+	must.Succeed(t, bucket.Put(ctx, "minutes", 0, []byte("a version")))
+	must.Succeed(t, s.client.SuspendVersioning(ctx, "suspended"))
+	must.Succeed(t, bucket.Put(ctx, "minutes", 1, []byte("the null version")))
+	for i := range 1100 { // as an earlier release left them
+		name := fmt.Sprintf("log/0/%d-part-0", i)
+		must.Succeed(t, bucket.Logs()[0].Put(ctx, name, nil))
+		must.Succeed(t, s.client.RemoveObject(ctx, "suspended", name, minio.RemoveObjectOptions{}))
+	}
+	must.Succeed(t, bucket.Delete(ctx, "minutes"))
+	must.Succeed(t, archive.Check(ctx, bucket))
+	began := time.Now()
+	must.Succeed(t, archive.ClearMarkers(bucket, ctx))
+	t.Log("1,100 markers took", time.Since(began))
+	for left := range s.client.ListObjectsIter(ctx, "suspended", minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+		t.Fatalf("%s is left (%v)", left.Key, left.Err)
+	}
 }
 
 // upholdsTheFence has two writers each put and then list, at once. At least one must see the other.

@@ -6,33 +6,35 @@ import (
 	"errors"
 	"iter"
 	"time"
+
+	"example.org/wick/internal/base/stall"
 )
 
 // A timed archive gives up on any one answer that stalls.
 type timed struct{ Archive }
 
 func (a timed) Put(ctx context.Context, name string, n int, part []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return a.Archive.Put(ctx, name, n, part)
+	return stall.Do(ctx, requestTimeout, func(ctx context.Context) error { return a.Archive.Put(ctx, name, n, part) })
 }
 
-func (a timed) Get(ctx context.Context, name string, n int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return a.Archive.Get(ctx, name, n)
+func (a timed) Get(ctx context.Context, name string, n int) (part []byte, err error) {
+	err = stall.Do(ctx, requestTimeout, func(ctx context.Context) (err error) {
+		part, err = a.Archive.Get(ctx, name, n)
+		return err
+	})
+	return part, err
 }
 
 func (a timed) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return a.Archive.Delete(ctx, name)
+	return stall.Do(ctx, requestTimeout, func(ctx context.Context) error { return a.Archive.Delete(ctx, name) })
 }
 
-func (a timed) Numbers(ctx context.Context, name string) ([]int, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return a.Archive.Numbers(ctx, name)
+func (a timed) Numbers(ctx context.Context, name string) (numbers []int, err error) {
+	err = stall.Do(ctx, requestTimeout, func(ctx context.Context) (err error) {
+		numbers, err = a.Archive.Numbers(ctx, name)
+		return err
+	})
+	return numbers, err
 }
 
 func (a timed) Parts(ctx context.Context) iter.Seq2[Part, error] {

@@ -36,7 +36,7 @@ func Do(ctx context.Context, patience time.Duration, work func(context.Context) 
 	defer timer.Stop()
 	err := work(Notify(ctx, func() { timer.Reset(patience) }))
 	if errors.Is(err, context.Canceled) && context.Cause(ctx) == stalled {
-		return stalled
+		return fmt.Errorf("%w (%v)", stalled, err)
 	}
 	return err
 }
