@@ -133,13 +133,13 @@ a listing that does not reach back; damage that is ignored; no check at the star
 **Writing**
 
 3. A node that becomes leader draws a run, and makes a `Writer` for each archive. Neither is ever saved.
-4. Each second it commits `History.Next`, on condition that the spool still has the record that it read. The first beat comes before the first survey. The record is not among the logged changes. If the commit fails or is in doubt, begin again from 3.
+4. Each second it commits `History.Next`, on condition that the spool still has the record that it read. The first beat comes before the first survey. The record is not among the logged changes. If the commit is in doubt, try the same record again. If the spool has another run's, begin again from 3.
 5. `Survey` each archive at first, and then at least once a minute. On `ErrUnclaimed`, put the claim's name, which the spool keeps. Get and `Verify` every part in turn, and pass failures to `Damaged`.
-6. Store what `Segment` and `Snapshot` give out, each in its own lane. A segment has every change after beat `From`, up to its own beat, in order. A snapshot is the spool at exactly its beat. Turn a deletion by prefix into single keys.
+6. Store what `Segment` and `Snapshot` give out, each in its own lane. A segment has every change after beat `From`, up to its own beat, in order. It may begin where one ends that is stored, and not yet confirmed. A snapshot is the spool at exactly its beat. Turn a deletion by prefix into single keys.
 7. Keep the changes since a snapshot's beat until it is stored, or a slow snapshot is followed by another for ever. A new leader takes the last seconds' from etcd's history, so that it needs no snapshot.
 8. Put the last part only after all the others have succeeded. (The model puts those in order, and a server several at a time.) **Then** list from `Tail`, and call `Stored`.
 9. On `ErrSuperseded`, stop serving for good. On `ErrBehind`, drop the run, list, and then read the record through a majority. If `History.Check` still fails, refuse the disks. Make that same check before a spool first serves.
-10. Health fails on any `Trouble`, on forged names, and when `Archived` trails by more than 2 s. Count each trouble, since the next beat may mend it.
+10. Health fails on any `Trouble`, on forged names, and [unless every archive is known to have a beat of the last 2 s](the-logs-lag.md). Count each trouble, since the next beat may mend it.
 
 **Waiting and removing**
 

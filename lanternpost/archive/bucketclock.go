@@ -64,7 +64,9 @@ func (c *storeClock) signAt(request *http.Request, at time.Time) *http.Request {
 	if found == nil {
 		return request
 	}
-	accessKey, region, names := found[1], found[2], found[3]
+	accessKey := found[1]
+	region := found[2]
+	names := found[3]
 	date := at.UTC().Format("20060102T150405Z")
 	request = request.Clone(request.Context())
 	request.Header.Set("X-Amz-Date", date)

@@ -21,7 +21,7 @@ const (
 	// A part that is fetched may be a full one.
 	fetchedSize = 4 << 20
 	// surveyPatience is for a listing of the whole log. A store may walk many delete markers before its first page.
-	surveyPatience = time.Minute
+	surveyPatience = 40 * time.Second
 )
 
 func patienceFor(size int) time.Duration {
@@ -73,9 +73,9 @@ func (a archive) delete(ctx context.Context, o archivelog.Object) error {
 	return a.request(ctx, "delete", requestPatience, func(ctx context.Context) error { return a.Delete(ctx, a.keys.Folder()+a.keys.Name(o)) })
 }
 
-// list returns what sorts later than after, which is empty for the whole log.
+// list returns what sorts later than after, which is empty for the whole log. It is for those who cannot try again.
 func (a archive) list(ctx context.Context, after string) (archivelog.Listing, error) {
-	return a.listWithin(ctx, after, surveyPatience)
+	return a.listWithin(ctx, after, 2*surveyPatience)
 }
 
 func (a archive) listWithin(ctx context.Context, after string, patience time.Duration) (archivelog.Listing, error) {

@@ -209,7 +209,7 @@ func (l *lane) surveyOnce(ctx context.Context) (claim string, _ error) {
 		l.surveying = latest.Ticks
 		return nil
 	})
-	listing, err := l.in.list(ctx, "")
+	listing, err := l.in.listWithin(ctx, "", surveyPatience)
 	err = l.with(func(latest beat) error {
 		l.surveying = 0
 		if err != nil {

@@ -25,7 +25,7 @@ const (
 	// A slow archive has up to mostAhead segments in hand, while they are small. More would slow a narrow link further.
 	mostAhead    = 5
 	largestAhead = 1 << 20
-	// mostUnconfirmed segments outlast any listing that succeeds.
+	// mostUnconfirmed segments outlast a survey that stalls, and the next.
 	mostUnconfirmed = int(2 * surveyPatience / archivelog.BeatEvery)
 )
 

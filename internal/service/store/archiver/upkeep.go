@@ -21,7 +21,11 @@ const (
 )
 
 // The log gains an object a second, and each is read back and deleted. With upkeepAtOnce requests, each may take over three seconds.
-const upkeepAtOnce = 8
+// A snapshot's parts are large, and more than snapshotAtOnce would crowd the cell's own traffic out of a narrow link.
+const (
+	upkeepAtOnce   = 8
+	snapshotAtOnce = 2
+)
 
 var errDamaged = errors.New("a part did not read back")
 
@@ -113,7 +117,7 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 		return err
 	}
 	doomed := slices.DeleteFunc(slices.Clone(listing.Objects), func(o archivelog.Object) bool { return !needless[o] || u.deleted[o] })
-	if err := sideBySide(ctx, doomed, u.in.delete); err != nil {
+	if err := sideBySide(ctx, upkeepAtOnce, doomed, u.in.delete); err != nil {
 		return err
 	}
 	u.deleted = map[archivelog.Object]bool{}
@@ -127,9 +131,9 @@ func (u *upkeep) tend(ctx context.Context, listing archivelog.Listing) error {
 }
 
 // sideBySide stops at the first failure.
-func sideBySide(ctx context.Context, objects []archivelog.Object, do func(context.Context, archivelog.Object) error) error {
+func sideBySide(ctx context.Context, atOnce int, objects []archivelog.Object, do func(context.Context, archivelog.Object) error) error {
 	group, working := errgroup.WithContext(ctx)
-	group.SetLimit(upkeepAtOnce)
+	group.SetLimit(atOnce)
 	for _, o := range objects {
 		if working.Err() == nil {
 			group.Go(func() error { return do(working, o) })
@@ -141,13 +145,21 @@ func sideBySide(ctx context.Context, objects []archivelog.Object, do func(contex
 // readBack reads every part that is new, and then those that were read longest ago. It stops at one that is damaged.
 func (u *upkeep) readBack(ctx context.Context, parts []archivelog.Object) error {
 	slices.SortStableFunc(parts, func(o, p archivelog.Object) int { return u.readAt[o] - u.readAt[p] })
-	unread := slices.DeleteFunc(slices.Clone(parts), func(o archivelog.Object) bool { return u.readAt[o] != 0 })
-	err := sideBySide(ctx, unread, func(ctx context.Context, o archivelog.Object) error {
+	unread := map[bool][]archivelog.Object{} // by whether they are a snapshot's
+	for len(parts) > 0 && u.readAt[parts[0]] == 0 {
+		unread[parts[0].Snapshot()] = append(unread[parts[0].Snapshot()], parts[0])
+		parts = parts[1:]
+	}
+	verify := func(ctx context.Context, o archivelog.Object) error {
 		_, err := u.verify(ctx, o)
 		return err
-	})
+	}
+	err := sideBySide(ctx, snapshotAtOnce, unread[true], verify)
+	if err == nil {
+		err = sideBySide(ctx, upkeepAtOnce, unread[false], verify)
+	}
 	size := 0
-	for i, o := range parts[len(unread):] {
+	for i, o := range parts {
 		if err != nil || i >= rereadParts || size >= rereadBytes {
 			break
 		}
