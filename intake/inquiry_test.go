@@ -3,6 +3,7 @@ package intake_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"slices"
@@ -11,8 +12,8 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/netio"
+	"example.org/wick/internal/base/sockets"
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -21,9 +22,9 @@ import (
 )
 
 // startWatched has real authorities.
-func startWatched(t *testing.T) (*testservice.Service, *storetest.Archive) {
+func startWatched(t *testing.T, authorities int) (*testservice.Service, *storetest.Archive) {
 	a := &storetest.Archive{Name: "a"}
-	return testservice.Start(t, testnet.Options{Intakes: 1, Authorities: 3}, intake.Config{Archives: []intake.Archive{a}}), a
+	return testservice.Start(t, testnet.Options{Intakes: 1, Authorities: authorities}, intake.Config{Archives: []intake.Archive{a}}), a
 }
 
 func TestALoneNodeThatIsOnlyCutOffFromItsArchiveIsNotReplaced(t *testing.T) {
@@ -31,7 +32,7 @@ func TestALoneNodeThatIsOnlyCutOffFromItsArchiveIsNotReplaced(t *testing.T) {
 }
 
 func testALoneNodeThatIsOnlyCutOffFromItsArchiveIsNotReplaced(t *testing.T) {
-	s, a := startWatched(t)
+	s, a := startWatched(t, 3)
 	ctx := testservice.Context(t)
 	n := s.Nodes[0]
 	must.Succeed(t, n.Archived(ctx))
@@ -57,33 +58,33 @@ func testALoneNodeThatIsOnlyCutOffFromItsArchiveIsNotReplaced(t *testing.T) {
 	must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{}))(t)
 }
 
-func TestARecoveryGoesOnOnlyIfMostAuthoritiesCannotBeVouchingForTheCell(t *testing.T) {
+func TestARecoveryGoesOnOnlyIfTheAuthoritiesOrTheOperatorSayThatTheCellHasStopped(t *testing.T) {
 	for _, c := range []struct {
-		name         string
-		unreached    int
-		networkIsOff bool
-		want         error
+		authorities, hung, rejected int
+		want                        error
 	}{
-		{"one is out of reach", 1, false, nil},
-		{"two are out of reach", 2, false, intake.ErrAlive},
-		{"none runs", 0, true, nil},
+		{1, 0, 1, intake.ErrUnproven},
+		{2, 1, 0, intake.ErrUnproven},
+		{3, 1, 0, intake.ErrUnproven},
+		{3, 0, 3, intake.ErrUnproven},
+		{5, 1, 0, nil},
+		{5, 1, 1, intake.ErrUnproven},
 	} {
-		virtual.Run(t, c.name, func(t *testing.T) {
-			s, a := startWatched(t)
+		virtual.Run(t, fmt.Sprintf("of %d, %d hang and %d reject", c.authorities, c.hung, c.rejected), func(t *testing.T) {
+			s, a := startWatched(t, c.authorities)
 			ctx := testservice.Context(t)
 			must.Succeed(t, s.Nodes[0].Archived(ctx))
 			s.Stop(0)
-			for _, authority := range s.Net.Authorities {
-				if c.networkIsOff {
-					must.Succeed(t, authority.Stop())
-				}
-			}
 			elsewhere := s.Configs[0]
 			elsewhere.Dir = t.TempDir()
 			elsewhere.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-				if slices.ContainsFunc(s.Net.Network.Authorities[:c.unreached], func(p directory.Peer) bool { return p.Address == address }) {
+				switch seat := slices.IndexFunc(s.Net.Network.Authorities, func(p directory.Peer) bool { return p.Address == address }); {
+				case seat < 0:
+				case seat < c.hung:
 					<-ctx.Done()
 					return nil, ctx.Err()
+				case seat < c.hung+c.rejected:
+					return nil, sockets.ErrRefused
 				}
 				return netio.Dial(ctx, network, address)
 			}
@@ -92,20 +93,62 @@ func TestARecoveryGoesOnOnlyIfMostAuthoritiesCannotBeVouchingForTheCell(t *testi
 			if claimed := a.Puts.Load() > puts; !errors.Is(err, c.want) || claimed != (c.want == nil) {
 				t.Errorf("the recovery gives %v, and has claimed the archive: %t", err, claimed)
 			}
+			if err != nil {
+				must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Stopped: true}))(t)
+			}
 		})
 	}
 }
 
-// Every authority has answered the recovery, so each could have refused to vouch for the node afterwards.
+func TestAFolderWithNoneOfTheLogTakesTheOperatorsWord(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, a := startArchived(t, 1)
+		ctx := testservice.Context(t)
+		must.Succeed(t, s.Nodes[0].Archived(ctx))
+		s.Stop(0)
+		elsewhere := s.Configs[0]
+		elsewhere.Dir = t.TempDir()
+		elsewhere.Archives = []intake.Archive{&storetest.Archive{Name: "folder", IsLocal: true}, a}
+		if _, err := intake.Recover(ctx, elsewhere, intake.Recovery{}); !errors.Is(err, intake.ErrUnproven) || !errors.Is(err, intake.ErrAlive) {
+			t.Fatalf("the recovery gives %v", err)
+		}
+		must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Stopped: true}))(t)
+	})
+}
+
+func TestAnArchiveThatWasPutBackDoesNotPassForWholeOnAWrongWord(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, a := startWatched(t, 3)
+		ctx := testservice.Context(t)
+		must.Succeed(t, s.Nodes[0].Archived(ctx))
+		earlier := &storetest.Archive{Name: "a"}
+		earlier.Change(func(objects map[string][]byte) { maps.Copy(objects, a.Objects()) })
+		time.Sleep(15 * time.Second)
+		s.Stop(0)
+		elsewhere := s.Configs[0]
+		elsewhere.Dir = t.TempDir()
+		elsewhere.Archives = []intake.Archive{earlier}
+		end := must.Get(intake.LogHead(ctx, elsewhere))(t)
+		if _, err := intake.Recover(ctx, elsewhere, intake.Recovery{Died: end, Stopped: true}); !errors.Is(err, intake.ErrRanOn) || earlier.Puts.Load() > 0 {
+			t.Fatalf("the recovery gives %v, after %d puts", err, earlier.Puts.Load())
+		}
+		if !must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Died: end, Force: true}))(t).Stale {
+			t.Error("a forced recovery is not stale")
+		}
+		elsewhere.Dir = t.TempDir()
+		elsewhere.Archives = []intake.Archive{a}
+		if must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Died: must.Get(intake.LogHead(ctx, elsewhere))(t)}))(t).Stale {
+			t.Error("a recovery from the whole log is stale")
+		}
+	})
+}
+
 func TestANodeThatReturnsAfterItsRecoveryConfirmsNothing(t *testing.T) {
 	virtual.Test(t, testANodeThatReturnsAfterItsRecoveryConfirmsNothing)
 }
 
 func testANodeThatReturnsAfterItsRecoveryConfirmsNothing(t *testing.T) {
-	if known.Bug(t, "2981", "the replaced node has confirmed a write") {
-		return
-	}
-	s, a := startWatched(t)
+	s, a := startWatched(t, 3)
 	ctx := testservice.Context(t)
 	must.Succeed(t, s.Nodes[0].Archived(ctx))
 	s.Stop(0)

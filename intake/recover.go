@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/hop/agent"
-	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/archivelog"
@@ -19,12 +17,16 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
-// The refusals of [Recover]. They change nothing.
+// The refusals of [Recover]. They change nothing, unless their text says so.
 var (
 	// ErrNoLog means that no archive has a log of the cell.
 	ErrNoLog = archivelog.ErrEmpty
 	// ErrAlive means that the log is still growing, a node of the cell answers, or the authorities hear one or cannot be asked: see [Recovery.Force].
 	ErrAlive = archivelog.ErrAlive
+	// ErrUnproven is the ErrAlive for a cell that shows no sign of life, and no proof of having stopped: see [Recovery.Stopped].
+	ErrUnproven = archivelog.ErrUnproven
+	// ErrRanOn means that the authorities heard the cell well after [Recovery.Died]. Without that, the recovery is stale.
+	ErrRanOn = archivelog.ErrRanOn
 	// ErrOldCopy means that the log has writes which [Recovery.Copy] lacks: see [Recovery.GoBack].
 	ErrOldCopy = archivelog.ErrBehind
 )
@@ -38,6 +40,9 @@ type Recovery struct {
 	Died time.Time
 	// Rehearse only reads the archives. The spool that it makes never writes to one, and its [Node.Archived] always fails.
 	Rehearse bool
+	// Stopped is the operator's word that the cell's nodes are off, and will stay off. It stands in for authorities that do not
+	// answer, and for a folder that has none of the log. Do not leave one of the cell's archives out unless it is true.
+	Stopped bool
 	// Force takes over even from a cell that still runs.
 	Force bool
 	// Copy, if set, is one cell's backup, which supplies the spool in place of the log.
@@ -50,6 +55,8 @@ type Recovery struct {
 	Remote bool
 	// Progress, if set, is told how much of the work is done. The total may grow.
 	Progress func(done, total int)
+	// Waiting, if set, is called if the recovery has to wait for the authorities to give the cell up. That takes under a minute.
+	Waiting func()
 }
 
 // Recovered says where a cluster's spool came from.
@@ -85,22 +92,11 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 			return Recovered{}, err
 		}
 	}
-	order.CheckSilent = func(ctx context.Context) error { return cfg.checkSilent(ctx, spool.Service) }
+	order.Stopped = r.Stopped
+	order.Authorities = cfg.authorities(spool.Service, r.Waiting)
 	order.Restore = func(ctx context.Context, stream io.Reader) error { return r.restore(ctx, spool, stream) }
 	origin, err := archiver.Recover(ctx, spool, order)
 	return recovered(origin), err
-}
-
-// checkSilent asks the authorities, by whose word a cell that is cut off from the archives goes on confirming.
-func (c Config) checkSilent(ctx context.Context, service [32]byte) error {
-	network, err := directory.LoadNetwork(c.Network)
-	if err != nil {
-		return fmt.Errorf("the authorities cannot be asked whether the cell still runs: %w", err)
-	}
-	if err := agent.CheckSilent(ctx, c.DialContext, network, service, uint8(c.Cell)); err != nil {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrAlive, err))
-	}
-	return nil
 }
 
 // LogHead returns the time of the last second in the cell's log, by cfg's archives. It reads only names, and needs no root.

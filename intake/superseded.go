@@ -30,16 +30,17 @@ func (n *Node) Superseded() string {
 	return ""
 }
 
-// isVouchedFor reports that most authorities are heard, and give this node's cell to no other cluster. It renews the cell's lease while no archive does.
-func (n *Node) isVouchedFor() bool {
+// heardSince is the authorities' word for the cell's lease. It counts for nothing once they give the cell to another cluster.
+func (n *Node) heardSince() time.Time {
 	v := n.port.View()
-	if v == nil || !n.port.Clock().HearsMajority(time.Now()) || n.Superseded() != "" {
-		return false
-	}
-	return !slices.ContainsFunc(v.Cell(n.address, uint8(n.cfg.Cell)).Working, func(ref sphinx.Ref) bool {
+	isRival := func(ref sphinx.Ref) bool {
 		era := v.Entry(ref.Node).Report.Era
 		return era != 0 && era != uint32(n.store.Era())
-	})
+	}
+	if v == nil || n.Superseded() != "" || slices.ContainsFunc(v.Cell(n.address, uint8(n.cfg.Cell)).Working, isRival) {
+		return time.Time{}
+	}
+	return n.port.HeardSince()
 }
 
 // CutOff reports that the node hears the roster neither from most authorities nor from any relay.

@@ -1,7 +1,8 @@
 package model
 
-// The lease, in time. The log's model has none, so it shows only what a barrier confirms. This one has a cell that
-// may stand still at any moment, for any time, as in a pause or with no majority, and calls the real rule.
+// The lease, in whole seconds, with the real rule. Two desks and two archives: any desk may restart, stand still, or lose any
+// archive, the other desk or the authorities, at any second and any number of times. Here a desk hears most authorities or does not,
+// and their quiet means that no desk has for a lease's term. hearing_test.go shows that it does mean that.
 
 import (
 	"hash/maphash"
@@ -12,154 +13,257 @@ import (
 )
 
 const (
-	leaseTick    = archivelog.BeatEvery / 2
-	leaseHorizon = 22
-
 	confirmedLate = "a write is confirmed after the restore's last reading"
-	bothConfirm   = "a write is confirmed that neither witness vouches for"
-	chatStops     = "chat stops though one witness is there"
+	chatStops     = "chat stops though the authorities are heard"
+)
+
+// The planted bugs.
+const (
+	oneArchiveRenews  = "one archive renews the lease"
+	restartIsNoBreak  = "a desk that starts needs no archive"
+	silenceIsNoBreak  = "a desk that hears again needs no archive"
+	clearedAtAnswer   = "a listing counts from when it is answered"
+	loansAreLentAgain = "a loan is lent again in full"
+	asksOnlyBefore    = "the restore asks only before its claim"
+	refusalIsQuiet    = "the restore takes no answer for quiet"
+	waitsTooLittle    = "the restore does not outwait the lease"
+)
+
+// What the search asks, beside safety.
+type leaseStory int
+
+const (
+	anyFaults     leaseStory = iota
+	siteIsCutOff             // the desks keep one archive, which the restore leaves out, and never hear the authorities again
+	leftOut                  // the restore leaves an archive out, and the desks do not stay off
+	rollingOutage            // the archives are down for good, and one desk at a time restarts
 )
 
 type leaseWorld struct {
-	stalls                 int // how many times the cell may stand still
-	restores, force        bool
-	noArchives, noNetwork  bool
-	outwait                time.Duration
-	ignoresBreaks, noLease bool // planted
+	story leaseStory
+	bug   string
 }
 
-// Times are in ticks.
+// A stretch says when something happened, beside a desk's present stretch of hearing the authorities.
+type stretch int8
+
+const (
+	never stretch = iota
+	beforeStretch
+	inStretch
+)
+
+type leaseDesk struct {
+	hears   bool
+	left    int8 // seconds of its lease
+	cleared stretch
+	listing stretch // one that has shown no claim, and is still on its way back
+}
+
+type restorePhase int8
+
+const (
+	notBegun restorePhase = iota
+	foundQuiet
+	hasClaimed
+	isFenced
+	hasEnded
+)
+
+// Ages are in seconds, and stop growing once they no longer matter.
 type leaseState struct {
-	now, stalls int
-	still       bool
-	mustStall   bool // from the middle of this tick, before its step with the archive
-	lease       archivelog.Lease
-
-	beatAt, looked int
-	unseen, toPut  bool
-	toList         bool
-	putAt, renewed int
-	unconfirmed    int // beats since the last that was
-	refused        bool
-
-	listened, claimed int // when the restore began each, or zero
-	done              bool
+	desks  [2]leaseDesk
+	stored [2]int8 // the age of each archive's last beat, as desk 0 knows it
+	logAge int8    // that of the last beat which the restore can see
+	quiet  int8    // since any desk heard most authorities
+	phase  restorePhase
 }
 
-func leaseTime(tick int) time.Time { return time.Unix(0, 0).Add(time.Duration(tick) * leaseTick) }
+var modelNow = time.Unix(1e9, 0)
 
-func (w leaseWorld) start() leaseState { return leaseState{now: 1, beatAt: -1, renewed: -leaseHorizon} }
+func ago(seconds int8) time.Time { return modelNow.Add(-time.Duration(seconds) * time.Second) }
+
+func seconds(d time.Duration) int8 { return int8((d + time.Second - 1) / time.Second) }
+
+func (s stretch) time() time.Time { return []time.Time{{}, ago(2), modelNow}[s] }
+
+func (d leaseDesk) heardSince() time.Time {
+	if d.hears {
+		return ago(1)
+	}
+	return time.Time{}
+}
+
+func (d leaseDesk) lease() archivelog.Lease {
+	return archivelog.Lease{Until: ago(-d.left), Cleared: d.cleared.time()}
+}
+
+func (d leaseDesk) holds() bool { return d.lease().Holds(0, modelNow, d.heardSince()) }
+
+func (d *leaseDesk) change(use func(*archivelog.Lease)) {
+	l := d.lease()
+	use(&l)
+	d.left = seconds(l.Until.Sub(modelNow))
+	if l.Cleared.Equal(modelNow) {
+		d.cleared = inStretch
+	}
+}
+
+func (w leaseWorld) start() leaseState {
+	return leaseState{desks: [2]leaseDesk{{hears: true, cleared: inStretch}, {hears: true, cleared: inStretch}}}
+}
 
 func (w leaseWorld) hash(s *leaseState) uint64 { return maphash.Comparable(hashSeed, *s) }
 
 func (w leaseWorld) steps(s *leaseState, to func(*leaseState, step, string)) {
-	if s.now == leaseHorizon || s.refused {
+	try := func(how step, change func(*leaseState)) {
+		next := *s
+		change(&next)
+		to(&next, how, w.judge(&next))
+	}
+	try(step{format: "a second passes"}, (*leaseState).tick)
+	for d := range s.desks {
+		w.deskSteps(s, d, try)
+	}
+	if w.story == rollingOutage {
 		return
 	}
-	for _, still := range []bool{false, true} {
-		for _, begins := range []bool{false, true} {
-			next := *s
-			next.now++
-			next.still = still
-			next.mustStall = false
-			if still && !s.still {
-				next.stalls++
-			}
-			if next.stalls > w.stalls || s.mustStall && !still || begins && (!w.restores || s.listened != 0) {
-				continue
-			}
-			if begins {
-				next.listened = next.now
-			}
-			w.restore(&next)
-			if still {
-				to(&next, step{format: "the cell stands still"}, "")
-				continue
-			}
-			for _, next.mustStall = range []bool{false, true} {
-				after := next
-				broken := w.run(&after)
-				to(&after, step{"the cell runs at %[1]d; the claim is of %[2]d", after.now, after.claimed}, broken)
-			}
+	for a := range s.stored {
+		if !w.isClaimed(s, a) && !w.isCutOff(s, a) {
+			try(step{"archive %[1]d confirms a beat", a, 0}, func(s *leaseState) { w.store(s, a) })
+		}
+	}
+	if w.restoreMayGoOn(s) {
+		try(step{"the restore goes on to phase %[1]d", int(s.phase + 1), 0}, func(s *leaseState) { s.phase++ })
+	}
+}
+
+func (s *leaseState) tick() {
+	term := seconds(archivelog.LeaseFor)
+	s.quiet = min(s.quiet+1, term)
+	s.logAge = min(s.logAge+1, seconds(archivelog.Outwait))
+	for i := range s.desks {
+		s.stored[i] = min(s.stored[i]+1, term)
+		s.desks[i].left = max(s.desks[i].left-1, 0)
+		if s.desks[i].hears {
+			s.quiet = 0
 		}
 	}
 }
 
-func (w leaseWorld) restore(s *leaseState) {
-	outwaited := func(since int) bool { return leaseTime(s.now).Sub(leaseTime(since)) >= w.outwait }
-	switch {
-	case s.listened == 0 || s.done:
-	case s.claimed != 0:
-		s.done = outwaited(s.claimed)
-	case w.force:
-		s.claimed = s.now
-	case s.putAt >= s.listened: // it is refused, and may be run again
-		s.listened = 0
-	case outwaited(s.listened):
-		s.claimed = s.now
-		s.done = true
+func (w leaseWorld) deskSteps(s *leaseState, d int, try func(step, func(*leaseState))) {
+	desk, other := s.desks[d], s.desks[1-d]
+	if w.story != rollingOutage || other.lease().IsCleared(other.heardSince()) {
+		try(step{"desk %[1]d restarts", d, 0}, func(s *leaseState) { s.desks[d] = leaseDesk{} })
+	}
+	if desk.hears && w.story != rollingOutage {
+		try(step{"desk %[1]d no longer hears most authorities", d, 0}, func(s *leaseState) { s.desks[d].hears = false })
+	}
+	if !desk.hears && w.story != siteIsCutOff {
+		try(step{"desk %[1]d hears most authorities", d, 0}, func(s *leaseState) { w.beginStretch(s, d) })
+	}
+	try(step{"desk %[1]d borrows", d, 0}, func(s *leaseState) { w.borrow(s, d) })
+	if w.story != rollingOutage && !w.isClaimed(s, 1) {
+		try(step{"an archive lists no claim for desk %[1]d", d, 0}, func(s *leaseState) { s.desks[d].listing = inStretch })
+	}
+	if desk.listing != never {
+		try(step{"desk %[1]d gets that listing", d, 0}, func(s *leaseState) { w.takeListing(&s.desks[d]) })
 	}
 }
 
-// run confirms a write if it may, and only then takes one step with the archive, which is the worst order.
-func (w leaseWorld) run(s *leaseState) (broken string) {
-	now := leaseTime(s.now)
-	if s.unseen {
-		s.lease.Beat(leaseTime(s.looked), now)
-	}
-	s.unseen = false
-	s.looked = s.now
-	left := leaseTime(s.renewed).Add(archivelog.LeaseFor).Sub(now)
-	s.lease.Take(archivelog.Grant{Left: left, Down: s.unconfirmed >= 3 || w.ignoresBreaks}, now)
-	holds := s.lease.Holds(now, !w.noNetwork) || w.noLease
+func (w leaseWorld) beginStretch(s *leaseState, d int) {
+	desk := &s.desks[d]
+	desk.hears = true
+	s.quiet = 0
+	desk.listing = min(desk.listing, beforeStretch)
 	switch {
-	case holds && s.done:
-		broken = confirmedLate
-	case holds && w.noArchives && w.noNetwork:
-		broken = bothConfirm
-	case !holds && s.stalls == 0 && s.claimed == 0 && s.now > 8 && !(w.noArchives && w.noNetwork):
-		broken = chatStops
+	case w.bug == restartIsNoBreak && desk.cleared == never:
+		desk.cleared = inStretch
+	case w.bug != silenceIsNoBreak:
+		desk.cleared = min(desk.cleared, beforeStretch)
 	}
-	switch {
-	case w.noArchives:
-	case s.mustStall:
-	case s.toList:
-		s.toList = false
-		s.refused = s.claimed != 0
-		s.renewed = s.putAt
-		s.unconfirmed = 0
-	case s.toPut:
-		s.toPut = false
-		s.toList = true
-		s.putAt = s.now
+}
+
+func (w leaseWorld) borrow(s *leaseState, d int) {
+	lender := s.desks[1-d]
+	g := lender.lease().Lend(modelNow, lender.heardSince())
+	if w.bug == loansAreLentAgain && g.Left > 0 {
+		g.Left = archivelog.LeaseFor
 	}
-	if s.now-s.beatAt >= 2 {
-		s.beatAt = s.now
-		s.unseen = true
-		s.toPut = true
-		s.unconfirmed++
+	s.desks[d].change(func(l *archivelog.Lease) { l.Take(g, modelNow) })
+}
+
+func (w leaseWorld) takeListing(d *leaseDesk) {
+	began := d.listing.time()
+	if w.bug == clearedAtAnswer {
+		began = modelNow
 	}
-	return broken
+	d.listing = never
+	d.change(func(l *archivelog.Lease) { l.Clear(began) })
+}
+
+func (w leaseWorld) leavesOut(archive int) bool {
+	return archive == 1 && (w.story == siteIsCutOff || w.story == leftOut)
+}
+
+func (w leaseWorld) isClaimed(s *leaseState, archive int) bool {
+	return s.phase >= hasClaimed && !w.leavesOut(archive)
+}
+
+func (w leaseWorld) isCutOff(s *leaseState, archive int) bool {
+	return w.story == siteIsCutOff && archive == 0 && s.phase > notBegun
+}
+
+func (w leaseWorld) store(s *leaseState, archive int) {
+	s.stored[archive] = 0
+	if !w.leavesOut(archive) {
+		s.logAge = 0
+	}
+	stored := []time.Time{ago(s.stored[0]), ago(s.stored[1])}
+	if w.bug == oneArchiveRenews {
+		stored = stored[archive : archive+1]
+	}
+	s.desks[0].change(func(l *archivelog.Lease) { l.Renew(stored...) })
+}
+
+func (w leaseWorld) restoreMayGoOn(s *leaseState) bool {
+	quiet := s.quiet == seconds(archivelog.LeaseFor) || w.bug == refusalIsQuiet
+	still := s.logAge == seconds(archivelog.Outwait)
+	switch s.phase {
+	case notBegun:
+		return quiet && still
+	case hasClaimed:
+		return quiet || w.bug == asksOnlyBefore
+	case isFenced:
+		return still || w.bug == waitsTooLittle
+	}
+	return s.phase == foundQuiet
+}
+
+func (w leaseWorld) judge(s *leaseState) (broken string) {
+	for d, desk := range s.desks {
+		if s.phase == hasEnded && desk.holds() {
+			return confirmedLate
+		}
+		borrowed := *s
+		w.borrow(&borrowed, d)
+		if w.story == rollingOutage && !borrowed.desks[d].holds() {
+			return chatStops
+		}
+	}
+	return ""
 }
 
 func TestOnlyALeaseConfirms(t *testing.T) {
-	const outwait = archivelog.Outwait
-	for name, c := range map[string]struct {
-		w      leaseWorld
-		broken string
-	}{
-		"a restore":                        {w: leaseWorld{stalls: 1, restores: true, outwait: outwait}},
-		"a forced restore":                 {w: leaseWorld{stalls: 1, restores: true, force: true, outwait: outwait}},
-		"a restore, with no network":       {w: leaseWorld{stalls: 3, restores: true, noNetwork: true, outwait: outwait}},
-		"a forced one, with no network":    {w: leaseWorld{stalls: 3, restores: true, force: true, noNetwork: true, outwait: outwait}},
-		"no archives":                      {w: leaseWorld{stalls: 2, noArchives: true}},
-		"neither":                          {w: leaseWorld{stalls: 2, noArchives: true, noNetwork: true}},
-		"planted: there is no lease":       {leaseWorld{noArchives: true, noNetwork: true, noLease: true}, bothConfirm},
-		"planted: the network always does": {leaseWorld{stalls: 1, restores: true, outwait: outwait, ignoresBreaks: true}, confirmedLate},
-		"planted: the wait is too short":   {leaseWorld{stalls: 1, restores: true, outwait: archivelog.LeaseFor - leaseTick}, confirmedLate},
-		// A cell that stutters cannot be told from one whose archives are slow, and so goes by the network.
-		"the limit: it stalls, and again": {leaseWorld{stalls: 3, restores: true, outwait: outwait}, confirmedLate},
-	} {
-		t.Run(name, func(t *testing.T) { expect(t, c.broken, func() verdict { return explore[leaseState](c.w) }) })
+	check := func(name string, w leaseWorld, broken string) {
+		t.Run(name, func(t *testing.T) { expect(t, broken, func() verdict { return explore[leaseState](w) }) })
+	}
+	check("any faults", leaseWorld{}, "")
+	check("a site is cut off with one archive", leaseWorld{story: siteIsCutOff}, "")
+	check("desks restart in turn with no archive", leaseWorld{story: rollingOutage}, "")
+	check("the limit: an archive is left out, and the desks do not stay off", leaseWorld{story: leftOut}, confirmedLate)
+	check("planted: "+oneArchiveRenews, leaseWorld{siteIsCutOff, oneArchiveRenews}, confirmedLate)
+	for _, bug := range []string{restartIsNoBreak, silenceIsNoBreak, clearedAtAnswer, loansAreLentAgain, asksOnlyBefore, refusalIsQuiet, waitsTooLittle} {
+		check("planted: "+bug, leaseWorld{bug: bug}, confirmedLate)
 	}
 }

@@ -34,18 +34,22 @@ const mostLag = 2 * time.Second
 const longSilence = 3 * time.Second
 
 // withoutHint is for an operator who has another archive.
-const withoutHint = "To go on without an archive that is down or at fault, add --without and a part of its name"
+const withoutHint = "To go on without an archive that is down or at fault, switch the old desks off, and add --desks-are-off, and --without with a part of its name"
+
+// staleHint is for a log that ends too soon.
+const staleHint = "find a later copy of one, or add --stale, which suspends every account and withholds every history"
 
 type restoreCmd struct {
 	configArg
 	Folder string    `arg:"" optional:"" help:"A backup. It supplies what the archives have lost, and the spool if they have no log as late."`
 	Root   string    `placeholder:"FILE" help:"The root key, which alone opens the log. To keep it off this machine, give --root=- and run this through 'wick key answer'."`
-	Died   time.Time `placeholder:"TIME" xor:"end" help:"When the cell stopped, such as 2027-01-31T23:59:00Z. Without it, you are asked."`
+	Died   time.Time `placeholder:"TIME" xor:"end" help:"When the cell stopped, such as 2027-01-31T23:59:00Z. It is your word that an archive worked until then, and has not been put back. Without it, you are asked."`
 	Stale  bool      `xor:"end" help:"The log may end too soon, so suspend every account and withhold every history."`
 	// Each of these is off because it gives something up; there is no gain to measure. See journal/switching-to-the-log.md.
-	GoBack  bool   `xor:"end" help:"Take the spool from the backup, and give up all that the log has had since."`
-	Force   bool   `help:"Replace the cell even though it still runs."`
-	Without string `placeholder:"NAME" help:"Leave out the archive that has this in its name, since it is down or damaged."`
+	GoBack      bool   `xor:"end" help:"Take the spool from the backup, and give up all that the log has had since."`
+	Force       bool   `help:"Replace the cell even though it still runs."`
+	Without     string `placeholder:"NAME" help:"Leave out the archive that has this in its name, since it is down or damaged. It needs --desks-are-off."`
+	DesksAreOff bool   `help:"Your word that the cell's old desks are switched off, and will stay off, where the restore cannot prove it."`
 	// Mends the archive with no stop, and no going back in time; the gain was not measured. Off because a restore is usually for a lost
 	// spool. Use it when the spool is sound and no archive is. See journal/bugs/bug-106-rotten-parts.md.
 	ArchiveOnly bool `help:"Only give the archives what they have lost, from the backup. The desks may be running." xor:"purpose"`
@@ -77,7 +81,10 @@ func (c restoreCmd) Run(ctx context.Context) error {
 		return errors.Join(c.mendArchive(ctx, cfg, store), cfg.giveFolderToDesk())
 	}
 	cfg.node.Archives = store.Logs()
-	r := intake.Recovery{Root: c.Root, Force: c.Force}
+	r := intake.Recovery{Root: c.Root, Force: c.Force, Stopped: c.DesksAreOff}
+	r.Waiting = func() {
+		fmt.Println("\nWaiting for the authorities to give the old desks up. That takes under a minute.")
+	}
 	if c.Rehearse {
 		return c.rehearse(ctx, cfg, store, r)
 	}
@@ -118,6 +125,9 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	if len(data) > 0 {
 		return fmt.Errorf("%s already holds a cluster's data: if you mean to replace that, move it away, and keep it. If only parts are lost, add --archive-only", cfg.node.Dir)
 	}
+	if c.Without != "" && !c.DesksAreOff && !c.Force {
+		return explainRefusal(fmt.Errorf("%w: the archive that is left out gets no claim, so it would let the old desks go on", intake.ErrUnproven))
+	}
 	address, unread := intake.KeyAddress(cfg.node.Key)
 	if err := errors.Join(err, unread); err != nil {
 		return err
@@ -143,7 +153,9 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 		needed, err = archive.NeededOnDisk(ctx, cfg.node)
 	}
 	fmt.Println("Start this desk, and the others of its cell with empty folders.")
-	fmt.Println("See that the old desks stay off. One that cannot reach the archives may confirm chat until this desk is up, and that is lost.")
+	if c.Force || c.DesksAreOff {
+		fmt.Println("See that the old desks stay off. One that cannot reach the archives may confirm chat until this desk is up, and that is lost.")
+	}
 	if fills && err == nil {
 		err = c.fill(ctx, store, needed, archive.Overrule)
 	}
@@ -251,19 +263,19 @@ func recoverShowing(ctx context.Context, cfg config, r intake.Recovery) (intake.
 	return intake.Recover(ctx, cfg.node, r)
 }
 
-// confirmEnd has the operator say that the log ends when the cell stopped. No log shows that its own end is missing.
+// confirmEnd has the operator say that the log is whole, since none shows that its own end is missing. The recovery checks that word with the authorities.
 func (c restoreCmd) confirmEnd(head time.Time) (died time.Time, err error) {
 	end := head.UTC().Format(time.RFC3339)
 	switch {
 	case c.Force && c.Died.IsZero() && time.Since(head).Truncate(time.Second) <= mostLag: // it still runs
 		return head, nil
-	case c.Died.IsZero() && agrees(fmt.Sprintf("The log ends at %s, %v ago. Is that when the cell stopped?", end, time.Since(head).Round(time.Second))):
+	case c.Died.IsZero() && agrees(fmt.Sprintf("The log ends at %s, %v ago. Did an archive work until the cell stopped, and has it never been put back?", end, time.Since(head).Round(time.Second))):
 		return head, nil
 	case !c.Died.IsZero() && c.Died.Truncate(time.Second).Sub(head).Abs() <= mostLag:
 		return c.Died, nil
 	}
-	return died, fmt.Errorf("the log ends at %s. If the cell stopped then, add --died %[1]s. If it ran on, every archive was down or has been put back: "+
-		"find a later copy of one, or add --stale, which suspends every account and withholds every history", end)
+	return died, fmt.Errorf("the log ends at %s. Was every archive down when the cell stopped, or put back since? If so, or if you cannot tell, %s. "+
+		"If not, add --died %[1]s. The authorities are then asked when they last heard the cell", end, staleHint)
 }
 
 // agrees asks a question, if there is anybody to ask.
@@ -281,6 +293,10 @@ func explainRefusal(err error) error {
 	switch {
 	case errors.Is(err, intake.ErrNoLog):
 		return fmt.Errorf("%w: check that the desk's file names the right ones, or else name a backup", err)
+	case errors.Is(err, intake.ErrRanOn):
+		return fmt.Errorf("%w: %s", err, staleHint)
+	case errors.Is(err, intake.ErrUnproven):
+		return fmt.Errorf("%w. Once you know that its desks are switched off, and will stay off, add --desks-are-off", err)
 	case errors.Is(err, intake.ErrAlive):
 		return fmt.Errorf("%w: stop its desks, or add --force. To rehearse, add --rehearse", err)
 	}

@@ -144,6 +144,10 @@ func testAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord(t *testing.T) {
 		t.Fatalf("it gives %v", err)
 	}
 	c.Without = "faulty"
+	if err := c.Run(t.Context()); !errors.Is(err, intake.ErrUnproven) || !strings.Contains(err.Error(), "--desks-are-off") || exists("spool/member") {
+		t.Fatalf("with no word on the old desks it gives %v", err)
+	}
+	c.DesksAreOff = true
 	must.Succeed(t, c.Run(t.Context()))
 }
 

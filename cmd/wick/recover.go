@@ -20,6 +20,9 @@ type fromArchives struct {
 	// Ends a cell that cannot be reached; the gain was not measured. Off because a mistake would stop a working service. Use it
 	// only if the nodes are lost to you, and still run. See journal/archive-log.md.
 	Force bool `help:"Take over even from nodes that still write to the archives. They then stop for good."`
+	// Stands in for proof; there is no gain to measure. Off because a wrong word loses confirmed writes. Use it only when the
+	// restore asks for it. See journal/one-rule-for-the-lease.md.
+	NodesAreOff bool `help:"Your word that the cell's old nodes are switched off, and will stay off, where the restore cannot prove it."`
 	// Undoes a mistake that the log has repeated; there is no gain to measure. Off because it loses confirmed writes. Use it
 	// only if the log is damaged or unwanted. See journal/archive-log.md.
 	GoBack bool `help:"Restore the backup although the log has later writes, which are then lost."`
@@ -27,7 +30,10 @@ type fromArchives struct {
 
 // recover restores this node's cell, and fences its earlier cluster off.
 func (c *clusterRestore) recover(ctx context.Context, cfg intake.Config) error {
-	r := intake.Recovery{Root: c.Root, Died: c.Died, Force: c.Force, GoBack: c.GoBack}
+	r := intake.Recovery{Root: c.Root, Died: c.Died, Force: c.Force, GoBack: c.GoBack, Stopped: c.NodesAreOff}
+	r.Waiting = func() {
+		fmt.Println("Waiting for the authorities to give the old nodes up. That takes under a minute.")
+	}
 	if c.File != "" {
 		backup, err := openCellBackup(c.File, uint8(cfg.Cell))
 		if err != nil {
@@ -45,6 +51,10 @@ func (c *clusterRestore) recover(ctx context.Context, cfg intake.Config) error {
 	}
 	recovered, err := intake.Recover(ctx, cfg, r)
 	switch {
+	case errors.Is(err, intake.ErrRanOn):
+		return fmt.Errorf("nothing was restored, since %w: find a later copy of one, or to lose the rest, leave out --died", err)
+	case errors.Is(err, intake.ErrUnproven):
+		return fmt.Errorf("nothing was restored, since %w. Once you know that its nodes are switched off, and will stay off, add --nodes-are-off", err)
 	case errors.Is(err, intake.ErrAlive):
 		return fmt.Errorf("nothing was restored, since %w: stop its nodes, or if you cannot, add --force", err)
 	case errors.Is(err, intake.ErrOldCopy):
@@ -53,7 +63,9 @@ func (c *clusterRestore) recover(ctx context.Context, cfg intake.Config) error {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	fmt.Printf("Restored cell %d. Start this node, and any peers with their folders moved away. Keep those folders.\n", cfg.Cell)
-	fmt.Println("See that the old nodes stay off. One that cannot reach the archives may confirm writes until this node is up, and those are lost.")
+	if c.Force || c.NodesAreOff {
+		fmt.Println("See that the old nodes stay off. One that cannot reach the archives may confirm writes until this node is up, and those are lost.")
+	}
 	if !recovered.Time.IsZero() {
 		fmt.Printf("It is as it was at %s.\n", recovered.Time.UTC().Format(time.RFC3339))
 	}

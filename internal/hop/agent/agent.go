@@ -78,6 +78,9 @@ type Agent struct {
 	publishes  bool // it is a gateway, and has made an Edition
 	silent     bool
 	offered    offer
+
+	hearingMu sync.Mutex // apart, since every commit asks
+	hearing   Hearing
 }
 
 // New returns an Agent that does nothing until it is run.
@@ -88,6 +91,7 @@ func New(cfg Config) *Agent {
 	a.gossip = newGossip(a.cfg)
 	a.beatNow = make(chan struct{}, 1)
 	a.keeper.clock.Log = cfg.Log
+	a.hearing.Majority = cfg.Network.Majority()
 	a.network.Store(cfg.Network)
 	return a
 }
@@ -100,6 +104,19 @@ func (a *Agent) View() *directory.View { return a.view.Load() }
 
 // Clock returns the network's clock.
 func (a *Agent) Clock() *Clock { return a.keeper.clock }
+
+// HeardSince is [Hearing.Since], for what Run has heard. It never waits.
+func (a *Agent) HeardSince() time.Time {
+	a.hearingMu.Lock()
+	defer a.hearingMu.Unlock()
+	return a.hearing.Since(time.Now())
+}
+
+func (a *Agent) noteBeat(seat int) {
+	a.hearingMu.Lock()
+	defer a.hearingMu.Unlock()
+	a.hearing.Hear(time.Now(), seat)
+}
 
 // Run works until ctx ends, and then erases every key.
 func (a *Agent) Run(ctx context.Context) {
@@ -121,7 +138,7 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 	heard := make(chan *Book)
 	wg.Go(func() {
-		a.subscribe(ctx, a.greet, func(b *Book) {
+		a.subscribe(ctx, a.greet, a.noteBeat, func(b *Book) {
 			select {
 			case heard <- b:
 			case <-ctx.Done():
@@ -154,15 +171,20 @@ func (a *Agent) Run(ctx context.Context) {
 // Announce gives the authorities the service's charter until ctx ends, and nothing else. It is for
 // before Run, which may have to wait for the node's cluster: a revocation must not.
 func (a *Agent) Announce(ctx context.Context) {
-	a.subscribe(ctx, func(_ int, c *link.Conn) { c.Send(KindCharter, []byte(a.cfg.Charter.Signed)) }, func(*Book) {})
+	announce := func(_ int, c *link.Conn) {
+		c.Queue(KindAnnouncing)
+		c.Send(KindCharter, []byte(a.cfg.Charter.Signed))
+	}
+	a.subscribe(ctx, announce, func(int) {}, func(*Book) {})
 }
 
 // subscribe keeps a link to each authority until ctx ends.
-func (a *Agent) subscribe(ctx context.Context, opened func(seat int, c *link.Conn), heard func(*Book)) {
+func (a *Agent) subscribe(ctx context.Context, opened func(seat int, c *link.Conn), beat func(seat int), heard func(*Book)) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for seat := range a.cfg.Network.Authorities {
 		s := Subscription{Network: a.Network, Authority: seat, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: a.Clock(), Heard: heard}
+		s.Beat = func() { beat(seat) }
 		s.Opened = func(c *link.Conn) {
 			a.unreachable[seat].Store(false)
 			opened(seat, c)

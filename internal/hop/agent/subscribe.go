@@ -23,7 +23,8 @@ const (
 	KindDescriptor                      // a node's own; or from the authority, those that its next update rests on
 	KindUpdate                          // the authority's opinion, and for a gateway the others' too; or from a node, the last that it holds
 	KindCharter                         // an intake node's copy of its service's, or of its delegate's
-	KindInquiry                         // the only frame, each way, on a link with no key: see [Inquiry]
+	KindInquiry                         // the only kind on a link with no key: see [Inquiry]
+	KindAnnouncing                      // the node has no spool open, and what it hears on this link counts for no [Hearing]
 )
 
 const (
@@ -46,6 +47,7 @@ type Subscription struct {
 
 	Opened func(*link.Conn) // is given each new link, to send on
 	Heard  func(*Book)      // is given each verified opinion
+	Beat   func()           // if set, is told of each heartbeat
 	Failed func()           // if set, is told of each attempt that makes no link
 }
 
@@ -98,6 +100,9 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer director
 				return update.ErrMalformed
 			}
 			s.Clock.Hear(time.Now(), s.Authority, time.UnixMicro(int64(binary.BigEndian.Uint64(body))))
+			if s.Beat != nil {
+				s.Beat()
+			}
 		case KindDescriptor:
 			d, err := update.ParseDescriptor(body)
 			if err != nil {

@@ -44,9 +44,6 @@ const (
 	meanPause = 50 * time.Millisecond
 	maxPause  = 3 * meanPause
 
-	// idleAfter frees the link of a node that has long been given up.
-	idleAfter = 30 * time.Second
-
 	// A node needs one descriptor for each start or eviction, and sends
 	// one update, as an intake node does one charter. More only make the authority work, and are made to wait.
 	maxFrameRate  = 1
@@ -62,11 +59,13 @@ type authority struct {
 	*node.Node
 	prober    *prober
 	inquiries *rate.Limiter
+	started   time.Time
 
 	mu          sync.Mutex
 	core        *core
 	network     *directory.Network // as last saved in the network file
 	subscribers map[link.Key]*subscriber
+	contacts    map[string]*contact // by the body of an inquiry
 	book        *agent.Book
 	edition     *agent.Edition
 	others      *agent.Courier // their opinions, to be passed on
@@ -115,6 +114,8 @@ func Run(ctx context.Context, cfg node.AuthorityConfig, hooks node.Hooks) error 
 		network:     network,
 		inquiries:   rate.NewLimiter(maxInquiries, maxInquiries),
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
+		started:     time.Now(),
+		contacts:    make(map[string]*contact),
 		subscribers: make(map[link.Key]*subscriber),
 		others:      agent.NewCourier(network),
 	}
@@ -191,18 +192,25 @@ func (a *authority) serve(ctx context.Context, c *link.Conn) {
 		old.conn.Close()
 	}
 	a.subscribers[key] = s
+	cell := a.contactWith(subject)
+	if cell != nil {
+		cell.links[c] = true
+	}
 	a.mu.Unlock()
 
 	var err error
 	if subject == nil {
 		_, _, err = c.Receive() // an authority has nothing to say here
 	} else {
-		err = a.listen(ctx, c, network, subject.reminders)
+		err = a.listen(ctx, c, network, subject.reminders, cell)
 	}
 	a.Log.Debug("lost a link", "peer", key, "error", err)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if cell != nil {
+		cell.hangUp(time.Now(), c)
+	}
 	if a.subscribers[key] == s {
 		delete(a.subscribers, key)
 		if a.core.byKey[key] != nil {
@@ -212,11 +220,16 @@ func (a *authority) serve(ctx context.Context, c *link.Conn) {
 }
 
 // listen takes a node's frames until its link fails.
-func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory.Network, reminders *rate.Limiter) error {
+func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory.Network, reminders *rate.Limiter, cell *contact) error {
 	limit := rate.NewLimiter(maxFrameRate, maxFrameBurst)
 	for {
-		c.SetReadDeadline(time.Now().Add(idleAfter))
+		c.SetReadDeadline(time.Now().Add(agent.IdleAfter))
 		kind, body, err := c.Receive()
+		if err == nil && cell != nil {
+			a.mu.Lock()
+			cell.take(time.Now(), c, kind)
+			a.mu.Unlock()
+		}
 		if err == nil && kind == agent.KindUpdate && !reminders.Allow() {
 			continue
 		}

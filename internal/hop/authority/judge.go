@@ -76,8 +76,6 @@ type subject struct {
 
 	report  directory.Report // of an intake node; of any other, its domain
 	reports *rate.Limiter    // of changes to it
-	// spoolHeard is when an intake node last reported that it has a spool.
-	spoolHeard time.Time
 
 	reminders *rate.Limiter // of the updates that it hands back; safe for any goroutine
 
@@ -155,9 +153,6 @@ func (j *judge) heartbeat(now time.Time, node link.Key) {
 // takeReport notes what an intake node says of itself. A change that comes too soon is left for a later heartbeat.
 func (j *judge) takeReport(now time.Time, node link.Key, report directory.Report) {
 	s := j.byKey[node]
-	if report.Era != 0 {
-		s.spoolHeard = now
-	}
 	if s.Tier != directory.IntakeTier || report == s.report {
 		return
 	}

@@ -124,6 +124,9 @@ func (s *Station) inFirstLayer() bool {
 // CutOff is [agent.Agent.CutOff].
 func (s *Station) CutOff() bool { return s.agent.CutOff() }
 
+// HeardSince is [agent.Agent.HeardSince].
+func (s *Station) HeardSince() time.Time { return s.agent.HeardSince() }
+
 // View returns the newest view, or nil before the first.
 func (s *Station) View() *directory.View { return s.agent.View() }
 

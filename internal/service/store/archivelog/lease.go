@@ -1,6 +1,9 @@
 package archivelog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// LeaseFor outlasts the gap between two beats, and an election.
@@ -10,40 +13,60 @@ const (
 	Outwait = LeaseFor + BeatEvery + BeatEvery/2
 )
 
-// A Lease lets a node confirm writes that no archive has yet. Either witness will do, so that neither's outage stops chat:
-// an archive that lately took a beat and had no claim, or the network, while it knows of no successor.
+// A Lease lets a node confirm writes that some archive lacks. It holds if every archive has shown no claim in the last
+// [LeaseFor]. It also holds if one archive has, and the cell has heard most authorities without a break ever since.
 //
-// Only an archive shows a claim. So the network counts only while the cell has beaten without a break since its leader last tried them.
+// A recovery ends both: it leaves a claim, and then has the authorities prove a break. model/lease_test.go searches this.
+//
+// The methods take heardSince, which is when this node began to hear most authorities without a break, or zero if it does not now.
 type Lease struct {
-	archived time.Time // until when an archive vouches
-	beating  time.Time // until when the network may
+	Until    time.Time // it holds until then, whoever is heard
+	Cleared  time.Time // when the latest request began that showed no claim, or that a cleared node answered
+	Archived int64     // every archive has the writes before this revision, so those need no lease
 }
 
-// A Grant is the leader's word on the archives.
+// A Grant is what one node lends to another.
 type Grant struct {
-	Left time.Duration // of LeaseFor since it began to put the last beat that an archive has confirmed
-	Down bool          // it has tried, and each is down or too slow
+	Left     time.Duration
+	Cleared  bool  `json:",omitzero"`
+	Archived int64 `json:",omitzero"`
+}
+
+// Renew takes, for every archive, when the put began of the last beat that it confirmed.
+func (l *Lease) Renew(stored ...time.Time) {
+	oldest := slices.MinFunc(stored, time.Time.Compare)
+	l.Until = later(l.Until, oldest.Add(LeaseFor))
+}
+
+// Clear takes the time at which a listing began that has shown no claim.
+func (l *Lease) Clear(began time.Time) { l.Cleared = later(l.Cleared, began) }
+
+// IsCleared reports whether the authorities' word is enough.
+func (l Lease) IsCleared(heardSince time.Time) bool {
+	return !heardSince.IsZero() && !l.Cleared.Before(heardSince)
+}
+
+// Holds reports whether a write that was saved at a revision may be confirmed.
+func (l Lease) Holds(revision int64, now, heardSince time.Time) bool {
+	return revision < l.Archived || now.Before(l.Until) || l.IsCleared(heardSince)
+}
+
+// Lend gives a full term only on the authorities' word, so that no two nodes can keep each other going.
+func (l Lease) Lend(now, heardSince time.Time) Grant {
+	g := Grant{Left: max(l.Until.Sub(now), 0), Cleared: l.IsCleared(heardSince), Archived: l.Archived}
+	if g.Cleared {
+		g.Left = LeaseFor
+	}
+	return g
 }
 
 // Take takes a grant, with the time at which it was asked for.
 func (l *Lease) Take(g Grant, asked time.Time) {
-	l.archived = later(l.archived, asked.Add(g.Left))
-	l.beating = later(l.beating, l.archived)
-	if g.Down {
-		l.beating = later(l.beating, asked.Add(LeaseFor))
+	l.Until = later(l.Until, asked.Add(g.Left))
+	l.Archived = max(l.Archived, g.Archived)
+	if g.Cleared {
+		l.Clear(asked)
 	}
-}
-
-// Beat tells of a beat that the node has now, and lacked when it last looked.
-func (l *Lease) Beat(looked, now time.Time) {
-	if now.Before(l.beating) {
-		l.beating = later(l.beating, looked.Add(LeaseFor))
-	}
-}
-
-// Holds takes whether most authorities are heard, and their view gives the cell to no other cluster.
-func (l Lease) Holds(now time.Time, vouched bool) bool {
-	return now.Before(l.archived) || vouched && now.Before(l.beating)
 }
 
 func later(t, u time.Time) time.Time {

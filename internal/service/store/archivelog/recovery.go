@@ -14,6 +14,9 @@ var (
 	ErrForged  = errors.New("part of the log is forged, or under keys that this root lacks")
 	ErrForked  = errors.New("the log has two histories, as when a disk has been put back or copied")
 	ErrAlive   = errors.New("the cell is still running")
+	// ErrUnproven is an ErrAlive for lack of proof, which the operator's word can supply.
+	ErrUnproven = fmt.Errorf("the cell may still be running%.0w", ErrAlive)
+	ErrRanOn    = errors.New("the cell ran on after its log's end, so every archive was down or has been put back")
 )
 
 // mostLag is how far the log's head trails a working cell: one beat, and the time to store it.

@@ -22,6 +22,7 @@
 //	lease.go     confirm writes meanwhile, and store the last of them when the cell is replaced
 //	archive.go   an archive's folder, with a limit on each request
 //	recover.go   rebuild a spool, with replay.go
+//	stopped.go   once the earlier cluster is proved to confirm no more
 //	root.go      and ask the root for each key, on the operator's machine
 package archiver
 
@@ -95,6 +96,7 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	a.running.Go(a.keepAskingLag)
 	a.running.Go(a.keepLeading)
 	a.running.Go(a.keepReading)
+	a.running.Go(a.keepCleared)
 	if err := a.awaitFirstConfirmation(ctx); err != nil {
 		a.Close()
 		return nil, err
@@ -200,24 +202,15 @@ func (a *Archiver) keepLeading() {
 	}
 }
 
-// keepReading learns from the record what the leader knows.
+// keepReading stops the node once the record has a refusal.
 func (a *Archiver) keepReading() {
-	var last int64
-	var looked time.Time
 	for sleep(a.ctx, pollEvery*2) {
-		now := time.Now()
-		_, revision, err := a.read()
-		if isRefusal(err) {
+		if _, _, err := a.read(); isRefusal(err) {
 			if !a.replica.Lone() {
 				sleep(a.ctx, farewell)
 			}
 			a.refuse(err)
 		}
-		if revision != last {
-			last = revision
-			a.lease.with(func(l *archivelog.Lease) { l.Beat(looked, time.Now()) })
-		}
-		looked = now
 	}
 }
 

@@ -129,6 +129,8 @@ func (n *node) launch() {
 			ended <- err
 			return
 		}
+		opened := time.Now()
+		s.Log().HeedNetwork(func() time.Time { return opened })
 		n.store.Store(s)
 		n.served.Store(true)
 		running.Go(func() {

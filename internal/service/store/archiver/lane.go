@@ -35,7 +35,6 @@ type lane struct {
 	confirmed beat
 	snapshot  uint64        // the beat of the one that is being stored, or zero
 	took      time.Duration // the last segment
-	slow      int           // how many in a row took too long to renew a lease
 	leased    time.Time     // when the put of the last that was confirmed began
 	failure   error         // since the last confirmation
 	unrenewed error         // why the last snapshot failed
@@ -185,10 +184,6 @@ func (l *lane) confirmOne(latest beat, s stored, listing archivelog.Listing) err
 		return nil
 	}
 	l.took = time.Since(s.began)
-	l.slow++
-	if l.took < archivelog.LeaseFor/2 {
-		l.slow = 0
-	}
 	return nil
 }
 

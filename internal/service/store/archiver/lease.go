@@ -1,6 +1,6 @@
 package archiver
 
-// A write is confirmed only if an archive has it, or under an [archivelog.Lease]. A cell that meets a claim commits
+// A write is confirmed only if every archive has it, or under an [archivelog.Lease]. A cell that meets a claim commits
 // a last beat, after which no node confirms, and stores that for the recovery. So a cell that is replaced loses nothing.
 
 import (
@@ -16,76 +16,166 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
-// renewEvery is how often a node whose lease has lapsed asks again.
-const renewEvery = 25 * time.Millisecond
+const (
+	// renewEvery is how often a node whose lease has lapsed asks again.
+	renewEvery = 25 * time.Millisecond
+	// lapseWarning is how long a write waits for a lease before the node's log says so, and how seldom it says so again.
+	lapseWarning = 10 * time.Second
+)
 
-// grantMethod is answered only by the leader.
 const grantMethod peer.Method[peer.None, archivelog.Grant] = "wick.lease/1"
 
 type lease struct {
 	mu      sync.Mutex
 	held    archivelog.Lease
-	vouched func() bool // nil if there is no network to object
+	network func() time.Time // nil until there is one
+	warned  time.Time
 }
 
-func (l *lease) with(use func(*archivelog.Lease)) {
+// with calls use under the lock.
+func (l *lease) with(use func(held *archivelog.Lease, heardSince time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	use(&l.held)
+	var heardSince time.Time
+	if l.network != nil {
+		heardSince = l.network()
+	}
+	use(&l.held, heardSince)
 }
 
-func (l *lease) holds() bool {
+func (l *lease) holds(revision int64) (holds bool) {
+	l.with(func(held *archivelog.Lease, heardSince time.Time) {
+		holds = held.Holds(revision, time.Now(), heardSince)
+	})
+	return holds
+}
+
+// wantsClearing reports that the node hears the authorities, and that their word is not yet enough.
+func (l *lease) wantsClearing() (wants bool) {
+	l.with(func(held *archivelog.Lease, heardSince time.Time) {
+		wants = !heardSince.IsZero() && !held.IsCleared(heardSince)
+	})
+	return wants
+}
+
+func (l *lease) isWarningDue() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	vouched := l.vouched == nil || l.vouched()
-	return l.held.Holds(time.Now(), vouched)
+	due := time.Since(l.warned) >= lapseWarning
+	if due {
+		l.warned = time.Now()
+	}
+	return due
 }
 
-// HeedNetwork takes the network's word, for [archivelog.Lease.Holds]. That must not wait.
-func (a *Archiver) HeedNetwork(vouched func() bool) {
-	a.lease.with(func(*archivelog.Lease) { a.lease.vouched = vouched })
+// HeedNetwork gives the [archivelog.Lease] its heardSince. That must not wait.
+func (a *Archiver) HeedNetwork(heardSince func() time.Time) {
+	a.lease.mu.Lock()
+	defer a.lease.mu.Unlock()
+	a.lease.network = heardSince
 }
 
 // AwaitLease returns once a write that this node has seen saved at a revision may be confirmed. ctx bounds only the wait.
 func (a *Archiver) AwaitLease(ctx context.Context, revision int64) error {
+	began := time.Now()
 	for asked := false; len(a.archives) > 0; asked = true {
-		rec, _, err := a.read()
-		if err != nil {
+		if _, _, err := a.read(); err != nil {
 			return err
 		}
-		if r := a.run.Load(); a.lease.holds() || rec.Kept > revision || r != nil && r.kept() > revision {
+		if a.lease.holds(revision) {
 			break
 		}
 		if asked && !sleep(ctx, renewEvery) || a.ctx.Err() != nil {
 			return cmp.Or(a.Refusal(), ctx.Err(), replica.ErrStopped)
 		}
-		a.renew(ctx)
+		if time.Since(began) >= archivelog.LeaseFor && a.lease.isWarningDue() {
+			a.cfg.Log.Warn("confirming nothing, since a restore may have replaced this cell", "waiting_for", "every archive, or one archive and most authorities")
+		}
+		a.borrow(ctx, func(ctx context.Context) (archivelog.Grant, error) {
+			return askLeader(ctx, a, grantMethod, a.serveGrant)
+		})
 	}
 	return a.Refusal()
 }
 
-func (a *Archiver) renew(ctx context.Context) {
+func (a *Archiver) borrow(ctx context.Context, ask func(context.Context) (archivelog.Grant, error)) {
 	ctx, cancel := context.WithTimeout(ctx, archivelog.LeaseFor)
 	defer cancel()
 	asked := time.Now()
-	if g, err := askLeader(ctx, a, grantMethod, a.serveGrant); err == nil {
-		a.lease.with(func(l *archivelog.Lease) { l.Take(g, asked) })
+	if g, err := ask(ctx); err == nil {
+		a.lease.with(func(held *archivelog.Lease, _ time.Time) { held.Take(g, asked) })
 	}
 }
 
 func (a *Archiver) serveGrant(context.Context, peer.None) (g archivelog.Grant, _ error) {
-	r := a.run.Load()
-	if r == nil || r.ctx.Err() != nil {
+	if a.ctx.Err() != nil {
 		return g, peer.ErrNotReady
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, l := range r.lanes {
-		g.Left = max(g.Left, time.Until(l.leased.Add(archivelog.LeaseFor)))
+	if r := a.run.Load(); r != nil {
+		r.renewLease()
 	}
-	// One slow try may be a pause of this node's own.
-	g.Down = !slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.failure == nil && !l.trails() && l.slow < 2 })
+	a.lease.with(func(held *archivelog.Lease, heardSince time.Time) { g = held.Lend(time.Now(), heardSince) })
 	return g, nil
+}
+
+// renewLease tells the leader's lease what the archives have confirmed.
+func (r *run) renewLease() {
+	var stored []time.Time
+	var revisions []int64
+	r.mu.Lock()
+	for _, l := range r.lanes {
+		stored = append(stored, l.leased)
+		revisions = append(revisions, l.confirmed.revision)
+	}
+	r.mu.Unlock()
+	r.lease.with(func(held *archivelog.Lease, _ time.Time) {
+		held.Renew(stored...)
+		held.Archived = max(held.Archived, slices.Min(revisions))
+	})
+}
+
+// keepCleared has the lease cleared after each break, before an outage can make that impossible. Any archive will do, and
+// so will any node that is cleared. Each is asked by itself, since any may hang.
+func (a *Archiver) keepCleared() {
+	keepTrying := func(try func()) {
+		for sleep(a.ctx, pollEvery) {
+			if a.lease.wantsClearing() {
+				try()
+				sleep(a.ctx, archivelog.BeatEvery)
+			}
+		}
+	}
+	for _, in := range a.archives {
+		a.running.Go(func() { keepTrying(func() { a.lookForClaim(in) }) })
+	}
+	keepTrying(a.borrowFromAll)
+}
+
+// lookForClaim clears the lease if an archive has nothing against this spool. If it has, the leader stops the cell.
+func (a *Archiver) lookForClaim(in archive) {
+	rec, _, err := a.read()
+	if err != nil {
+		return
+	}
+	latest := archivelog.Object{Era: rec.History.Era, Keys: in.keys.Revocations(), Beat: archivelog.Beat{Number: rec.History.Last}}
+	began := time.Now()
+	listing, unlisted := in.listWithin(a.ctx, latest.Prefix(), requestPatience)
+	rec, _, err = a.read()
+	if cmp.Or(unlisted, err, rec.History.Check(listing)) == nil {
+		a.lease.with(func(held *archivelog.Lease, _ time.Time) { held.Clear(began) })
+	}
+}
+
+func (a *Archiver) borrowFromAll() {
+	var asking sync.WaitGroup
+	for _, address := range a.replica.OtherVoters() {
+		asking.Go(func() {
+			a.borrow(a.ctx, func(ctx context.Context) (archivelog.Grant, error) {
+				return grantMethod.Ask(ctx, a.replica.Peers().Apart(address), peer.None{})
+			})
+		})
+	}
+	asking.Wait()
 }
 
 // handOver follows a run that has met a claim. If it fails, the refusal is still committed, and the last second is lost.

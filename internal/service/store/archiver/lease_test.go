@@ -83,14 +83,17 @@ func TestARestoreRefusesACellWhoseLeaderItCannotReach(t *testing.T) {
 	})
 }
 
+// hear sets when every node began to hear most authorities without a break.
+func hear(c *cell, since time.Time) {
+	for _, s := range c.serving() {
+		s.Log().HeedNetwork(func() time.Time { return since })
+	}
+}
+
 func TestWritesAreConfirmedWhileEitherWitnessVouches(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
 			c, cut := cutOffCell(t, size)
-			var unheard atomic.Bool
-			for _, s := range c.serving() {
-				s.Log().HeedNetwork(func() bool { return !unheard.Load() })
-			}
 			turn := 0
 			expect := func(when string, confirms bool, settled time.Duration) {
 				time.Sleep(settled)
@@ -110,7 +113,7 @@ func TestWritesAreConfirmedWhileEitherWitnessVouches(t *testing.T) {
 				}
 			}
 			expect("with no archive", true, 13*time.Second)
-			unheard.Store(true)
+			hear(c, time.Time{})
 			expect("with neither", false, time.Second)
 			cut.Store(false)
 			expect("with no network", true, 50*time.Second) // a listing that hangs is given that long
@@ -118,4 +121,57 @@ func TestWritesAreConfirmedWhileEitherWitnessVouches(t *testing.T) {
 			expect("with neither again", false, archivelog.LeaseFor)
 		})
 	}
+}
+
+// expectSwaps tries one write at each node.
+func expectSwaps(c *cell, when string, confirmed bool) {
+	c.t.Helper()
+	for i, s := range c.serving() {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 8*time.Second)
+		err := s.Swap(ctx, store.Change{Key: fmt.Sprint(when, i), Value: []byte{1}}, 0)
+		cancel()
+		if err == nil != confirmed {
+			c.t.Errorf("%s, a swap gives %v", when, err)
+		}
+	}
+}
+
+func TestAfterABreakTheNetworkVouchesOnlyOnceAnArchiveHasAnswered(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			c := newCell(t, size, twoArchives())
+			time.Sleep(time.Second)
+			c.archives[0].Down.Store(true)
+			c.archives[1].Down.Store(true)
+			time.Sleep(archivelog.Outwait)
+			expectSwaps(c, "with no break", true)
+			hear(c, time.Time{})
+			time.Sleep(archivelog.LeaseFor)
+			hear(c, time.Now())
+			expectSwaps(c, "after a break", false)
+			c.stop()
+			c.start()
+			expectSwaps(c, "after a start", false)
+			c.archives[0].Down.Store(false)
+			expectSwaps(c, "with one archive", true)
+			hear(c, time.Time{})
+			time.Sleep(archivelog.LeaseFor)
+			expectSwaps(c, "with that archive alone", false)
+		})
+	}
+}
+
+func TestNodesThatHaveTheirBreaksInTurnNeedNoArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 3, twoArchives())
+		time.Sleep(time.Second)
+		c.archives[0].Hung.Store(true)
+		c.archives[1].Hung.Store(true)
+		for _, s := range c.serving() {
+			since := time.Now()
+			s.Log().HeedNetwork(func() time.Time { return since })
+			time.Sleep(archivelog.Outwait)
+		}
+		expectSwaps(c, "afterwards", true)
+	})
 }

@@ -57,7 +57,7 @@ func testALoneNodeGoesOnWithoutArchivesThatHang(t *testing.T) {
 	for _, a := range c.archives {
 		a.Hung.Store(true)
 	}
-	for _, when := range []string{"as it runs", "from its start"} {
+	for _, when := range []string{"as it runs", "after a start at which one answered"} {
 		for i, most := range []time.Duration{13 * time.Second, time.Second} {
 			began := time.Now()
 			must.Succeed(t, c.serving()[0].Swap(patient(t), store.Change{Key: fmt.Sprint(when, i), Value: []byte{1}}, 0))
@@ -66,7 +66,10 @@ func testALoneNodeGoesOnWithoutArchivesThatHang(t *testing.T) {
 			}
 		}
 		c.stop()
+		c.archives[1].Hung.Store(false)
 		c.start()
+		time.Sleep(time.Second)
+		c.archives[1].Hung.Store(true)
 	}
 }
 

@@ -35,8 +35,9 @@ type Order struct {
 	Whole    bool
 	AsBackup bool // of a rehearsal: its stream is a backup of the cluster, and no recovery's spool
 	Progress func(done, total int)
-	// CheckSilent, if set, says why the cell may still run. A restore asks just before its first claim.
-	CheckSilent func(context.Context) error
+	Stopped  bool
+	// Authorities, if set, are asked before the first claim, and again after it.
+	Authorities Authorities
 	// Restore makes a spool from a stream, as [replica.Restore] does. It is called again if the log is pruned under the recovery.
 	Restore func(context.Context, io.Reader) error
 }
@@ -53,6 +54,7 @@ type recovery struct {
 	claimed     archivelog.Era
 	claimName   string
 	claimedAt   time.Time
+	fenced      bool // the authorities have been asked since the claim
 	unreadable  []archivelog.Object
 	done, total int
 }
@@ -80,7 +82,7 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	if o.Mode == archivelog.Force && !o.Died.IsZero() && r.rules.Time().After(o.Died) { // it ran on until the claim
 		o.Died = r.rules.Time()
 	}
-	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || !r.rules.Stale(o.Died, r.keys.Revocations())}
+	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || r.endsAt(o.Died) && r.checkEnd() == nil}
 	origin.Earlier = was.Origin.lineage()
 	if o.Copy == nil || !was.Time.IsZero() {
 		origin.Time = r.rules.Time()
@@ -139,6 +141,9 @@ func (r *recovery) run(ctx context.Context) error {
 			if r.Mode != archivelog.Rehearse && len(r.archives) > 0 {
 				sleep(ctx, time.Until(listened))
 			}
+			if err := r.awaitFence(ctx); err != nil {
+				return err
+			}
 			listings, err = listAll(ctx, r.archives)
 			if err != nil {
 				return err
@@ -154,7 +159,7 @@ func (r *recovery) run(ctx context.Context) error {
 		if r.claimed != (archivelog.Era{}) && r.Mode == archivelog.Restore && listened.Before(r.claimedAt) {
 			listened = r.claimedAt.Add(archivelog.Outwait) // the cell woke just before the claim
 		}
-		if err := r.claim(ctx, step.Claim); err != nil {
+		if err := r.claim(ctx, step.Claim, listings); err != nil {
 			return err
 		}
 		if r.Mode == archivelog.Force && r.Copy == nil {
@@ -204,15 +209,15 @@ func (r *recovery) takeCopy(ctx context.Context, listings []archivelog.Listing) 
 	return cmp.Or(err, r.spool.flush())
 }
 
-func (r *recovery) claim(ctx context.Context, era archivelog.Era) (err error) {
+func (r *recovery) claim(ctx context.Context, era archivelog.Era, listings []archivelog.Listing) (err error) {
 	if era == (archivelog.Era{}) {
 		return nil
 	}
 	if era == r.claimed {
 		return errors.New("an archive does not list the claim that it has just taken, so it cannot fence a cell off: use another")
 	}
-	if r.Mode == archivelog.Restore && r.CheckSilent != nil && r.claimed == (archivelog.Era{}) {
-		if err := r.CheckSilent(ctx); err != nil {
+	if r.Mode == archivelog.Restore && r.claimed == (archivelog.Era{}) {
+		if err := r.checkStopped(ctx, listings); err != nil {
 			return err
 		}
 	}

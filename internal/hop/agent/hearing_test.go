@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAHearingBreaksOnlyWhenMostAuthoritiesAreUnheard(t *testing.T) {
+	at := func(second int) time.Time { return time.Unix(1e9+int64(second), 0) }
+	h := Hearing{Majority: 2}
+	for _, c := range []struct {
+		second, seat int
+		since        time.Time
+	}{
+		{0, 0, time.Time{}},
+		{1, 1, at(1)},
+		{5, 2, at(1)}, // the first may now fall silent
+		{6, 1, at(1)},
+		{10, 1, at(1)},
+		{11, 1, time.Time{}},
+		{12, 0, at(12)},
+		{40, 0, time.Time{}}, // as after a pause
+		{40, 1, at(40)},
+	} {
+		h.Hear(at(c.second), c.seat)
+		if got := h.Since(at(c.second)); !got.Equal(c.since) {
+			t.Errorf("at %d it has lasted since %v, and want %v", c.second, got, c.since)
+		}
+	}
+}
+
+func TestOneAuthorityCannotMakeALogStale(t *testing.T) {
+	end := time.Unix(1e9, 0)
+	answers := []Answer{{LastBeat: end.Add(time.Hour)}, {LastBeat: end.Add(2 * time.Second)}, {}}
+	if got := RanOn(answers, 2, end); !got.IsZero() {
+		t.Errorf("one makes it %v", got)
+	}
+	answers[2].LastBeat = end.Add(time.Minute)
+	if got := RanOn(answers, 2, end); !got.Equal(answers[2].LastBeat) {
+		t.Errorf("two make it %v", got)
+	}
+}

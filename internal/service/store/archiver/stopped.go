@@ -1,0 +1,82 @@
+package archiver
+
+// A recovery's side of the [archivelog.Lease]: the proof that the earlier cluster confirms no more.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/service/store/archivelog"
+)
+
+// Authorities tell a recovery about the cell that it would replace.
+type Authorities interface {
+	// AwaitQuiet returns nil once they prove that the cell has had a break in hearing them. It fails with
+	// [archivelog.ErrAlive] if one hears the cell, or has since an earlier call, and otherwise with [archivelog.ErrUnproven].
+	AwaitQuiet(context.Context) error
+	// RanOn returns when they last heard the cell, if their answers put that well after an instant, and otherwise zero.
+	RanOn(end time.Time) time.Time
+}
+
+// checkStopped comes before the first claim, so that a refusal changes nothing.
+func (r *recovery) checkStopped(ctx context.Context, listings []archivelog.Listing) error {
+	if err := r.awaitQuiet(ctx); err != nil {
+		return err
+	}
+	if !r.Whole && r.endsAt(r.Died) {
+		if err := r.checkEnd(); err != nil {
+			return err
+		}
+	}
+	// A folder of the same name on another machine is another archive, and a claim there stops no node.
+	hasLog := func(l archivelog.Listing) bool { return len(l.Objects) > 0 }
+	for i, in := range r.archives {
+		if in.Local() && !hasLog(listings[i]) && slices.ContainsFunc(listings, hasLog) && !r.Stopped {
+			return fmt.Errorf("%w: %v has none of its log, so its nodes may have another folder of that name", archivelog.ErrUnproven, in)
+		}
+	}
+	return nil
+}
+
+// awaitFence comes between the claim and the last reading. Only a break after the claim makes every node meet it.
+// A forced recovery waits for that as well, but goes on without it.
+func (r *recovery) awaitFence(ctx context.Context) error {
+	if r.claimed == (archivelog.Era{}) || r.fenced {
+		return nil
+	}
+	r.fenced = true
+	err := r.awaitQuiet(ctx)
+	if err == nil || r.Mode == archivelog.Force {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w. The archives are claimed by now, so the cell stops when it reaches one, and needs this restore again", err)
+}
+
+func (r *recovery) awaitQuiet(ctx context.Context) error {
+	if r.Authorities == nil {
+		return nil
+	}
+	err := r.Authorities.AwaitQuiet(ctx)
+	if r.Stopped && errors.Is(err, archivelog.ErrUnproven) {
+		return nil
+	}
+	return err
+}
+
+// endsAt reports whether the log is whole, if the cell died when the operator says.
+func (r *recovery) endsAt(died time.Time) bool { return !r.rules.Stale(died, r.keys.Revocations()) }
+
+// checkEnd fails if the authorities know better than that.
+func (r *recovery) checkEnd() error {
+	if r.Authorities == nil {
+		return nil
+	}
+	end := r.rules.Time()
+	if heard := r.Authorities.RanOn(end); !heard.IsZero() {
+		return fmt.Errorf("%w (the log ends at %s, and the authorities heard it until %s)", archivelog.ErrRanOn, end.UTC().Format(time.RFC3339), heard.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
