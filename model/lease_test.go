@@ -152,7 +152,8 @@ func (s *leaseState) tick() {
 }
 
 func (w leaseWorld) deskSteps(s *leaseState, d int, try func(step, func(*leaseState))) {
-	desk, other := s.desks[d], s.desks[1-d]
+	desk := s.desks[d]
+	other := s.desks[1-d]
 	if w.story != rollingOutage || other.lease().IsCleared(other.heardSince()) {
 		try(step{"desk %[1]d restarts", d, 0}, func(s *leaseState) { s.desks[d] = leaseDesk{} })
 	}
