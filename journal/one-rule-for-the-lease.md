@@ -14,6 +14,8 @@ A restore needs proof of a break *after* its claim, since the next lease then ne
 | --- | --- | --- | --- | --- | --- |
 | must be quiet | 1 | 2 | 3 | 3 | 4 |
 
+`wick cluster proceed` clears the lease too, for its minute. Otherwise a cell that an operator has started with no archive would serve, and confirm nothing. So that word also means that no restore has replaced the cell.
+
 ## The models
 
 One model of two desks with every link to every authority would have had millions of states, by a rough count. So there are two, which call the real rules.
@@ -50,5 +52,5 @@ It also finds the loss when an archive is left out and the desks do not stay off
 - With three authorities it needs `--desks-are-off` while one is down, or is of an earlier release.
 - A node that hears the authorities no longer asks the leader for a lease every 3 s. Losing one authority of three is no break.
 
-**What it does not do.** `--force` and a wrong `--desks-are-off` can still leave an old desk confirming, until its successor is in the view. So can taking an archive out of the file before a restore, which nothing can see.
+**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can taking an archive out of the file before a restore, which nothing can see.
 What a cell confirmed with no archive, before it fell silent, is on its disks alone. The restore is stale if that went on for over ten seconds.

@@ -99,6 +99,8 @@ func (c *cellUnderFaults) start(desks ...*desk) {
 				c.t.Log("did not open:", err)
 				return
 			}
+			opened := time.Now()
+			s.Log().HeedNetwork(func() time.Time { return opened })
 			d.store.Store(s)
 			c.keepWriting(ctx, s)
 			d.store.Store(nil)

@@ -135,7 +135,7 @@ func (r *run) renewLease() {
 }
 
 // keepCleared has the lease cleared after each break, before an outage can make that impossible. Any archive will do, and
-// so will any node that is cleared. Each is asked by itself, since any may hang.
+// so will any node that is cleared, or the operator. Each is asked by itself, since any may hang.
 func (a *Archiver) keepCleared() {
 	keepTrying := func(try func()) {
 		for sleep(a.ctx, pollEvery) {
@@ -148,7 +148,15 @@ func (a *Archiver) keepCleared() {
 	for _, in := range a.archives {
 		a.running.Go(func() { keepTrying(func() { a.lookForClaim(in) }) })
 	}
-	keepTrying(a.borrowFromAll)
+	a.running.Go(func() { keepTrying(a.borrowFromAll) })
+	keepTrying(a.heedOperator)
+}
+
+// heedOperator clears the lease of a cell that has been told to start with no archive.
+func (a *Archiver) heedOperator() {
+	if asked := time.Now(); a.replica.ToldToProceed() {
+		a.lease.with(func(held *archivelog.Lease, _ time.Time) { held.Clear(asked) })
+	}
 }
 
 // lookForClaim clears the lease if an archive has nothing against this spool. If it has, the leader stops the cell.

@@ -230,6 +230,9 @@ func (s *Replica) mayProceed() bool {
 	return told != nil && time.Since(*told) < proceedFor
 }
 
+// ToldToProceed reports whether an operator has just run [Admin.Proceed]. That also says that no restore has replaced the cell.
+func (s *Replica) ToldToProceed() bool { return s.mayProceed() }
+
 func (s *Replica) proceed(context.Context, peer.None) (peer.None, error) {
 	s.toldToProceed.Store(new(time.Now()))
 	return peer.None{}, nil
