@@ -7,18 +7,20 @@ import (
 
 // The cells that are searched.
 var (
-	threeDesks = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1}
-	restarting = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 1, crashes: 1, looseClaims: true}
-	fiveDesks  = notesRules{desks: 5, voters: 5, entries: 2, claims: 1, oldDisks: 1}
-	oneToTwo   = notesRules{desks: 2, voters: 1, entries: 4, claims: 1, oldDisks: 1, changes: 2}
-	twoToThree = notesRules{desks: 3, voters: 2, entries: 3, claims: 1, oldDisks: 1, changes: 1}
-	threeToTwo = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, changes: 1}
-	marking    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2}
-	lifting    = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2, unlisted: true}
-	twoOld     = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2}
-	twoCopies  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, copiesShow: true}
-	oldArchive = notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, archiveGoesBack: true}
-	witnessed  = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, archiveGoesBack: true, witnesses: true}
+	threeDesks      = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1}
+	restarting      = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 1, crashes: 1, looseClaims: true}
+	fiveDesks       = notesRules{desks: 5, voters: 5, entries: 2, claims: 1, oldDisks: 1}
+	oneToTwo        = notesRules{desks: 2, voters: 1, entries: 4, claims: 1, oldDisks: 1, changes: 2}
+	twoToThree      = notesRules{desks: 3, voters: 2, entries: 3, claims: 1, oldDisks: 1, changes: 1}
+	threeToTwo      = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, changes: 1}
+	marking         = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2}
+	lifting         = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 2, unlisted: true}
+	twoOld          = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2}
+	oneEmpty        = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 1, emptyDisks: 1, crashes: 1}
+	proceeding      = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 1, crashes: 2, proceeds: true}
+	proceedingEmpty = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, emptyDisks: 1, crashes: 2, proceeds: true}
+	oldArchive      = notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, archiveGoesBack: true}
+	witnessed       = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, archiveGoesBack: true, witnesses: true}
 )
 
 // These begin part of the way through a story.
@@ -52,23 +54,20 @@ func expectOfEach(t *testing.T, broken string, cells map[string]notesRules) {
 
 func TestNotesLoseNoWrite(t *testing.T) {
 	cells := map[string]notesRules{
-		"three":                  threeDesks,
-		"restarting":             restarting,
-		"five":                   fiveDesks,
-		"one to two":             oneToTwo,
-		"two to three":           twoToThree,
-		"three to two":           threeToTwo,
-		"marking":                marking,
-		"three to four":          threeToFour,
-		"three of five":          threeOfFive,
-		"lifting":                lifting,
-		"two old, and a voucher": twoOld.with(func(m *notesRules) { m.onlyVouched = true }),
-		"two copies":             twoCopies,
-		"a copy, an old archive": oldArchive.with(func(m *notesRules) {
-			m.copiesShow = true
-			m.noVoucher = true
-			m.crashes = 1
-		}),
+		"three":                     threeDesks,
+		"restarting":                restarting,
+		"five":                      fiveDesks,
+		"one to two":                oneToTwo,
+		"two to three":              twoToThree,
+		"three to two":              threeToTwo,
+		"marking":                   marking,
+		"three to four":             threeToFour,
+		"three of five":             threeOfFive,
+		"lifting":                   lifting,
+		"two old, and a crash":      twoOld.with(func(m *notesRules) { m.crashes = 1 }),
+		"an old and an empty":       oneEmpty,
+		"proceeding":                proceeding,
+		"proceeding, one empty":     proceedingEmpty,
 		"two old, but witnessed":    witnessed,
 		"the archive alone is back": {desks: 3, voters: 3, entries: 2, claims: 2, crashes: 2, archiveGoesBack: true},
 	}
@@ -86,19 +85,17 @@ func TestNotesLoseNoWrite(t *testing.T) {
 			"large/replacing": {desks: 4, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 2, opening: []string{
 				"desk 1's disk is copied", "desk 0 proposes to remove desk 2", "desk 1 acknowledges up to entry 1",
 			}},
-			"large/witnessed": {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, witnesses: true},
+			"large/proceeding":           {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, crashes: 2, proceeds: true},
+			"large/two old and an empty": {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, emptyDisks: 1, crashes: 1},
+			"large/witnessed":            {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, witnesses: true},
 		})
 	}
 	expectOfEach(t, "", cells)
 }
 
-// These are the limits of the fault model. A start that waits for every desk has neither.
+// This is a limit of the fault model. A start that waits for every desk does not have it.
 func TestWhatNotesCanLose(t *testing.T) {
-	expectOfEach(t, confirmedLost, map[string]notesRules{
-		"two old disks":                     twoOld,
-		"an old disk and old archive":       oldArchive,
-		"a copy, a voucher and old archive": oldArchive.with(func(m *notesRules) { m.copiesShow = true }),
-	})
+	expectOfEach(t, confirmedLost, map[string]notesRules{"an old disk and old archive": oldArchive})
 }
 
 func TestNotesLetAMajorityServe(t *testing.T) {
@@ -128,15 +125,17 @@ func TestNotesPlantedBugsAreCaught(t *testing.T) {
 		{"a start reads no notes", "", threeDesks},
 		{"a note serves the next book", "", marking},
 		{"a desk is judged by another's book", "", marking},
-		{"one complete desk will do", "", threeDesks},
-		{"a majority of one will do", "", oneToTwo},
+		{"desks that have all restarted vouch for themselves", " on two old disks", twoOld},
+		{"desks that have all restarted vouch for themselves", " after the word", proceeding},
+		{"the word passes over a running desk", "", proceeding},
+		{"the word passes over an old disk", "", proceeding},
+		{"the word outlasts a desk's return", "", proceeding.with(func(m *notesRules) { m.entries = 3 })},
+		{"an empty disk runs under its old ID", "", proceedingEmpty},
 		{"a desk vouches before it has caught up", "", threeOfFive},
-		{"two complete desks of five will do", "", threeOfFive},
 		{"a start does not jump", "", threeDesks},
 		{"a running desk answers without jumping", "", threeOfFive},
 		{"two claims share a block", "", restarting},
 		{"a start sets no bar", "", threeDesks},
-		{"a copy counts as complete", "", twoCopies},
 		{"a start asks no witness", "", witnessed},
 	} {
 		t.Run(plant.bug+plant.where, func(t *testing.T) {

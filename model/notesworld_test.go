@@ -4,7 +4,7 @@ package model
 //
 // Raft is modelled with its terms, stale leaders and changes of members, as etcd has them. Any step may be put off for
 // ever, which covers cuts, pauses, deaths and an archive that is down. An old disk is a real earlier copy, with its
-// term and so its vote.
+// term and so its vote. An empty disk answers a start, and never runs: it comes back under a new ID, and so as another desk.
 //
 // The log says which desks are in sync, and names the book that has their notes and claims. A book goes by the entry that opened it.
 //
@@ -76,7 +76,7 @@ type notesDesk struct {
 	noted, notedInCopy raftLog // the books with a note against it, in the archive and in a copy of that
 	copy               raftDisk
 	copied             bool
-	shows              bool // its disk is seen to be a copy, until it has caught up
+	old                bool // its disk has gone back, and no leader has admitted it since
 }
 
 type notesState struct {
@@ -91,6 +91,7 @@ type notesCommon struct {
 	archiveStage             uint8                  // 1 once copied, and 2 once put back
 	entries, claims, crashes uint8
 	copies, changes, flips   uint8
+	emptied                  uint8
 
 	confirmed    raftLog
 	witness      raftLog // what the head or a watermark showed before any disk went back
@@ -103,13 +104,12 @@ type notesRules struct {
 	desks, voters     int // the others are learners
 	entries, claims   uint8
 	oldDisks, crashes uint8
+	emptyDisks        uint8
 	changes, flips    uint8 // of members, and of the in-sync set
 	unlisted          bool  // the set is empty at the founding
 	archiveGoesBack   bool
-	copiesShow        bool // an old disk is a copy of files, and not a snapshot that leaves no trace
-	noVoucher         bool // no start has a running desk's word
+	proceeds          bool // an operator gives his word whenever it is true
 	witnesses         bool // promise only what they showed
-	onlyVouched       bool // a start needs a desk that has run all along
 	looseClaims       bool // a claim is a step of its own, which a running desk may take too
 	wantServing       bool
 	bug               string
@@ -156,6 +156,9 @@ func (m *notesRules) hash(s *notesState) uint64 {
 
 func (s *notesState) end(n int) logEnd {
 	log := s.desks[n].log
+	if log == 0 {
+		return logEnd{}
+	}
 	return logEnd{s.terms[log.last()], uint8(bits.OnesCount8(uint8(log)))}
 }
 
@@ -207,8 +210,7 @@ func (m *notesRules) done(format string, a, b int) {
 func (m *notesRules) forget(s *notesState) {
 	for n := range m.desks {
 		d := &s.desks[n]
-		d.shows = d.shows && (d.stopped || d.bar != logEnd{})
-		if d.leads == 0 && m.changes == 0 && m.flips == 0 {
+		if d.leads == 0 && !d.empty() && m.changes == 0 && m.flips == 0 {
 			d.commit = 1
 		}
 		for f := range m.desks {
@@ -218,10 +220,11 @@ func (m *notesRules) forget(s *notesState) {
 		}
 		// A start does harm only through a later election, which makes an entry.
 		if s.entries == m.entries {
-			*d = notesDesk{raftDisk: d.raftDisk, leads: d.leads, stopped: d.stopped, votes: d.votes, listed: d.listed, acked: d.acked, excused: d.excused, sawStopped: d.sawStopped}
+			*d = notesDesk{raftDisk: d.raftDisk, leads: d.leads, stopped: d.stopped, old: d.old, votes: d.votes, listed: d.listed, acked: d.acked, excused: d.excused, sawStopped: d.sawStopped}
 			s.copies = 0
 			s.claims = 0
 			s.crashes = 0
+			s.emptied = 0
 		}
 	}
 }
@@ -230,6 +233,9 @@ func (m *notesRules) steps(s *notesState, to func(*notesState, step, string)) {
 	m.emit = to
 	m.faults(s)
 	for n := range m.desks {
+		if s.desks[n].empty() {
+			continue
+		}
 		m.claiming(s, n)
 		if s.desks[n].stopped {
 			m.starts(s, n)
@@ -240,6 +246,7 @@ func (m *notesRules) steps(s *notesState, to func(*notesState, step, string)) {
 			m.proposals(s, n)
 			m.replication(s, n)
 			m.noting(s, n)
+			m.proceeding(s, n)
 		}
 	}
 	if m.witnesses && !s.wentBack {
@@ -261,9 +268,8 @@ func (m *notesRules) faults(s *notesState) {
 			d.raftDisk = d.copy
 			d.copy = raftDisk{}
 			d.copied = false
-			d.shows = m.copiesShow
-			// No rule could keep a write whose every copy is gone.
-			if slices.ContainsFunc(t.desks[:], func(d notesDesk) bool { return d.log.has(s.confirmed) }) {
+			d.old = m.proceeds
+			if t.survives() {
 				m.done("desk %[1]d stops, and its disk is put back", n, 0)
 			}
 		} else if s.copies < m.oldDisks {
@@ -272,6 +278,19 @@ func (m *notesRules) faults(s *notesState) {
 			t.desks[n].copy = s.desks[n].raftDisk
 			t.desks[n].copied = true
 			m.done("desk %[1]d's disk is copied", n, 0)
+		}
+		if s.emptied < m.emptyDisks {
+			t := m.try(s)
+			t.emptied++
+			t.stop(n)
+			t.desks[n].raftDisk = raftDisk{}
+			t.desks[n].old = false
+			if m.bug == "an empty disk runs under its old ID" {
+				t.desks[n].raftDisk = raftDisk{log: 1, commit: 1, term: 1}
+			}
+			if t.survives() {
+				m.done("desk %[1]d stops, and its disk is emptied", n, 0)
+			}
 		}
 		if s.crashes < m.crashes && !s.desks[n].stopped {
 			t := m.try(s)
@@ -293,6 +312,13 @@ func (m *notesRules) faults(s *notesState) {
 		m.done([]string{"the archive is copied", "the archive is put back"}[s.archiveStage], 0, 0)
 	}
 }
+
+// survives reports whether some disk has all that is confirmed. No rule could keep a write whose every copy is gone.
+func (s *notesState) survives() bool {
+	return slices.ContainsFunc(s.desks[:], func(d notesDesk) bool { return d.log.has(s.confirmed) })
+}
+
+func (d *notesDesk) empty() bool { return d.log == 0 }
 
 func (s *notesState) stop(n int) {
 	s.stepDown(n)
@@ -450,11 +476,13 @@ func (m *notesRules) replication(s *notesState, n int) {
 	leader := d.leads - 1
 	for f := range m.desks {
 		follower := &s.desks[f]
-		if follower.stopped && follower.sawStopped>>leader&1 == 1 && s.settled(n) {
+		if follower.stopped && !follower.empty() && follower.sawStopped>>leader&1 == 1 && s.settled(n) {
 			t := m.try(s)
 			admitted := &t.desks[f]
 			admitted.raftDisk = d.raftDisk
 			admitted.acked[leader] = d.log
+			admitted.excused[leader] &= admitted.noted | m.wordOutlastsAReturn()
+			admitted.old = false
 			admitted.stopped = false
 			admitted.sawStopped = 0
 			admitted.dropClaim()
@@ -573,6 +601,39 @@ func (m *notesRules) noting(s *notesState, n int) {
 	}
 }
 
+// proceeding has a leader go on without a desk, with no note, on the word that it is off and that no other disk has gone back.
+func (m *notesRules) proceeding(s *notesState, n int) {
+	for f := range m.desks {
+		books := m.awaitedIn(s, n, f)
+		others := deskSet(1<<m.desks-1) &^ (1 << f)
+		if f != n && books != 0 && m.wordHolds(s, others) {
+			m.try(s).desks[f].excused[s.desks[n].leads-1] |= books
+			m.done("the operator has desk %[1]d proceed without desk %[2]d", n, f)
+		}
+	}
+}
+
+// wordHolds reports whether an operator can say that none of some disks has gone back, and that the other desks are off.
+func (m *notesRules) wordHolds(s *notesState, present deskSet) bool {
+	for n := range m.desks {
+		d := &s.desks[n]
+		wentBack := present.has(n) && d.old && m.bug != "the word passes over an old disk"
+		runs := !present.has(n) && !d.stopped && m.bug != "the word passes over a running desk"
+		if wentBack || runs {
+			return false
+		}
+	}
+	return m.proceeds
+}
+
+// wordOutlastsAReturn returns the books in which a desk that has come back is still excused with no note.
+func (m *notesRules) wordOutlastsAReturn() (books raftLog) {
+	if m.bug == "the word outlasts a desk's return" {
+		return ^books
+	}
+	return 0
+}
+
 // claiming is the first step of a start. A running desk claims too, to get past the claim of a start that came to nothing.
 func (m *notesRules) claiming(s *notesState, n int) {
 	if !m.looseClaims || s.claims == m.claims || s.entries == m.entries {
@@ -606,6 +667,9 @@ func (m *notesRules) claim(s *notesState, n int, book uint8) (block uint8) {
 // complete reports whether a desk's disk, if it is sound, has all that was committed, as far as one book can tell.
 func (m *notesRules) complete(s *notesState, n int, book uint8) bool {
 	d := &s.desks[n]
+	if d.empty() {
+		return false
+	}
 	asOf := d.unsettled()
 	unnoted := d.noted>>book&1 == 0
 	switch m.bug {
@@ -620,27 +684,28 @@ func (m *notesRules) complete(s *notesState, n int, book uint8) bool {
 	return unnoted && inBook && s.covered(n).has(asOf)
 }
 
-// mayStart is the rule of a start without all the desks.
+// mayStart is the rule of a start without all the desks: a majority, on the word of a complete desk that runs, or of an operator.
 func (m *notesRules) mayStart(s *notesState, heard deskSet, best int) bool {
-	var complete deskSet
-	vouched := false
+	var sound, complete, vouchers deskSet
 	for n := range m.desks {
-		if d := &s.desks[n]; heard.has(n) && m.complete(s, n, s.book(best)) && (!d.shows || m.bug == "a copy counts as complete") {
-			complete |= 1 << n
-			vouched = vouched || !m.noVoucher && !d.stopped && (d.bar == logEnd{} || m.bug == "a desk vouches before it has caught up")
+		d := &s.desks[n]
+		if !heard.has(n) || d.empty() {
+			continue
+		}
+		sound |= 1 << n
+		if !m.complete(s, n, s.book(best)) {
+			continue
+		}
+		complete |= 1 << n
+		if !d.stopped && (d.bar == logEnd{} || m.bug == "a desk vouches before it has caught up") {
+			vouchers |= 1 << n
 		}
 	}
 	voters := s.voters(best)
-	enough := complete.size() >= 2 && complete.majorityOf(voters)
-	switch m.bug {
-	case "one complete desk will do":
-		enough = complete != 0
-	case "two complete desks of five will do":
-		enough = complete.size() >= 2
-	case "a majority of one will do":
-		enough = complete.majorityOf(voters)
+	if m.bug == "desks that have all restarted vouch for themselves" && complete.majorityOf(voters) {
+		vouchers = complete
 	}
-	return heard.majorityOf(voters) && (vouched || enough && !m.onlyVouched)
+	return sound.majorityOf(voters) && (vouchers != 0 || m.wordHolds(s, heard))
 }
 
 func (m *notesRules) starts(s *notesState, n int) {

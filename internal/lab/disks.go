@@ -1,12 +1,14 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick/intake"
@@ -98,6 +100,36 @@ func (h *host) recordOutage() {
 			record.Event{Ev: record.Fault, T: cut.UnixMicro(), Do: scenario.Kill, Nodes: names},
 			record.Event{Ev: record.Undo, Do: scenario.Kill, Nodes: names},
 		)
+	}
+}
+
+// keepOldDisk copies a node's disk in time for its first rollback, if it has one. It returns what kills the node, and puts that copy back.
+func (h *host) keepOldDisk(ctx context.Context, p Process, strikes []scenario.Strike) (rollBack func(*scenario.Strike) error) {
+	old := h.disk(p) + ".old"
+	var copying sync.WaitGroup
+	if first := slices.IndexFunc(strikes, func(s scenario.Strike) bool { return s.Do == scenario.Rollback }); first >= 0 {
+		zero := h.layout.zero(h.Start)
+		at := zero.Add(-copyLead)
+		tooLate := zero
+		if s := strikes[first]; s.Snapshot > 0 {
+			at = zero.Add(s.At - s.Snapshot)
+			tooLate = zero.Add(s.At)
+		}
+		copying.Go(func() {
+			if time.Now().Before(tooLate) && sleepUntil(ctx, at) {
+				h.children[p].Pause()
+				h.check(copyDisk(old, h.disk(p)))
+				h.children[p].Resume()
+			}
+		})
+	}
+	return func(s *scenario.Strike) error {
+		copying.Wait()
+		h.children[p].Kill()
+		if err := copyDisk(h.disk(p), old); err != nil || s.Snapshot == 0 {
+			return err
+		}
+		return os.RemoveAll(filepath.Join(h.disk(p), "member", "last-served")) // which would show that the files are copies
 	}
 }
 

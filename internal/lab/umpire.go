@@ -85,16 +85,21 @@ func (u *umpire) leaders(ctx context.Context) []string {
 	return slices.Concat(leaders...)
 }
 
+// admin returns an operator's hold on the cell of an intake node.
+func (l *Layout) admin(p Process) (*replica.Admin, error) {
+	spool, err := spoolconfig.Of(l.intakeConfig(p, ""))
+	if err != nil {
+		return nil, err
+	}
+	return replica.NewAdmin(spool)
+}
+
 // leadersOf asks as `wick cluster status` does. A node that is cut off may still think that it leads, so there can be two.
 func (l *Layout) leadersOf(ctx context.Context, cell []Process) (names []string, err error) {
 	if len(cell) == 1 {
 		return []string{cell[0].Name}, nil
 	}
-	spool, err := spoolconfig.Of(l.intakeConfig(cell[0], ""))
-	if err != nil {
-		return nil, err
-	}
-	admin, err := replica.NewAdmin(spool)
+	admin, err := l.admin(cell[0])
 	if err != nil {
 		return nil, err
 	}

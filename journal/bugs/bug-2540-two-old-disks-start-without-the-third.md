@@ -1,11 +1,15 @@
 # 2540: two old disks start without the third
 
-**Found by** [a comparison of the promises](../outside-check-level-7.md) with 5bf3af76's. It was not run on the real programs.
+**Found by** [a comparison of the promises](../outside-check-level-7.md) with 5bf3af76's, and then shown on the real programs by the outside check of the record.
 
-**How it shows.** One desk of three is out of reach, and both other disks go back to after the log's last beat. The two start, and serve without confirmed writes that the third still has. One old disk and old archives do the same. 5bf3af76 waited for the third.
+**How it showed.** One desk of three is out of reach, and both other disks go back to snapshots from after the log's last beat. The two started, and served without confirmed writes that the third still had.
 
-**Cause.** That is the price of [absence notes](../absence-notes.md#what-the-old-rules-kept-and-these-can-lose). The fault model names it under limit 2, but the third desk is a witness, and the earlier design did better.
+**Cause.** Desks that had all restarted vouched for themselves. Two that return from a power cut look just like two that went back by a second.
 
-**Fix.** In part. A disk that is [seen to be a copy](../copies-that-show.md) no longer counts. What is left takes snapshots, or both archives, and is put there as a limit.
+**Fix.** [A majority starts only on a running desk's word](../a-running-desks-word.md), or on an operator's.
 
-**Test.** `TestTwoCopiedDisksWaitForTheThird`. `TestWhatNotesCanLose`, in `model`, shows what is left.
+**What is left.** One old disk, a running desk that was left out, and an archive that has lost the note of that. `TestWhatNotesCanLose`, in `model`, shows it.
+
+**Test.** `TestTwoOldDisksWaitForTheThird`, the scenario `two-snapshots-return`, and in the model the planted bug "desks that have all restarted vouch for themselves".
+
+**Cost.** If only two desks return from a power cut, they wait for the third, or for `wick cluster proceed`.

@@ -251,8 +251,17 @@ func (s *Scenario) readFault(t *table) Fault {
 	if t.has("sync_delay") || f.Do == Slow {
 		f.SyncDelay = t.positiveDuration("sync_delay")
 	}
+	if t.has("snapshot") {
+		f.Snapshot = t.positiveDuration("snapshot")
+	}
+	if t.has("proceed_after") {
+		f.ProceedAfter = t.positiveDuration("proceed_after")
+	}
 
-	for key, do := range map[string]string{"loss": Degrade, "duplicate": Degrade, "link_delay": Degrade, "after": Replay, "sync_delay": Slow} {
+	owners := map[string]string{
+		"loss": Degrade, "duplicate": Degrade, "link_delay": Degrade, "after": Replay, "sync_delay": Slow, "snapshot": Rollback, "proceed_after": Kill,
+	}
+	for key, do := range owners {
 		if t.has(key) && f.Do != do && f.Do != "" {
 			t.fail(key, "belongs with do = %q; remove it, or change do", do)
 		}
@@ -264,6 +273,8 @@ func (s *Scenario) readFault(t *table) Fault {
 		t.fail("target", "must be a relay or a gateway when do = %q", f.Do)
 	case f.Do == Slow && f.Target != Intake && f.Target != Leader:
 		t.fail("target", `must be "intake" or "leader" when do = "slow"`)
+	case f.ProceedAfter > 0 && (f.Target != Intake || f.For == 0):
+		t.fail("proceed_after", `needs intake nodes that return; set target = "intake", and add for`)
 	case f.Target == Site && f.Do == Rollback:
 		t.fail("do", `must be "kill", "wipe", "pause" or "isolate" for a site`)
 	case f.Target == Site && s.Network.Sites == 0 && len(t.doc.problems) == 0:

@@ -64,11 +64,11 @@ func TestADeskIsLeftOutThoughTheLeaderAloneIsCutOffFromTheArchives(t *testing.T)
 				c.expectServing(leader, follower)
 				return
 			}
-			// Only the note shows that these two lack the leader's last write.
+			// These two lack the leader's last write.
 			c.crash(leader, follower)
 			c.putBack(follower)
 			c.start(follower, lost)
-			c.expectWaiting("may have gone on without")
+			c.expectWaiting("no majority is running")
 		})
 	}
 }

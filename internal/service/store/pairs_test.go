@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -166,11 +168,30 @@ func (c *cellUnderFaults) expectServingIn(patience time.Duration, desks ...*desk
 	}
 }
 
+func (c *cellUnderFaults) admin() *replica.Admin {
+	admin := must.Get(replica.NewAdmin(Config{Key: testKey, Address: c.desks[0].cfg.Address, Peers: c.desks[0].cfg.Peers}))(c.t)
+	c.t.Cleanup(admin.Close)
+	return admin
+}
+
+// proceedWithout does as the manual says once all the other desks have restarted on sound disks. It returns at once,
+// so that the time which the operator takes counts towards any limit.
+func (c *cellUnderFaults) proceedWithout(lost ...*desk) {
+	c.crash(lost...)
+	admin := c.admin()
+	var operator sync.WaitGroup
+	c.t.Cleanup(operator.Wait)
+	operator.Go(func() {
+		for c.t.Context().Err() == nil && errors.Is(admin.Proceed(c.t.Context()), replica.ErrNoneWaits) {
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 // expectWaiting wants some desk's status to say something, and no write to be confirmed meanwhile.
 func (c *cellUnderFaults) expectWaiting(words string) *replica.Admin {
 	c.t.Helper()
-	admin := must.Get(replica.NewAdmin(Config{Key: testKey, Address: c.desks[0].cfg.Address, Peers: c.desks[0].cfg.Peers}))(c.t)
-	c.t.Cleanup(admin.Close)
+	admin := c.admin()
 	eventually(c.t, "a desk to say "+words, func() bool {
 		return slices.ContainsFunc(admin.Status(c.t.Context()), func(n replica.NodeStatus) bool { return strings.Contains(n.Waiting, words) })
 	})
@@ -201,6 +222,7 @@ func (c *cellUnderFaults) setArchives(down bool) {
 }
 
 // Each story loses a minority for good, and then strikes the rest once or twice, within what the fault model rides out.
+// If all the rest restart at once, that takes an operator's command.
 func TestPairsAndTriplesOfFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStory; seed < *firstStory+*drawnStories; seed++ {
@@ -247,6 +269,7 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 		fault{"the power fails, and a minority never returns", func() {
 			c.crash(c.desks...)
 			c.start(rest...)
+			c.proceedWithout(lost...)
 			c.expectServing(rest...)
 		}},
 		fault{"a minority is lost with an archive", func() {
@@ -259,7 +282,10 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 	for range 1 + rng.IntN(2) {
 		pause()
 		draw(fault{"another crashes", func() { restart(one()) }},
-			fault{"all the rest crash", func() { restart(rest...) }},
+			fault{"all the rest crash", func() {
+				restart(rest...)
+				c.proceedWithout(lost...)
+			}},
 			fault{"another is cut off for a while", func() {
 				d := one()
 				d.link.Cut.Store(true)
@@ -316,7 +342,7 @@ func TestAnOldDiskAndADeskThatWasLeftOutWaitForTheThird(t *testing.T) {
 		c.crash(leader, forgetful)
 		c.putBack(forgetful)
 		c.start(forgetful, leftOut)
-		c.expectWaiting("may have gone on without")
+		c.expectWaiting("no majority is running")
 		c.start(leader)
 		c.expectServingIn(time.Minute, c.desks...)
 	})
@@ -363,6 +389,31 @@ func TestACellThatLosesADeskWithEveryArchiveGoesOnAtACommand(t *testing.T) {
 	}
 }
 
+// No disk goes back before the command, and the command leaves no note.
+func TestADeskThatWasOffDuringACommandVouchesForNoOldDisk(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCellUnderFaults(t, 3)
+		c.age()
+		leader, forgetful, off := c.leaderFirst()
+		c.setArchives(true)
+		c.crash(c.desks...)
+		snapshot := t.TempDir()
+		must.Succeed(t, os.CopyFS(snapshot, os.DirFS(forgetful.cfg.Dir)))
+		must.Succeed(t, os.Remove(filepath.Join(snapshot, "member", "last-served")))
+		c.start(leader, forgetful)
+		c.proceedWithout(off)
+		c.expectServing(leader, forgetful)
+		time.Sleep(time.Second)
+		c.crash(leader, forgetful)
+		c.setArchives(false)
+		forgetful.cfg.Dir = snapshot
+		c.start(forgetful, off)
+		c.expectWaiting("have all restarted")
+		c.start(leader)
+		c.expectServing(c.desks...)
+	})
+}
+
 func TestACellThatHasLostEveryArchiveStillOutlastsADesk(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCellUnderFaults(t, 3)
@@ -375,6 +426,7 @@ func TestACellThatHasLostEveryArchiveStillOutlastsADesk(t *testing.T) {
 		time.Sleep(noticedWithin)
 		c.crash(c.desks[1:]...)
 		c.start(c.desks[1:]...)
+		c.proceedWithout(c.desks[0])
 		c.expectServing(c.desks[1:]...)
 	})
 }

@@ -153,6 +153,27 @@ func (c *cell) start() {
 	for _, n := range c.nodes {
 		n.launch()
 	}
+	c.awaitServing()
+}
+
+// startOnAWord is start for a cell whose archives are all down. It waits, until an operator says that no disk has gone back.
+func (c *cell) startOnAWord() {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		n.launch()
+	}
+	time.Sleep(20 * time.Second)
+	if len(c.serving()) > 0 {
+		c.t.Fatal("a node serves, though no archive has answered")
+	}
+	admin := must.Get(replica.NewAdmin(c.nodes[0].cfg))(c.t)
+	defer admin.Close()
+	must.Succeed(c.t, admin.Proceed(patient(c.t)))
+	c.awaitServing()
+}
+
+func (c *cell) awaitServing() {
+	c.t.Helper()
 	for _, n := range c.nodes {
 		eventually(c.t, "a node to serve", func() bool { return n.store.Load() != nil || len(n.ended) > 0 })
 		if len(n.ended) > 0 {

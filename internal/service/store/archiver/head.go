@@ -17,9 +17,14 @@ func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records 
 	}
 	histories := []archivelog.History{{}}
 	for _, text := range records {
-		if rec, err := parseRecord(text); err == nil && (rec.Cluster == cluster || rec.Cluster == 0) {
-			histories = append(histories, rec.History)
+		rec, err := parseRecord(text)
+		if err != nil || rec.Cluster != cluster && rec.Cluster != 0 {
+			continue
 		}
+		if rec.Origin.Rehearsal || rec.Refusal.err() != nil { // no archive has a say in either
+			return rec.Refusal.err()
+		}
+		histories = append(histories, rec.History)
 	}
 	listings, unanswered := listAll(ctx, archives) // one that fails is empty
 	for _, l := range listings {

@@ -129,10 +129,10 @@ func testDisksThatAreBehindTheLogNeverServe(t *testing.T) {
 			t.Error("old disks have served before they were refused")
 		}
 
-		// While no archive answers nothing can tell, but no barrier passes. They have more beats than the log by the time that one does.
+		// While no archive answers nothing can refute a false word, but no barrier passes. They have more beats than the log by the time that one does.
 		c.archives[0].Down.Store(true)
 		c.archives[1].Down.Store(true)
-		unwarned.start()
+		unwarned.startOnAWord()
 		unwarned.write()
 		time.Sleep(20 * time.Second)
 		c.archives[1].Down.Store(false)
@@ -207,7 +207,7 @@ func testACopyStandsInForTheLogOnlyIfItIsNoOlder(t *testing.T) {
 	c.runFor(time.Second)
 	a := c.archives[0]
 	a.Down.Store(true) // so the disk gets ahead of the log
-	c.start()
+	c.startOnAWord()
 	c.write()
 	time.Sleep(10 * time.Second)
 	died := c.now()

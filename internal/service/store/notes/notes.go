@@ -148,16 +148,6 @@ type Archives []archivelog.Archive
 
 func (as Archives) all() Places { return 1<<len(as) - 1 }
 
-// In returns those at some places.
-func (as Archives) In(places Places) (some Archives) {
-	for i, in := range as {
-		if places>>i&1 == 1 {
-			some = append(some, in)
-		}
-	}
-	return some
-}
-
 // each calls do for some archives, side by side, and returns those in which it succeeded. It fails unless those are all.
 func (as Archives) each(ctx context.Context, places Places, do func(context.Context, Places, archivelog.Archive) error) (done Places, err error) {
 	if places == 0 || places&^as.all() != 0 {
@@ -210,20 +200,6 @@ func (as Archives) Find(ctx context.Context, p Probe, places Places) Places {
 		return nil
 	})
 	return found
-}
-
-// AnyAnswers reports whether some archive gives a listing.
-func (as Archives) AnyAnswers(ctx context.Context) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answered, _ := as.each(ctx, as.all(), func(ctx context.Context, _ Places, in archivelog.Archive) error {
-		_, err := in.List(ctx, root+"probes/", "")
-		if err == nil {
-			cancel()
-		}
-		return err
-	})
-	return answered != 0
 }
 
 // Open begins a book, for the leader of a term, in those of some archives that take it.

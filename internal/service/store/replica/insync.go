@@ -3,7 +3,7 @@ package replica
 // Raft commits on any majority. So a majority that starts by itself cannot tell whether one of its disks has forgotten a
 // write that only a silent node still has. The log therefore lists the nodes that are *in sync*, and nothing commits without one
 // of those until a note in an archive says so (package notes). A listed node with no note against it is *complete*: if its
-// disk is sound, it has every write.
+// disk is sound, it has every write. Only a node that has run all along knows that of its disk, so a majority starts on its word.
 //
 // This file has the rules, with no clock, disk or network. gate.go and leader.go are the leader's side, and majority.go
 // the start's. model/notes_test.go checks them.
@@ -131,36 +131,24 @@ func quorumIn(self report, reports map[string]report) (q quorum, found bool) {
 // book returns the one by which the copies are judged.
 func (q quorum) book() notes.Book { return q.best.InSync.Book }
 
-// vouched reports whether a complete node has run since it caught up, so that no old disk matters.
-func (q quorum) vouched(absent []uint64) bool {
-	return slices.ContainsFunc(q.copies, func(r report) bool { return r.voting() && r.complete(q.book(), absent) })
-}
-
-// copied returns the nodes whose files are known to be copies. No start rests on those alone, or on them and the archives.
-func (q quorum) copied() (ids []uint64) {
-	for _, r := range q.copies {
-		if r.Copied {
-			ids = append(ids, r.ID)
-		}
-	}
-	return ids
-}
-
-// doubt says why the best log may lack a write, if it may. Of a majority that is complete, some disk is taken to be sound.
+// doubt says why the best log may lack a write. It is empty if a complete node has run since it caught up, so that no old disk matters.
+// Nodes that have all restarted cannot vouch for themselves: after a power cut they look just as they would had they gone back.
 func (q quorum) doubt(absent []uint64) (why string) {
-	voters := votersOf(q.best.Members)
-	complete := countVoters(q.copies, voters, func(r report) bool { return r.complete(q.book(), absent) })
-	if q.vouched(absent) || complete >= 2 && complete > len(voters)/2 {
-		return ""
-	}
-	if q.book().In == 0 {
-		return "The cell had no archive that could show these disks to lack nothing"
-	}
 	var leftOut []string
 	for _, r := range q.copies {
-		if !r.complete(q.book(), absent) {
+		switch {
+		case !r.voting():
+		case r.complete(q.book(), absent):
+			return ""
+		default:
 			leftOut = append(leftOut, r.Address)
 		}
+	}
+	switch {
+	case len(leftOut) == 0:
+		return "The nodes that answer have all restarted, so none can show that their disks did not go back"
+	case q.book().In == 0:
+		return "The cell had no archive that could show these disks to lack nothing"
 	}
 	return fmt.Sprintf("The cell may have gone on without %s", strings.Join(leftOut, " and "))
 }

@@ -230,7 +230,7 @@ func (k *gatekeeper) leaveOut(g *gate, a absence) error {
 	s := k.s
 	began := time.Now()
 	address := s.addressOf(a.id)
-	waiting := address + " or an archive to answer: nothing is saved without that node until an archive has a note of it. " + orProceed
+	waiting := address + " to answer, or an archive to take a note of its absence: until then nothing is saved. An archive that was emptied or put back takes none. " + orProceed
 	k.stall(began, waiting)
 	fenced, err := s.note(wantedNote{a.book, g.term, a.id}, k.helpers(g, a.book))
 	if fenced != 0 { // by a start that came to nothing, unless this node has been replaced
@@ -239,7 +239,7 @@ func (k *gatekeeper) leaveOut(g *gate, a absence) error {
 			s.standIn(s.ctx, uint64(claimed.Highest))
 		}
 	}
-	if err != nil && (fenced != 0 || !s.mayProceed()) {
+	if err != nil && (fenced != 0 || !s.word.covers(address)) {
 		s.noteComplaints.Do(func() { s.cfg.Log.Warn("cannot go on without a node yet", "node", address, "why", err) })
 		return err
 	}

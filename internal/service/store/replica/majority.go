@@ -8,27 +8,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/wick/internal/service/peer"
-	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/notes"
 )
 
 const (
-	jumpMethod    peer.Method[jump, report]         = "wick.jump/1"
-	proceedMethod peer.Method[peer.None, peer.None] = "wick.proceed/1"
+	jumpMethod peer.Method[jump, report] = "wick.jump/1"
 
-	// stragglersFor is how long nodes that have all restarted wait for the rest. A start by all assumes less of their disks.
-	stragglersFor = 3 * time.Second
-	// proceedFor is how long an operator's word holds: for a start, an election and a note that fails.
-	proceedFor = time.Minute
-
-	orProceed = "If that cannot be mended, and no disk here was put back to a copy, run `wick cluster proceed INTAKE_FILE`"
+	// mostBetweenClaims is within proceedFor, so that an operator's word does not run out unused.
+	mostBetweenClaims = proceedFor / 2
 )
 
 // A jump asks a node for its report, once it can acknowledge nothing more to a leader of an earlier block.
@@ -44,10 +37,9 @@ func (s *Replica) tryAsMajority(ctx context.Context, reports map[string]report, 
 		return nil, 0, ""
 	}
 	book := q.book()
-	trusted := s.mayProceed()
+	trusted := s.word.coversStart(q.copies, reports)
 	// A claim fences any leader that is out of sight, so none is made that is sure to come to nothing.
-	vouched, why := s.weigh(ctx, q, reports, trusted)
-	if why != "" {
+	if why := s.weigh(ctx, q, trusted); why != "" {
 		return nil, 0, why
 	}
 	if time.Now().Before(s.claims.next) {
@@ -60,7 +52,7 @@ func (s *Replica) tryAsMajority(ctx context.Context, reports map[string]report, 
 		return nil, 0, "Another node has claimed a start without that one"
 	}
 	if err != nil && !trusted {
-		return nil, 0, refusedBy(err)
+		return nil, 0, notesFail(err)
 	}
 	if err != nil {
 		claim.Highest = notes.BlockOf(latest).Next()
@@ -68,7 +60,8 @@ func (s *Replica) tryAsMajority(ctx context.Context, reports map[string]report, 
 	weighed := q.best.Last
 	reports = s.askToJump(ctx, reports, jump{q.best.Cluster, claim.Highest}, patience)
 	q, found = quorumIn(reports[s.cfg.Address], reports)
-	proven := trusted || q.vouched(claim.Absent) || !vouched && q.doubt(append(q.copied(), claim.Absent...)) == ""
+	trusted = found && s.word.coversStart(q.copies, reports)
+	proven := trusted || q.doubt(claim.Absent) == ""
 	if !found || !proven || q.book() != book || q.best.Last.before(weighed) {
 		return nil, 0, "The nodes that answer changed while it claimed a start without that one"
 	}
@@ -83,75 +76,37 @@ type claims struct {
 }
 
 func (c *claims) made() {
-	c.pause = min(max(2*c.pause, pollEvery), proceedFor/2)
+	c.pause = min(max(2*c.pause, pollEvery), mostBetweenClaims)
 	c.next = time.Now().Add(c.pause)
 }
 
-// weigh says why a quorum should not claim a start yet. If a node vouches for it, no disk is in doubt.
-func (s *Replica) weigh(ctx context.Context, q quorum, reports map[string]report, trusted bool) (vouched bool, why string) {
-	if trusted {
-		ctx, cancel := context.WithTimeout(ctx, operatorPatience)
-		defer cancel()
-		if err := s.checkHead(ctx, q, s.archives()); isOutdated(err) {
-			return false, refusedBy(err)
+// weigh says why a quorum should not claim a start yet.
+func (s *Replica) weigh(ctx context.Context, q quorum, trusted bool) (why string) {
+	why = q.doubt(nil)
+	if trusted || why != "" {
+		// An operator is neither heeded nor asked if an archive shows his word to be false.
+		if err := s.checkHeadBriefly(ctx, q.copies, trusted); isOutdated(err) {
+			return "The disks that answer have gone back: " + oneLine(err)
 		}
-		return false, ""
 	}
-	if why := q.doubt(nil); why != "" {
-		return false, why + ". " + orProceed
+	if trusted {
+		return ""
+	}
+	if why != "" {
+		return why + ". " + orProceed
 	}
 	contents, err := s.archives().Read(ctx, q.book())
-	switch {
-	case err != nil:
-		return false, refusedBy(err)
-	case q.doubt(contents.Absent) != "":
-		return false, q.doubt(contents.Absent) + ". " + orProceed
-	case q.vouched(contents.Absent):
-		return true, ""
-	case longestListened(reports) < max(stragglersFor, listenFor(q.best.Cluster, reports)):
-		return false, "The nodes that answer may soon start without it"
+	if err != nil {
+		return notesFail(err)
 	}
-	if err := s.checkHead(ctx, q, s.archives().In(q.book().In)); err != nil {
-		return false, refusedBy(err)
+	if why := q.doubt(contents.Absent); why != "" {
+		return why + ". " + orProceed
 	}
-	if q.doubt(append(q.copied(), contents.Absent...)) != "" {
-		return false, "Some disk that answers is a copy, and may lack writes that are later than the log. " + orProceed
-	}
-	return false, ""
+	return ""
 }
 
-// lacksWitness reports whether disks that may be from before another node joined have no archive to be checked against.
-// A machine that has booted may be a snapshot, however fresh its disk looks. If an archive is later, package archiver refuses them.
-func (s *Replica) lacksWitness(ctx context.Context, self report, reports map[string]report) bool {
-	running := slices.ContainsFunc(inOrder(reports), report.voting)
-	stayed := func(r report) bool { return !r.Rebooted && !r.Copied }
-	fresh := listenFor(self.Cluster, reports) == listenBriefly && slices.ContainsFunc(copiesOf(self.Cluster, reports), stayed)
-	if self.Address == "" || len(s.archives()) == 0 || running || fresh || s.mayProceed() {
-		return false
-	}
-	return !s.archives().AnyAnswers(ctx)
-}
-
-func (s *Replica) checkHead(ctx context.Context, q quorum, in notes.Archives) error {
-	cfg := s.cfg
-	cfg.Archives = in
-	if cfg.CheckHead == nil {
-		return nil
-	}
-	return cfg.CheckHead(ctx, cfg, q.best.Cluster, q.best.Beats)
-}
-
-// refusedBy explains an archive's error.
-func refusedBy(err error) (why string) {
-	said := strings.ReplaceAll(err.Error(), "\n", "; ")
-	if isOutdated(err) {
-		return "The disks that answer have gone back: " + said
-	}
-	return fmt.Sprintf("The archives could show that these disks lack nothing, but fail (%s). %s", said, orProceed)
-}
-
-func isOutdated(err error) bool {
-	return errors.Is(err, archivelog.ErrBehind) || errors.Is(err, archivelog.ErrSuperseded)
+func notesFail(err error) (why string) {
+	return fmt.Sprintf("The cell's notes could show that these disks lack nothing, but cannot be had (%s). %s", oneLine(err), orProceed)
 }
 
 // askToJump surveys again the nodes that have answered.
@@ -223,40 +178,4 @@ func (saved *savedState) contradicts(m *raftpb.Message) bool {
 	replaces := func(index, term uint64) bool { return index <= saved.committed.Index && term > saved.committed.Term }
 	return replaces(m.GetIndex(), m.GetLogTerm()) ||
 		slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return replaces(e.GetIndex(), e.GetTerm()) })
-}
-
-func (s *Replica) mayProceed() bool {
-	told := s.toldToProceed.Load()
-	return told != nil && time.Since(*told) < proceedFor
-}
-
-// ToldToProceed reports whether an operator has just run [Admin.Proceed]. That also says that no restore has replaced the cell.
-func (s *Replica) ToldToProceed() bool { return s.mayProceed() }
-
-func (s *Replica) proceed(context.Context, peer.None) (peer.None, error) {
-	s.toldToProceed.Store(new(time.Now()))
-	return peer.None{}, nil
-}
-
-// Proceed has the nodes that answer go on without the rest, on the operator's word that none of their disks has gone back.
-// It returns once one of them has saved a write.
-func (a *Admin) Proceed(ctx context.Context) error {
-	reports := a.survey(ctx)
-	if !slices.ContainsFunc(inOrder(reports), func(r report) bool { return strings.Contains(r.Waiting, orProceed) }) {
-		return errors.New("no node waits for this, so nothing was changed: see `wick cluster status`")
-	}
-	ctx, cancel := context.WithTimeout(ctx, proceedFor)
-	defer cancel()
-	for address := range reports {
-		if _, err := proceedMethod.Ask(ctx, a.peers.Apart(address), peer.None{}); err != nil {
-			return fmt.Errorf("telling %s: %w", address, err)
-		}
-	}
-	for ctx.Err() == nil {
-		if chief := leaderOf(0, a.survey(ctx)); chief.Leader && chief.Waiting == "" {
-			return nil
-		}
-		time.Sleep(2 * pollEvery)
-	}
-	return errors.New("the nodes were told, and still do not serve: see `wick cluster status`")
 }

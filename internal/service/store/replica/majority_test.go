@@ -1,9 +1,8 @@
 package replica
 
 import (
-	"bytes"
+	"context"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +21,9 @@ func createNoted(t *testing.T, n int) []Config {
 	archives := []archivelog.Archive{new(storetest.Archive)}
 	for i := range configs {
 		configs[i].Archives = archives
+		configs[i].CheckHead = func(ctx context.Context, cfg Config, _ uint64, _ [][]byte) error {
+			return errorOf(cfg.Archives[0].List(ctx, "log/", ""))
+		}
 	}
 	return configs
 }
@@ -177,7 +179,7 @@ func TestArchivesThatAreNotSharedHoldNothingUp(t *testing.T) {
 	})
 }
 
-func TestDisksInDoubtWaitForAnArchive(t *testing.T) {
+func TestEveryColdStartWaitsForAnArchive(t *testing.T) {
 	for name, doubt := range map[string]func(*testing.T, []Config){
 		"long idle": func(*testing.T, []Config) { time.Sleep(limits.StaleAfter + time.Minute) },
 		"copied a moment ago": func(t *testing.T, configs []Config) {
@@ -185,12 +187,7 @@ func TestDisksInDoubtWaitForAnArchive(t *testing.T) {
 				configs[i].Dir = copyOf(t, configs[i].Dir)
 			}
 		},
-		"after a boot": func(t *testing.T, configs []Config) {
-			for _, cfg := range configs {
-				stamp := must.Get(os.ReadFile(stampPath(cfg.Dir)))(t)
-				must.Succeed(t, os.WriteFile(stampPath(cfg.Dir), bytes.TrimSuffix(stamp, bootID()), 0o600))
-			}
-		},
+		"as a snapshot leaves them": func(*testing.T, []Config) {},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			configs := createNoted(t, 3)
@@ -204,7 +201,7 @@ func TestDisksInDoubtWaitForAnArchive(t *testing.T) {
 				openAside(t, cfg)
 			}
 			opened := launch(t, configs[0])
-			expectWait(t, configs[0], "an archive to answer")
+			expectWait(t, configs[0], "an archive to show")
 			archive.Down.Store(false)
 			saveTip(t, opened())
 		})
@@ -230,29 +227,91 @@ func putTwoBack(t *testing.T) (configs []Config, third *faultyNode) {
 	return configs, third
 }
 
-func TestTwoCopiedDisksWaitForTheThird(t *testing.T) {
+func TestTwoOldDisksWaitForTheThird(t *testing.T) {
+	for _, kind := range []string{"copies", "snapshots"} {
+		virtual.Run(t, kind, func(t *testing.T) {
+			configs, third := putTwoBack(t)
+			if kind == "snapshots" { // which leave no trace
+				writeStamp(configs[0].Dir, time.Now())
+				writeStamp(configs[1].Dir, time.Now())
+			}
+			first := launch(t, configs[0])
+			second := launch(t, configs[1])
+			time.Sleep(10 * time.Second)
+			expectWait(t, configs[0], "have all restarted")
+			third.Cut.Store(false)
+			expectTip(t, first(), second(), third.testNode)
+		})
+	}
+}
+
+// The operator's word is false here, in both its halves.
+func TestANodeThatIsContradictedStopsAndKeepsItsDisk(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		configs, third := putTwoBack(t)
 		first := launch(t, configs[0])
 		second := launch(t, configs[1])
-		expectWait(t, configs[0], "is a copy")
-		third.Cut.Store(false)
-		expectTip(t, first(), second(), third.testNode)
-	})
-}
-
-// A start by two snapshots, which leave no trace, is a limit of the fault model.
-func TestANodeThatIsContradictedStopsAndKeepsItsDisk(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		configs, third := putTwoBack(t)
-		for _, cfg := range configs[:2] {
-			writeStamp(cfg.Dir, time.Now())
-		}
-		start(t, configs[:2]...)
+		expectWait(t, configs[0], orProceed)
+		must.Succeed(t, adminOf(t, configs[0]).Proceed(patient(t)))
+		first()
+		second()
 		third.Cut.Store(false)
 		eventually(t, "the third to stop", third.forked.Load)
 		third.halt()
 		expectSalvage(t, configs[2], "tip")
+	})
+}
+
+func TestARunningNodeThatWasLeftOutVouchesForNobody(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := createNoted(t, 3)
+		halt(start(t, configs...)...)
+		old := withCopy(t, configs[1])
+		nodes := startFaulty(t, configs)
+		awaitInSync(t, nodes[0].testNode, nodes[1].testNode, nodes[2].testNode)
+		nodes[2].Cut.Store(true)
+		saveTip(t, nodes[0].testNode)
+		crash(nodes[0].testNode)
+		crash(nodes[1].testNode)
+		nodes[2].Cut.Store(false)
+		second := launch(t, old)
+		expectWait(t, old, "may have gone on without "+configs[2].Address)
+		expectTip(t, start(t, configs[0])[0], second())
+	})
+}
+
+func TestNoNodeIsAddedWhileEveryArchiveIsDown(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cfg := createNoted(t, 1)[0]
+		n := start(t, cfg)[0]
+		archive := cfg.Archives[0].(*storetest.Archive)
+		archive.Down.Store(true)
+		address := freeAddress()
+		if adminOf(t, cfg).Add(patient(t), address) == nil || n.invited(address) {
+			t.Fatal("a node was invited, and no log shows it")
+		}
+		archive.Down.Store(false)
+		must.Succeed(t, adminOf(t, cfg).Add(patient(t), address))
+	})
+}
+
+func TestAnOperatorsWordEndsWhenTheMissingNodeReturns(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := createNoted(t, 3)
+		nodes := start(t, configs...)
+		awaitInSync(t, nodes...)
+		archive := configs[0].Archives[0].(*storetest.Archive)
+		archive.Down.Store(true)
+		crash(nodes[2])
+		eventually(t, "the word to be taken", func() bool { return adminOf(t, configs[0]).Proceed(patient(t)) == nil })
+		archive.Down.Store(false)
+		third := startFaulty(t, configs[2:])[0]
+		awaitInSync(t, nodes[0], nodes[1], third.testNode)
+		archive.Down.Store(true)
+		third.Cut.Store(true)
+		if nodes[0].testWrite(t.Context(), 5*time.Second) == nil {
+			t.Fatal("a write was committed with no note, and without a node that runs")
+		}
 	})
 }
 

@@ -1,0 +1,95 @@
+package replica
+
+// Where no node and no archive can vouch for the disks at hand, an operator can. His word is that the nodes which do not answer
+// are switched off, and that no disk of those which do has gone back. A node that was off cannot vouch for anyone afterwards, so
+// the cell needs no note of its absence. model/notes_test.go checks both halves.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/service/peer"
+)
+
+const (
+	// proceedMethod takes the addresses of the nodes that are off.
+	proceedMethod peer.Method[[]string, peer.None] = "wick.proceed/2"
+
+	// proceedFor is how long an operator's word holds: for a start, an election and a note that fails.
+	proceedFor = time.Minute
+
+	orProceed = "If that cannot be mended, see that each missing node is switched off, that no disk here was put back to a copy or a snapshot, " +
+		"and that no restore has replaced the cell. Then run `wick cluster proceed INTAKE_FILE`"
+)
+
+// ErrNoneWaits means that [Admin.Proceed] found nothing to do.
+var ErrNoneWaits = errors.New("no node waits for this, so nothing was changed: see `wick cluster status`")
+
+// An operatorsWord is what a node was last told by [Admin.Proceed].
+type operatorsWord struct {
+	mu    sync.Mutex
+	given time.Time
+	off   []string
+}
+
+func (w *operatorsWord) take(_ context.Context, off []string) (peer.None, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.given = time.Now()
+	w.off = off
+	return peer.None{}, nil
+}
+
+// covers reports whether the word still holds, and says that some nodes are off.
+func (w *operatorsWord) covers(addresses ...string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	mayRun := func(address string) bool { return !slices.Contains(w.off, address) }
+	return time.Since(w.given) < proceedFor && !slices.ContainsFunc(addresses, mayRun)
+}
+
+// coversStart reports whether the word is about this start: every node that is silent now was off then.
+func (w *operatorsWord) coversStart(copies []report, reports map[string]report) bool {
+	silent, _ := silentNodes(copies, reports)
+	return w.covers(silent...)
+}
+
+// heardFrom ends the word once a node that was off has been switched on.
+func (w *operatorsWord) heardFrom(address string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if slices.Contains(w.off, address) {
+		w.given = time.Time{}
+	}
+}
+
+// ToldToProceed reports whether an operator has just run [Admin.Proceed]. That also says that no restore has replaced the cell.
+func (s *Replica) ToldToProceed() bool { return s.word.covers() }
+
+// Proceed gives the operator's word to the nodes that answer. It returns once one of them has saved a write.
+func (a *Admin) Proceed(ctx context.Context) error {
+	reports := a.survey(ctx)
+	if !slices.ContainsFunc(inOrder(reports), func(r report) bool { return strings.Contains(r.Waiting, orProceed) }) {
+		return ErrNoneWaits
+	}
+	off, _ := silentNodes(copiesOf(newestCluster(reports), reports), reports)
+	ctx, cancel := context.WithTimeout(ctx, proceedFor)
+	defer cancel()
+	for address := range reports {
+		if _, err := proceedMethod.Ask(ctx, a.peers.Apart(address), off); err != nil {
+			return fmt.Errorf("telling %s: %w", address, err)
+		}
+	}
+	for ctx.Err() == nil {
+		if chief := leaderOf(0, a.survey(ctx)); chief.Leader && chief.Waiting == "" {
+			return nil
+		}
+		time.Sleep(2 * pollEvery)
+	}
+	return errors.New("the nodes were told, and still do not serve: see `wick cluster status`")
+}
