@@ -156,8 +156,8 @@ func (c *cell) start() {
 	c.awaitServing()
 }
 
-// startOnAWord is start for a cell whose archives are all down. It waits, until an operator says that no disk has gone back.
-func (c *cell) startOnAWord() {
+// expectNoStart launches a cell whose archives are all down.
+func (c *cell) expectNoStart() {
 	c.t.Helper()
 	for _, n := range c.nodes {
 		n.launch()
@@ -166,6 +166,12 @@ func (c *cell) startOnAWord() {
 	if len(c.serving()) > 0 {
 		c.t.Fatal("a node serves, though no archive has answered")
 	}
+}
+
+// startOnAWord has such a cell start when an operator says that no disk has gone back.
+func (c *cell) startOnAWord() {
+	c.t.Helper()
+	c.expectNoStart()
 	admin := must.Get(replica.NewAdmin(c.nodes[0].cfg))(c.t)
 	defer admin.Close()
 	must.Succeed(c.t, admin.Proceed(patient(c.t)))
