@@ -134,24 +134,33 @@ func TestWithNoTroubleARestoreLosesAtMostTwoSeconds(t *testing.T) {
 		virtual.Run(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			j, surveyDelay := judgedCell(t)
 			draw := rand.New(rand.NewPCG(uint64(seed), 85))
-			for _, fault := range draw.Perm(5) {
+			for _, fault := range draw.Perm(6) {
 				surveyDelay.Store(draw.Int64N(int64(6 * time.Second)))
-				j.delay(50*time.Millisecond + time.Duration(draw.Int64N(int64(2*time.Second))))
+				j.delay(50*time.Millisecond + time.Duration(draw.Int64N(int64(800*time.Millisecond))))
 				leader := story{cell: j.cell}.leader()
 				a := j.archives[draw.IntN(2)]
-				set := []func(bool){a.Down.Store, a.Hung.Store, leader.Cut.Store, func(bool) {}, func(on bool) {
+				slow := func(bool) { j.delay(time.Second + time.Duration(draw.Int64N(int64(time.Second)))) }
+				restart := func(on bool) {
 					leader.stop()
 					if !on {
 						leader.launch()
 					}
-				}}[fault]
+				}
+				cutAll := func(on bool) {
+					for _, n := range j.nodes {
+						n.Cut.Store(on)
+					}
+				}
+				set := []func(bool){a.Down.Store, a.Hung.Store, leader.Cut.Store, slow, restart, cutAll}[fault]
 				set(true)
 				j.watch(5 * time.Second)
 				set(false)
+				limit := patient(t)
 				j.delay(50 * time.Millisecond)
-				j.watch(4 * time.Second)
+				for j.watch(time.Second); j.trouble() != ""; j.watch(time.Second) {
+					must.Succeed(t, limit.Err())
+				}
 			}
-			eventually(t, "no trouble", func() bool { return j.trouble() == "" })
 		})
 	}
 }

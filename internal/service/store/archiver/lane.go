@@ -14,6 +14,8 @@ import (
 const (
 	// surveyEvery is how often the whole log is listed (rule 5).
 	surveyEvery = time.Minute
+	// slowListing is how long confirmations may wait, as behind a survey, before that is trouble.
+	slowListing = 5 * time.Second
 	// alarmFor is how long a loss stays among the troubles. The next snapshot may have mended it before anyone has looked.
 	alarmFor = time.Minute
 )
@@ -264,7 +266,7 @@ func (l *lane) trouble() string {
 		return fmt.Sprintf("%v lacks the cell's latest writes, so a recovery from it would lose them: %.300v", l.in, l.failure.Error())
 	case l.lags():
 		return fmt.Sprintf("%v lacks the cell's latest writes, so a recovery from it would lose them: it is slow, or is being sent a snapshot", l.in)
-	case l.trails():
+	case l.lag() >= slowListing:
 		return fmt.Sprintf("%v is slow to list the cell's log, so receipts and deletions wait", l.in)
 	case !l.lostAt.IsZero() && time.Since(l.lostAt) < alarmFor:
 		return fmt.Sprintf("%v had lost or damaged part of the cell's log, which is written again: find out why", l.in)
