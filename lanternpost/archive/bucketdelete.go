@@ -22,8 +22,14 @@ const deletesAtOnce = 16
 
 // Delete implements Archive.
 func (b *Bucket) Delete(ctx context.Context, name string) error {
-	if err := b.removeEach(ctx, b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/"})); err != nil {
+	parts := slices.Collect(b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name + "/"}))
+	if err := b.removeEach(ctx, slices.Values(parts)); err != nil {
 		return err
+	}
+	if len(parts) > 0 && !b.versions.suspended.Load() { // the answer shows [versionWatch] whether a marker is left
+		if _, err := b.get(ctx, parts[0].Key, 1); unlessMissing(err) != nil {
+			return err
+		}
 	}
 	return b.deleteVersions(ctx, name+"/", func(string) bool { return true })
 }

@@ -25,8 +25,15 @@ func memoryStore(t *testing.T) (*s3mem.Backend, http.Handler) {
 	return store, gofakes3.New(store).Server()
 }
 
+// S3 tells of the marker when it deletes, and MinIO only when it is asked for the object.
 func TestADeletionLeavesNoMarker(t *testing.T) {
 	t.Parallel()
+	for _, method := range []string{http.MethodDelete, http.MethodGet} {
+		t.Run(method, func(t *testing.T) { leavesNoMarker(t, method) })
+	}
+}
+
+func leavesNoMarker(t *testing.T, tellsAt string) {
 	ctx := t.Context()
 	store, s3 := memoryStore(t)
 	must.Succeed(t, store.SetVersioningConfiguration("tips", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
@@ -34,14 +41,15 @@ func TestADeletionLeavesNoMarker(t *testing.T) {
 	bucket := bucketAt(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		one.Lock()
 		defer one.Unlock()
-		if r.Method != http.MethodDelete || r.URL.Query().Has("versionId") {
-			s3.ServeHTTP(w, r)
-			return
+		answer := httptest.NewRecorder()
+		s3.ServeHTTP(answer, r)
+		w.Header().Set("ETag", `"0"`)
+		if r.Method == tellsAt && r.URL.RawQuery == "" {
+			w.Header().Set("X-Amz-Delete-Marker", "true")
+			w.Header().Set("X-Amz-Version-Id", "null")
 		}
-		s3.ServeHTTP(httptest.NewRecorder(), r)
-		w.Header().Set("X-Amz-Delete-Marker", "true")
-		w.Header().Set("X-Amz-Version-Id", "null")
-		w.WriteHeader(http.StatusNoContent)
+		w.WriteHeader(answer.Code)
+		answer.Body.WriteTo(w)
 	}))
 	log := bucket.Logs()[0]
 	must.Succeed(t, bucket.Put(ctx, "minutes", 1, []byte("a part")))
@@ -113,6 +121,7 @@ func TestPartsAreDeletedSideBySideAndMayBeGoneAlready(t *testing.T) {
 		case <-all:
 		case <-ctx.Done():
 		}
+		s3.ServeHTTP(httptest.NewRecorder(), r)
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	}))
 	for n := range parts {

@@ -30,6 +30,10 @@ func (w *versionWatch) RoundTrip(request *http.Request) (*http.Response, error) 
 			w.suspended.Store(!w.kept.Load())
 		}
 	}
+	// MinIO tells of that marker only when the object is asked for.
+	if err == nil && answer.StatusCode == http.StatusNotFound && answer.Header.Get("X-Amz-Delete-Marker") == "true" && answer.Header.Get("X-Amz-Version-Id") == "null" {
+		w.suspended.Store(!w.kept.Load())
+	}
 	return answer, err
 }
 
