@@ -61,7 +61,7 @@ func (c *Connect) Run(ctx context.Context) error {
 	if socks && !at.IP.IsLoopback() {
 		return errors.New("give --listen a loopback address, such as 127.0.0.1:4780: whoever reaches the proxy shares your sessions, and SOCKS5 encrypts nothing")
 	}
-	ln, err := net.ListenTCP("tcp", at)
+	ln, err := forward.Listen(ctx, at)
 	if err != nil {
 		return fmt.Errorf("%w; choose another port with --listen", err)
 	}
@@ -135,7 +135,7 @@ func (c *Connect) carryAll(ctx context.Context, cfg wick.Config, ln *net.TCPList
 	}
 	defer f.Session().Close()
 	fmt.Printf("Connections to %s go to the service\n", ln.Addr())
-	stopAccepting := f.Listen(ln)
+	stopAccepting := f.Accept(ln)
 	f.Watch(ctx)
 	if f.Session().Err() == nil {
 		stopAccepting()

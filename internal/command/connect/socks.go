@@ -37,9 +37,10 @@ const (
 	unknownForm answer = 8
 )
 
-func (a answer) send(w io.Writer) {
-	w.Write([]byte{socksVersion, byte(a), 0, byIPv4, 0, 0, 0, 0, 0, 0}) // a failure shows at the next read
-}
+func (a answer) reply() []byte { return []byte{socksVersion, byte(a), 0, byIPv4, 0, 0, 0, 0, 0, 0} }
+
+// send is for a refusal, after which it does not matter whether the client is there.
+func (a answer) send(w io.Writer) { w.Write(a.reply()) }
 
 // What a client can get wrong. None repeats the name that it asked for, since a browser asks for many.
 var (

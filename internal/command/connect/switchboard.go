@@ -59,7 +59,7 @@ func newSwitchboard(c *Connect, cfg wick.Config) *switchboard {
 
 // run returns nil only if the end of every session that it has had did.
 func (b *switchboard) run(ctx context.Context, ln net.Listener) error {
-	go forward.AcceptEach(ln, func(conn net.Conn) { go b.serve(conn) })
+	go forward.AcceptEach(ln, func(conn net.Conn) { go b.serve(conn.(*net.TCPConn)) })
 	for ctx.Err() == nil {
 		select {
 		case <-time.After(b.idle / 10):
@@ -90,8 +90,9 @@ func (b *switchboard) retire(address wick.Address) {
 	delete(b.services, address)
 }
 
-func (b *switchboard) serve(conn net.Conn) {
+func (b *switchboard) serve(conn *net.TCPConn) {
 	defer conn.Close()
+	conn.SetLinger(-1) // a reset could overtake a refusal
 	conn.SetDeadline(time.Now().Add(limits.Greeting))
 	asked, err := readRequest(conn)
 	if err != nil {
@@ -112,9 +113,8 @@ func (b *switchboard) serve(conn net.Conn) {
 		unreachable.send(conn)
 		return
 	}
-	tcp := forward.ResetUnlessFinished(conn)
-	granted.send(tcp)
-	s.f.CarryExpected(tcp, asked.port)
+	conn.SetLinger(0)
+	s.f.CarryExpected(conn, granted.reply(), asked.port)
 }
 
 // tell prints why a client is refused, unless it has just done so.

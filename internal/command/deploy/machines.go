@@ -120,7 +120,8 @@ func (f *folder) addIntake(b *bundle, m *machine, node map[string]any) {
 	if !m.service {
 		f.addDesk(b, m)
 	} else {
-		b.addSettings("etc/service.toml", map[string]any{"to": f.hosts.Service.To, "local_is_untrusted": f.hosts.Service.LocalIsUntrusted})
+		service := f.hosts.Service
+		b.addSettings("etc/service.toml", map[string]any{"to": service.To, "local_is_untrusted": service.LocalIsUntrusted, "protocol_marks_ends": service.ProtocolMarksEnds})
 		archives, _ := f.hosts.Intake["archive_dirs"].([]any)
 		unit, err := unitWith(serviceUnitFile, append([]any{f.hosts.Intake["dir"]}, archives...))
 		b.add(serviceUnitFile, unit, err)

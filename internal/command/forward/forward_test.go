@@ -21,11 +21,15 @@ import (
 	"example.org/wick/internal/rigs/testservice"
 )
 
+func listen(t *testing.T) *net.TCPListener {
+	return must.Get(Listen(t.Context(), &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))(t)
+}
+
 func connected(t *testing.T) (ours, theirs *net.TCPConn) {
-	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	ln := listen(t)
 	defer ln.Close()
 	theirs = must.Get(net.Dial("tcp", ln.Addr().String()))(t).(*net.TCPConn)
-	ours = ResetUnlessFinished(must.Get(ln.Accept())(t))
+	ours = must.Get(ln.AcceptTCP())(t)
 	t.Cleanup(func() {
 		ours.Close()
 		theirs.Close()
@@ -344,7 +348,9 @@ func TestAnEndAfterOrdinaryRequestsSucceeds(t *testing.T) {
 	go func() {
 		for served, err := s.Nodes[0].Accept(); err == nil; served, err = s.Nodes[0].Accept() {
 			if server, err := net.Dial("tcp", web.Listener.Addr().String()); err == nil {
-				go Splice(t.Context(), served.(*wick.Stream), ResetUnlessFinished(server))
+				tcp := server.(*net.TCPConn)
+				tcp.SetLinger(lingerReset)
+				go Splice(t.Context(), served.(*wick.Stream), tcp)
 			}
 		}
 	}()
@@ -391,13 +397,13 @@ func TestConnectionsThatWereMadeBeforeAnInterruptAreCarried(t *testing.T) {
 		}
 	}()
 	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
-	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
+	ln := listen(t)
 	for range orders {
 		client := must.Get(net.Dial("tcp", ln.Addr().String()))(t)
 		must.Get(io.WriteString(client, "an order"))(t)
 		client.Close()
 	}
-	stop := f.Listen(ln)
+	stop := f.Accept(ln)
 	stop()
 	if err := f.End(testservice.Patience); err != nil || arrived.Load() != orders {
 		t.Errorf("%d of %d arrived, and the end gave %v", arrived.Load(), orders, err)
@@ -408,7 +414,7 @@ func TestAnInterruptIsNoSuccessWhereHandshakesCannotBeStopped(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
-	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
+	ln := listen(t)
 	defer ln.Close()
 	must.Succeed(t, f.drain(ln, func(*net.TCPListener) bool { return false }))
 	if err := f.End(testservice.Patience); err == nil || !strings.Contains(err.Error(), "unknown") {

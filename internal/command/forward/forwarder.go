@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -49,14 +50,25 @@ func (f *Forwarder) Expect() {
 	f.carriers.Add(1)
 }
 
-// CarryExpected returns once it is known whether the connection was cut.
-func (f *Forwarder) CarryExpected(tcp *net.TCPConn, port uint16) {
+// CarryExpected sends a proxy's reply, and carries the connection only if its client takes that. A client that has
+// left was never connected, so its end is no clean one. It returns once it is known whether the connection was cut.
+func (f *Forwarder) CarryExpected(tcp *net.TCPConn, reply []byte, port uint16) {
 	defer f.carriers.Done()
-	f.carryTo(tcp, port)
+	client := &socket{tcp: tcp}
+	_, err := (&way{to: client}).deliver(reply)
+	if err == nil && !client.gone() {
+		f.carryTo(tcp, port)
+		return
+	}
+	if said, err := client.Read(make([]byte, 1)); said > 0 || err != io.EOF {
+		f.noteCut("its client left before it was connected")
+	}
+	tcp.Close()
+	f.queued.Add(-1)
 }
 
-// Listen carries the connections that come. Once stop has returned, each that was made before it was called is counted.
-func (f *Forwarder) Listen(ln *net.TCPListener) (stop func()) {
+// Accept carries the connections that come to a listener from [Listen]. Once stop has returned, each that was made before it was called is counted.
+func (f *Forwarder) Accept(ln *net.TCPListener) (stop func()) {
 	var accepting sync.WaitGroup
 	accepting.Go(func() { f.accept(ln) })
 	return func() {
@@ -116,8 +128,7 @@ func AcceptEach(ln net.Listener, take func(net.Conn)) {
 
 func (f *Forwarder) take(conn net.Conn) {
 	f.queued.Add(1)
-	tcp := ResetUnlessFinished(conn)
-	f.carriers.Go(func() { f.carry(tcp) })
+	f.carriers.Go(func() { f.carry(conn.(*net.TCPConn)) })
 }
 
 func (f *Forwarder) carry(tcp tcpConn) { f.carryTo(tcp, f.port) }

@@ -33,8 +33,8 @@ func TestAConnectionDuringAnInterruptIsRefusedOrCounted(t *testing.T) {
 	}()
 	f := &Forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
 	for i := 0; i < interrupts && arrived.Load() == sent.Load(); i++ {
-		ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
-		stop := f.Listen(ln)
+		ln := listen(t)
+		stop := f.Accept(ln)
 		var stopped atomic.Bool
 		var clients sync.WaitGroup
 		clients.Go(func() {

@@ -7,6 +7,7 @@ import (
 
 // A server may write again only once a third of its buffer has been read, and Linux sizes that buffer by the segments and the
 // window that the reader takes. On the loopback it grows to megabytes, which are minutes of a download, so the server times out.
+// A wide window also opens again only after 400 KB have been read, and Linux gives up a closed client that waits for minutes.
 const (
 	narrowSegment = 1400
 	narrowBuffer  = 16 << 10

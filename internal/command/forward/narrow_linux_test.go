@@ -17,7 +17,7 @@ func TestAServerMayWriteAgainOnceALittleIsRead(t *testing.T) {
 	must.Succeed(t, control(ln.(*net.TCPListener), func(fd int) error { // how far BBR grows a buffer depends on timing
 		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 	}))
-	servers := must.Get(ParseServers(t.Context(), []string{ln.Addr().String()}, true))(t)
+	servers := must.Get(ParseServers(t.Context(), Settings{[]string{ln.Addr().String()}, true, true}))(t)
 	reader := must.Get(servers.Dial(t.Context(), 0))(t)
 	defer reader.Close()
 	server := must.Get(ln.Accept())(t)

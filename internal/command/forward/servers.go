@@ -25,18 +25,23 @@ Many servers trust such a client: PostgreSQL as initdb leaves it makes one its s
 To test yours, connect to it from this machine, as the user who runs this, with no password or key. All that you can do then, any stranger could.
 Once that is safe, add --local-is-untrusted, or in a file local_is_untrusted = true`
 
+const unixAdvice = `such a socket has no reset: its server would take an upload that is cut for a whole one.
+Have the server listen on a TCP port. Or, if its protocol marks where each message ends, as those of HTTP and of databases do, add --protocol-marks-ends, or in a file protocol_marks_ends = true`
+
 // Servers are where `wick serve` passes streams. It promises that none goes to a loopback address or a Unix
 // socket, whatever a name comes to mean, unless the operator has said that those servers trust no local client.
+// It promises too that a server can tell a cut from a clean end.
 type Servers struct {
 	byPort           map[uint16]string // zero has the server for all other ports
 	localIsUntrusted bool
 	given            []string
 }
 
-// Settings are a file's form of --to and --local-is-untrusted.
+// Settings are a file's form of the flags of `wick serve`.
 type Settings struct {
-	To               []string `toml:"to"`
-	LocalIsUntrusted bool     `toml:"local_is_untrusted"`
+	To                []string `toml:"to"`
+	LocalIsUntrusted  bool     `toml:"local_is_untrusted"`
+	ProtocolMarksEnds bool     `toml:"protocol_marks_ends"`
 }
 
 // LoadServers reads a file of [Settings].
@@ -49,19 +54,19 @@ func LoadServers(ctx context.Context, path string) (*Servers, error) {
 	if err := settings.Decode(text, &file); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return ParseServers(ctx, file.To, file.LocalIsUntrusted)
+	return ParseServers(ctx, file)
 }
 
 // String lists the servers as they were given.
 func (s *Servers) String() string { return strings.Join(s.given, ",") }
 
 // ParseServers reads the values of --to.
-func ParseServers(ctx context.Context, values []string, localIsUntrusted bool) (*Servers, error) {
-	s := &Servers{byPort: map[uint16]string{}, localIsUntrusted: localIsUntrusted, given: values}
-	if len(values) == 0 {
+func ParseServers(ctx context.Context, given Settings) (*Servers, error) {
+	s := &Servers{byPort: map[uint16]string{}, localIsUntrusted: given.LocalIsUntrusted, given: given.To}
+	if len(given.To) == 0 {
 		return nil, errors.New("name a server, as in --to 127.0.0.1:8080")
 	}
-	for _, value := range values {
+	for _, value := range given.To {
 		port, server, err := parseMapping(value)
 		if err != nil {
 			return nil, err
@@ -69,8 +74,11 @@ func ParseServers(ctx context.Context, values []string, localIsUntrusted bool) (
 		if other, taken := s.byPort[port]; taken {
 			return nil, fmt.Errorf("%s and %s would take the same connections: give each a port of its own, as in --to 80=%[1]s", other, server)
 		}
-		if !localIsUntrusted && isLocal(ctx, server) {
+		if !given.LocalIsUntrusted && isLocal(ctx, server) {
 			return nil, errLocal(server)
+		}
+		if !given.ProtocolMarksEnds && strings.HasPrefix(server, "unix:") {
+			return nil, fmt.Errorf("nothing is passed to %s, since %s", server, unixAdvice)
 		}
 		s.byPort[port] = server
 	}
@@ -134,13 +142,13 @@ func (s *Servers) Dial(ctx context.Context, port uint16) (tcpConn, error) {
 		if to, err := netip.ParseAddrPort(address); !s.localIsUntrusted && (err != nil || leadsToLoopback(to.Addr())) {
 			return errLocal(server)
 		}
-		return narrow(raw)
+		return setOptions(raw)
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", server)
 	if err != nil {
 		return nil, err
 	}
-	return ResetUnlessFinished(conn), nil
+	return conn.(*net.TCPConn), nil
 }
 
 // dialUnix waits while the server's queue of connections is full, as TCP would.

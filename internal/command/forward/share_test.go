@@ -27,7 +27,7 @@ func TestUploadsThatAreNotReadShareOneWindow(t *testing.T) {
 	written := make(chan error)
 	for _, stream := range streams {
 		go func() {
-			_, err := streamSide{stream}.Write([]byte("more"))
+			_, err := streamSide{stream}.Write(make([]byte, protocol.BulkWindow/uploads))
 			written <- err
 		}()
 	}
@@ -55,5 +55,25 @@ func TestUploadsThatAreNotReadShareOneWindow(t *testing.T) {
 	}
 	if failed == uploads-1 {
 		t.Error("the upload that was left did not go on")
+	}
+}
+
+func TestAnUploadThatIsOverItsShareDoesNotStandStill(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	session := must.Get(s.Dial(wick.Config{Network: s.Network}))(t)
+	go func() {
+		for conn, err := s.Nodes[0].Accept(); err == nil; conn, err = s.Nodes[0].Accept() {
+			go io.Copy(io.Discard, conn)
+		}
+	}()
+	var side streamSide
+	for _, size := range []int{2 << 20, 2 << 20, 2 << 20, protocol.BulkWindow - 1<<20} {
+		side = streamSide{must.Get(session.OpenStream(t.Context(), wick.Bulk))(t)}
+		must.Get(side.Stream.Write(make([]byte, size)))(t)
+	}
+	must.Get(side.Write(make([]byte, 1000)))(t)
+	if held, over := side.overShare(); !over {
+		t.Errorf("it took nothing until it was down to %d bytes", held)
 	}
 }

@@ -30,14 +30,6 @@ type unixConn struct{ *net.UnixConn }
 
 func (unixConn) SetLinger(int) error { return nil }
 
-// ResetUnlessFinished makes a cut the default. If this process is killed, the kernel closes its
-// sockets, and would otherwise report a clean end.
-func ResetUnlessFinished(conn net.Conn) *net.TCPConn {
-	tcp := conn.(*net.TCPConn)
-	tcp.SetLinger(lingerReset)
-	return tcp
-}
-
 // A socket reports a reset to its reader. The kernel tells only one call, and if that is a write, reads
 // see a clean end. After a real clean end, a write fails with EPIPE instead.
 type socket struct {
