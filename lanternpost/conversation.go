@@ -204,11 +204,18 @@ func unknownError(u *format.Unknown) *UnknownError {
 }
 
 // WaitSent waits until every message that is on its way is saved by the newsroom, and every document has its receipt.
+// It gives [ErrMissing] if something has stopped being on its way without having arrived.
 func (c *Conversation) WaitSent(ctx context.Context) error {
-	return c.wait(ctx, func(s *step) (bool, error) {
+	missing := false
+	err := c.wait(ctx, func(s *step) (bool, error) {
 		_, err := s.isReady()
+		missing = s.AllSent() && s.AnyMissing()
 		return s.AllSent(), err
 	})
+	if err == nil && missing {
+		return ErrMissing
+	}
+	return err
 }
 
 // Fetch waits until every reply that the newsroom has now is in the history, and the newsroom knows that. It takes a round trip, or
@@ -264,7 +271,7 @@ func (c *Conversation) Session() *wick.Session { return c.session.Load() }
 func (c *Conversation) Outdated() bool { return c.outdated.Load() }
 
 // End waits for all that is under way to arrive, and then ends the session,
-// which frees its place at the newsroom. The codename can still return.
+// which frees its place at the newsroom. The codename can still return. With [ErrMissing] the session stays, so that it can be sent again.
 func (c *Conversation) End(ctx context.Context) error {
 	if err := c.WaitSent(ctx); err != nil {
 		return err

@@ -111,8 +111,17 @@ func testARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
 	mara := w.enrolling()
 	s := w.tip(0, "tip")
 	mara.reads(s, "tip")
+	seen := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t).AllSeen()
+	restrict := func(status int) {
+		t.Helper()
+		mara.call(status, "PATCH", path(s)+"?version="+seen.String(), object{"editors": []string{"mara"}, "label": "port"})
+	}
 	store.Down.Store(true)
-	mara.call(202, "PATCH", path(s), object{"editors": []string{"mara"}, "label": "port"})
+	restrict(202)
+	restrict(202) // as a script repeats it, with the version that it was shown
+	store.Down.Store(false)
+	w.awaits("the archive is back", func() bool { return w.Rooms[0].Archived(t.Context()) == nil })
+	restrict(204)
 	if v := must.Get(w.Rooms[0].Look(t.Context(), s.ID))(t); !v.Restricted() || len(v.Labels) != 1 {
 		t.Errorf("it is kept to %q, and has the labels %q", v.Editors, v.Labels)
 	}

@@ -300,6 +300,7 @@ func (p *Program) Change(ctx context.Context, c screens.Change) error {
 			return err
 		}
 		c.Editors = nil // its version is old, so the desk takes it only if the rest is so already too
+		c.Restricted = true
 	}
 	return p.desks.Change(ctx, c)
 }

@@ -115,7 +115,7 @@ func (n *Newsroom) awaitChores(ctx context.Context, patience time.Duration, boxe
 
 // moveSpooled moves a document's parts from a box's records to the archive.
 func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document string) error {
-	// For the document's verdict, and for the parts' keys: a cluster that replaces this one must not draw others.
+	// For the parts' keys: a cluster that replaces this one must not draw others.
 	if err := n.archive.Archived(ctx, time.Now()); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (n *Newsroom) moveSpooled(ctx context.Context, box wick.SessionID, document
 			return err
 		}
 	}
-	return nil
+	return n.archive.Archived(ctx, time.Now()) // for the verdict, which comes with the last part
 }
 
 // awaitChore waits a while until a box has no chore of one kind, unless the archive is known to fail.

@@ -74,7 +74,7 @@ func (n *Newsroom) takeOver(ctx context.Context, session, box wick.SessionID, y 
 	if err := callYield.tell(ctx, n, box, y); err != nil {
 		return errors.Join(errNotNow, err)
 	}
-	// A document that came whole as its session ended has had no receipt, and the return gives it.
+	// A document that came whole as its session ended has had no receipt, and the return gives it once that is archived.
 	n.awaitChore(ctx, box, conversation.ChoreMove, returnPatience)
 	err := n.node.Attach(session, box, func(tx *wick.Tx) error {
 		s, err := conversation.Resume(tx, n.world(tx, box), y.Lookup)

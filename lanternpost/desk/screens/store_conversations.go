@@ -164,6 +164,8 @@ type Change struct {
 	Editors *[]string `json:",omitempty"`
 	// Signed takes the place of Editors between the editors' program and a desk: see [filing.Change].
 	Signed []filing.Message `json:",omitempty"`
+	// Restricted says that the readers which were asked for are so already. The desk answers as it does to a restriction.
+	Restricted bool `json:",omitempty"`
 	// ShareStored has the editors' program give newcomers the entries that the desk sealed, too.
 	ShareStored bool `json:"-"`
 	// Length, if set, keeps "read" to what the conversation had at that length.

@@ -41,6 +41,9 @@ func (s *Step) Discharge(done Errand) {
 		return
 	}
 	s.tx.Delete(ChoreTable + done.Name)
+	if done.Chore == ChoreMove {
+		s.tellReceipt(done.Name)
+	}
 	for _, option := range []format.Option{format.NoHistory, format.Void} {
 		if s.Stage == Live && done.Name == ChoiceName(option) {
 			s.notify(format.Choice{Option: option})

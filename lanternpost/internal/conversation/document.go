@@ -77,8 +77,6 @@ func (d *Document) fate() format.Fate {
 	return format.Fate{Verdict: format.Verdict(d.Document.Verdict), Deleted: d.Document.Deleted, Cancelled: d.Document.Cancelled}
 }
 
-func (d *Document) state() format.State { return stateOf(d.id(), d.fate()) }
-
 func stateOf(id format.EntryID, fate format.Fate) format.State {
 	return format.State{Span: format.Span{First: id, Count: 1}, Fate: fate}
 }
@@ -91,10 +89,10 @@ func (d *Document) Described() tipline.Entry {
 }
 
 // frame returns the document as a history has it.
-func (d *Document) frame(at time.Time) format.Entry {
+func (d *Document) frame(at time.Time, fate format.Fate) format.Entry {
 	return format.Entry{
 		ID: d.id(), Kind: frameKinds[d.Kind], Format: d.Header.Format, Refers: d.Header.Refers, Number: uint32(d.Seq), Time: at,
-		File: &format.File{Size: d.Document.Size, Hash: d.Document.Hash, Sealed: d.Document.Sealed, Original: d.Original, Fate: d.fate()},
+		File: &format.File{Size: d.Document.Size, Hash: d.Document.Hash, Sealed: d.Document.Sealed, Original: d.Original, Fate: fate},
 		Body: append([]byte(d.Document.Name), d.Text...),
 	}
 }
@@ -123,7 +121,9 @@ func (s *Step) cancel(id format.EntryID) (err error) {
 		d.Document.Cancelled = true
 		s.saveDocument(&d)
 	}
-	s.notify(d.state())
+	if !s.awaitsReceipt(&d) { // or it would seem to be cancelled in time. Its receipt is the answer.
+		s.notify(s.state(&d))
+	}
 	return err
 }
 
@@ -153,9 +153,7 @@ func (s *Step) DeleteDocument(a Asker, position int) error {
 		return err
 	}
 	err = s.destroy(&d, 0, tipline.Declined)
-	if !s.Withheld || position >= s.Replay || includes(s.asked(), d.id()) { // whoever has only the codename learns nothing
-		s.notify(d.state())
-	}
+	s.tellState(&d)
 	return err
 }
 

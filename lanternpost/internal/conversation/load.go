@@ -53,8 +53,8 @@ func (l *Load) Last() bool { return int64(l.Size) == l.Upload.Left }
 func (s *Step) Loads() (loads []*Load, err error) {
 	total := int64(0)
 	for _, u := range s.Uploads {
-		size := u.movable(held(s.tx, u.Stream), s.status.SpoolFull)
-		if !u.Archived || size == 0 && u.Left > 0 || total >= maxLoad {
+		size, ok := s.nextLoad(u)
+		if !ok || total >= maxLoad {
 			continue
 		}
 		l := &Load{Upload: u, Size: int(size), Bytes: bytes.Clone(s.tx.PeekFirst(u.Stream, int(size)))}

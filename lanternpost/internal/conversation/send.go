@@ -231,7 +231,7 @@ func (s *Step) stateAt(position int) format.State {
 	if err != nil {
 		return format.State{}
 	}
-	return d.state()
+	return s.state(&d)
 }
 
 // writePage writes what the source should have of a page, and reports whether there is room for more.
@@ -302,7 +302,7 @@ func (s *Step) framesOf(position int, r Run) (frames []byte) {
 		if s.NoHistory && d.Kind == tipline.FromEditor { // as for any reply
 			d.Seq = 0
 		}
-		return format.Encode(d.frame(at))
+		return format.Encode(d.frame(at, s.toldFate(&d)))
 	}
 	if r.Format == format.Stored {
 		return format.Encode(format.Gap{Stored: true})

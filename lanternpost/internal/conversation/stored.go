@@ -169,7 +169,7 @@ func sealName(record []byte, sealer Sealer, unsaved int) (stored []byte, waiting
 		return nil, true, nil
 	}
 	d.Header.Entry = d.id()
-	d.Text, err = sealer(d.frame(d.Time))
+	d.Text, err = sealer(d.frame(d.Time, d.fate()))
 	d.Header.Format = format.Stored
 	d.Document.Name = ""
 	return d.Encode(), false, err

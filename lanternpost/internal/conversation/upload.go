@@ -122,9 +122,9 @@ func (s *Step) takeUpload(st wick.StreamStatus) error {
 		return s.giveUp(i)
 	case !u.Archived && held >= min(u.Left, minSpooled):
 		return s.spool(i)
-	case u.Archived && (u.Left == 0 || u.movable(held, s.status.SpoolFull) > 0):
-		s.Move = true
 	}
+	_, loadable := s.nextLoad(u)
+	s.Move = s.Move || loadable
 	return nil
 }
 
@@ -137,13 +137,16 @@ func (s *Step) takeOffer(st wick.StreamStatus) error {
 	if !ok || e.Kind != format.Document || e.ID.Legacy() {
 		return format.ErrMalformed
 	}
+	d, found := s.findDocument(e.ID)
+	if found && s.awaitsReceipt(&d) {
+		return nil // the offer stays on its stream until then
+	}
 	if err := s.tx.Release(st.ID, n); err != nil {
 		return err
 	}
-	d, found := s.findDocument(e.ID)
 	switch {
 	case found && !d.Document.Paused:
-		return errors.Join(s.chargeControl(), s.receipt(st.ID, d.state()))
+		return errors.Join(s.chargeControl(), s.receipt(st.ID, s.state(&d)))
 	case found:
 		return s.takeUp(st.ID, &d, e, maxStored+resumeSlack)
 	case s.Count[tipline.Upload] >= maxDocuments:
@@ -263,7 +266,7 @@ func (s *Step) spool(i int) error {
 		used += size
 	}
 	s.spooled += int64(used)
-	if u.Archived && used > 0 {
+	if u.Archived && (used > 0 || u.Left == 0) {
 		s.Owe(Errand{d.Parts.Name, ChoreMove})
 	}
 	return s.release(i, &d, used)
@@ -314,7 +317,7 @@ func (s *Step) finish(i int, d *Document, verdict tipline.Verdict) error {
 	}
 	s.saveDocument(d)
 	s.Received = append(s.Received, d.Described())
-	err := s.receipt(stream, d.state())
+	err := s.receipt(stream, s.state(d))
 	s.status.Streams = s.tx.Status().Streams
 	return err
 }

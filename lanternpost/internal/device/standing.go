@@ -96,6 +96,16 @@ func (d *Device) AllSent() bool {
 	return d.Outbox.Waiting+len(d.Outbox.Flight)+len(d.Uploads)+len(d.Cancels) == 0
 }
 
+// AnyMissing reports that an entry which was written on this device is missing, and has not been sent again or cancelled.
+func (d *Device) AnyMissing() bool {
+	for position := range d.Entries {
+		if e := d.Entry(position); e.Own() && !e.Foreign && d.wanting(e) {
+			return true
+		}
+	}
+	return false
+}
+
 // Withheld reports whether the newsroom has saved the choice of no history.
 func (d *Device) Withheld() bool { return d.Choices[format.NoHistory].Saved }
 

@@ -32,9 +32,9 @@ func (d *Device) welcome(m Moment, at Place, w format.Welcome) {
 		if known && !changed {
 			d.noteActivity(w.Withheld)
 		}
-		// A restore may have undone a choice, which then goes again. So does this device's own, if it was never confirmed.
+		// A restore may have undone a choice, which then goes again. So does any that was never confirmed to this device, even another's.
 		noHistory := &d.Choices[format.NoHistory]
-		*noHistory = Choice{Wanted: noHistory.Wanted || w.Withheld, Saved: w.Withheld, Lasting: w.Withheld && (noHistory.Lasting || !noHistory.Wanted)}
+		*noHistory = Choice{Wanted: noHistory.Wanted || w.Withheld, Saved: w.Withheld, Lasting: w.Withheld && noHistory.Lasting}
 		d.Choices[format.Void].Saved = false
 		d.Holed = d.Holed || d.Gap != nil || w.Withheld
 		d.applyNextTeam()
