@@ -1,0 +1,13 @@
+# 3029: a second device confirmed "no history" while the archives were down
+
+**Found by** the outside record of clients' requests.
+
+**How it showed.** The first device rightly waited. A second said at once that the codename brings back no history.
+
+**The cause.** A device took a welcome that said "withheld" as proof that the choice would last. The newsroom says that as soon as the choice is saved.
+
+**The fix.** Only the newsroom's `choice` frame makes a choice lasting. A device that has not had one sends the choice again.
+
+**The test.** `TestNoDeviceHasAReceiptOrAConfirmedChoiceUntilTheArchiveIsBack`.
+
+**The cost.** A new device of such a conversation shows the choice as unconfirmed for one more round trip.
