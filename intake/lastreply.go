@@ -6,6 +6,7 @@ package intake
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -61,15 +62,23 @@ func marshalLastReplies(kept []keptReply, today uint64) (page []byte) {
 	return page
 }
 
-// keepLastReply returns the change that keeps a reply, which may be nil. Call release once that change is saved, or has failed.
-func (sh *shard) keepLastReply(last *session.LastReply) (changes []store.Change, release func()) {
-	if last == nil {
-		return nil, func() {}
+// keepLastReplies returns the changes that keep a session's. Call release once those are saved, or have failed.
+func (sh *shard) keepLastReplies(replies []session.LastReply) (changes []store.Change, release func()) {
+	added := map[byte][]keptReply{}
+	for _, last := range replies {
+		page := last.Hash() % lastReplyPages
+		added[page] = append(added[page], keptReply{dayOf(time.Now()), last})
 	}
-	page := last.Hash() % lastReplyPages
-	sh.lastReplies[page].Lock()
-	changes = sh.rewriteLastReplies(page, keptReply{dayOf(time.Now()), *last})
-	return changes, sh.lastReplies[page].Unlock
+	pages := slices.Sorted(maps.Keys(added)) // so that two sessions cannot wait for each other
+	for _, page := range pages {
+		sh.lastReplies[page].Lock()
+		changes = append(changes, sh.rewriteLastReplies(page, added[page]...)...)
+	}
+	return changes, func() {
+		for _, page := range pages {
+			sh.lastReplies[page].Unlock()
+		}
+	}
 }
 
 // rewriteLastReplies returns the change, if any, that adds to a page and drops what is too old. A page that cannot be read stays as it is.

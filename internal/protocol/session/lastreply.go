@@ -18,17 +18,25 @@ type LastReply struct {
 	sealed []byte
 }
 
-// LastReply returns that of a session that was closed, or else nil. So it does if the reports do not fit one packet.
-func (s *Intake) LastReply() *LastReply {
+// LastReplies returns those of a session that was closed, unless the reports do not fit one packet. There is a second
+// if new keys have been offered and never shown, since the source may have taken them.
+func (s *Intake) LastReplies() (replies []LastReply) {
 	if s.cause != Closed || !s.Confirmed() {
 		return nil
 	}
-	p := body{ask: !s.peerEnded, cause: Closed, number: s.sent + 1, snapshot: s.stock.Snapshot(), unread: s.unreadNow()}
-	message := s.keys.reply.seal(kindReply, s.id, nil, p.appendHeader(nil, true), s.Streams.Reports())
-	if len(message) > maxLastReply {
-		return nil
+	held := []keys{s.keys}
+	if next := s.rekey.next; next != nil {
+		held = append(held, next.keys)
 	}
-	return &LastReply{s.keys.check(), s.life, message[envelopeSize:]}
+	p := body{ask: !s.peerEnded, cause: Closed, number: s.sent + 1, snapshot: s.stock.Snapshot(), unread: s.unreadNow()}
+	for _, k := range held {
+		message := k.reply.seal(kindReply, s.id, nil, p.appendHeader(nil, true), s.Streams.Reports())
+		if len(message) > maxLastReply {
+			return nil
+		}
+		replies = append(replies, LastReply{k.check(), s.life, message[envelopeSize:]})
+	}
+	return replies
 }
 
 // Hash is random, and the same as that of each knock that l answers.

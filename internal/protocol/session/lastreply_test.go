@@ -23,13 +23,13 @@ func TestALastReplyTellsOfAGoodEndAndHidesNoLoss(t *testing.T) {
 		if restored {
 			intake = must.Get((&party{disk: backup}).restoreIntake(w.Now, &w.config, w.source.ID()))(t)
 		}
-		w.require(intake.LastReply() == nil, "a running session has a last reply")
+		w.require(intake.LastReplies() == nil, "a running session has a last reply")
 		intake.Close()
 		intake.Flush(w.Now, w.View) // and its replies are lost
 
 		later := w.Now.Add(2 * limits.FarewellFor)
 		knock := must.Get(ParseHello(sim.ServiceKEM, w.source.hello(later)))(t)
-		last := intake.LastReply()
+		last := intake.LastReplies()[0]
 		must.Succeed(t, w.source.Take(later, last.Answer(knock)[0].Message))
 		if got := w.source.Cause(); got != want || !w.source.Agreed() {
 			t.Errorf("it ended as %q, and not %q", got, want)
@@ -53,8 +53,28 @@ func TestASessionThatIsOverKeepsTheKeysOfItsLastReply(t *testing.T) {
 
 	later := w.Now.Add(2 * limits.FarewellFor)
 	knock := must.Get(ParseHello(sim.ServiceKEM, w.source.hello(later)))(t)
-	replies := w.intake.LastReply().Answer(knock)
+	replies := w.intake.LastReplies()[0].Answer(knock)
 	w.require(replies != nil, "the last reply does not answer its source")
+	must.Succeed(t, w.source.Take(later, replies[0].Message))
+	w.require(w.source.Cause() == Closed, "it ended as %q", w.source.Cause())
+}
+
+func TestALastReplyAnswersASourceThatTookKeysAndNeverShowedThem(t *testing.T) {
+	w := newWorld(t, 1, gentle().losing(0)).open()
+	w.run(time.Minute)
+	w.source.rekey.dueAt = w.Now
+	reply, _ := w.answerTo(w.knock())
+	must.Succeed(t, w.hand(reply))
+	w.intake.Close()
+	w.intake.Flush(w.Now, w.View) // and its replies are lost
+
+	later := w.Now.Add(2 * limits.FarewellFor)
+	knock := must.Get(ParseHello(sim.ServiceKEM, w.source.hello(later)))(t)
+	var replies []Reply
+	for _, last := range w.intake.LastReplies() {
+		replies = append(replies, last.Answer(knock)...)
+	}
+	w.require(replies != nil, "no last reply answers its source")
 	must.Succeed(t, w.source.Take(later, replies[0].Message))
 	w.require(w.source.Cause() == Closed, "it ended as %q", w.source.Cause())
 }
