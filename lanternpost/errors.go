@@ -32,7 +32,7 @@ var (
 	// ErrVoidingStopped means that a voiding was given up, because a message could not go before it. Call
 	// [Conversation.ChooseTeam], then [Conversation.Resend] if the message is still to go, and void again.
 	ErrVoidingStopped = errors.New("the codename is not void, because a message is still unsent: choose who is to read, send it again, then void again")
-	// ErrMissing means that nothing is on its way, but that an entry which was written on this device is [Standing.Missing].
+	// ErrMissing means that nothing is on its way, but that an entry which was written on this device has never arrived.
 	// It lasts until each such entry is sent again or cancelled.
 	ErrMissing = errors.New("something that was written on this device has not arrived: look at the history, and send it again")
 	// ErrTooLate means that there is nothing left to cancel.

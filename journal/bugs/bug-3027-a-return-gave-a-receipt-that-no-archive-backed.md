@@ -10,4 +10,4 @@
 
 **The test.** `TestNoDeviceHasAReceiptOrAConfirmedChoiceUntilTheArchiveIsBack`.
 
-**The cost.** Until the archives are back, another device shows the document as it shows any upload that is paused. A move takes one more segment of the log.
+**The cost.** Until the archives are back, every device shows the document as waiting for its receipt. A move takes one more segment of the log.

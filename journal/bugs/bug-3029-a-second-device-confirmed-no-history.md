@@ -6,8 +6,8 @@
 
 **The cause.** A device took a welcome that said "withheld" as proof that the choice would last. The newsroom says that as soon as the choice is saved.
 
-**The fix.** Only the newsroom's `choice` frame makes a choice lasting. A device that has not had one sends the choice again.
+**The fix.** Only the newsroom's `choice` frame makes a choice lasting. The newsroom sends one with the welcome, unless the archives have yet to take the choice.
 
 **The test.** `TestNoDeviceHasAReceiptOrAConfirmedChoiceUntilTheArchiveIsBack`.
 
-**The cost.** A new device of such a conversation shows the choice as unconfirmed for one more round trip.
+**The cost.** A few bytes in each such welcome.

@@ -4,9 +4,9 @@
 
 **How it showed.** A message was written offline, and held back at the return, since another device had written. Both calls gave nil.
 
-**The cause.** They asked whether anything waits. What is held back, declined, damaged or lost in a restore waits no more.
+**The cause.** They asked whether anything waits. What is held back, declined or damaged waits no more.
 
-**The fix.** They give `ErrMissing` while an entry that was written on this device is missing, and is neither sent again nor cancelled. `End` then leaves the session open.
+**The fix.** They give `ErrMissing` while an entry that was written on this device has failed to arrive, and is neither sent again nor cancelled. The first try counted what had arrived and was lost later, too. Then a source whose conversation editors had deleted could never end another. `End` then leaves the session open.
 
 **The test.** `TestAMessageThatIsHeldBackIsNotCalledSent`.
 

@@ -1,7 +1,6 @@
 package newsroom_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -32,10 +31,15 @@ func takeTurnsWithoutTheArchive(t *testing.T, random *rand.Rand) {
 	log.Down.Store(true)
 	content := upload(t, sender, random.IntN(50_000))
 	time.Sleep(5 * time.Second)
-	choosing, giveUp := context.WithTimeout(ctx, time.Second)
-	defer giveUp()
-	sender.WithholdHistory(choosing)
 	sender.Close()
+
+	chooser := openIn(r, 0, sender.Config.Secret, true)
+	must.Succeed(t, chooser.WaitReady(ctx))
+	if history := must.Get(chooser.History(ctx))(t); len(history) != 2 || history[1].Standing != lanternpost.Waiting {
+		t.Fatalf("another device shows %+v", history)
+	}
+	must.Succeed(t, chooser.BeginWithholding(ctx))
+	chooser.Close()
 
 	hasReceipt := func(s *rig.Source) bool {
 		return slices.ContainsFunc(must.Get(s.History(ctx))(t), func(e lanternpost.Entry) bool {

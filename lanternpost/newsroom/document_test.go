@@ -316,7 +316,9 @@ func testBadDocuments(t *testing.T) {
 	}
 	must.Succeed(t, room.Change(t.Context(), s.ID, newsroom.Change{Spam: new(true)}))
 	upload(t, s, 50_000)
-	must.Succeed(t, s.WaitSent(t.Context()))
+	if err := s.WaitSent(t.Context()); err != lanternpost.ErrMissing {
+		t.Errorf("a document that is declined gives %v", err)
+	}
 	if entries, _ := s.History(t.Context()); len(entries) != 1 || entries[0].Document.Verdict != lanternpost.Declined {
 		t.Errorf("spam's document: %+v", entries)
 	}

@@ -44,7 +44,7 @@ func uploadAs(t *testing.T, c *Client, name, content string) {
 // settle waits until nothing is on its way, as nothing is to a newsroom that has no such conversation.
 func settle(t *testing.T, c *Client) {
 	t.Helper()
-	if err := c.current().conversation.WaitSent(t.Context()); !errors.Is(err, lanternpost.ErrUnknown) {
+	if err := c.current().conversation.WaitSent(t.Context()); !errors.Is(err, lanternpost.ErrUnknown) && err != lanternpost.ErrMissing {
 		must.Succeed(t, err)
 	}
 }

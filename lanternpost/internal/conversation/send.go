@@ -162,7 +162,11 @@ func (s *Step) welcome() {
 		welcome.Messages = uint32(s.Count[tipline.FromSource])
 		welcome.Documents = uint32(s.Count[tipline.Upload])
 	}
-	end, err := s.tx.Write(s.Chat, format.Append(frames, welcome))
+	frames = format.Append(frames, welcome)
+	if s.NoHistory && s.tx.Get(ChoreTable+ChoiceName(format.NoHistory)) == nil { // or it follows when the archives have it
+		frames = format.Append(frames, format.Choice{Option: format.NoHistory})
+	}
+	end, err := s.tx.Write(s.Chat, frames)
 	if err == nil {
 		s.Welcome = end
 		s.dirty = true

@@ -266,7 +266,7 @@ func (s *Step) spool(i int) error {
 		used += size
 	}
 	s.spooled += int64(used)
-	if u.Archived && (used > 0 || u.Left == 0) {
+	if u.Archived && used > 0 {
 		s.Owe(Errand{d.Parts.Name, ChoreMove})
 	}
 	return s.release(i, &d, used)

@@ -42,7 +42,7 @@ func (d *Device) holdRepeats() {
 	for position := range d.Entries {
 		if e := d.Entry(position); rivals.Shown.Has(position) {
 			shown = append(shown, e)
-		} else if d.Standing(e) == Waiting {
+		} else if d.Standing(e) == Waiting && !e.Document.awaitsReceipt() {
 			waiting = append(waiting, e)
 		}
 	}

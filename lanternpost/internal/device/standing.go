@@ -53,10 +53,16 @@ func (d *Device) Standing(e Entry) Standing {
 		return Unconfirmed
 	case e.Saved && (e.Document == nil || fate.Verdict == format.Verified):
 		return Arrived
+	case e.Document.awaitsReceipt():
 	case e.Document != nil && indexOf(d.Uploads, e.Position) < 0: // it was cut off, and this device is not to go on with it
 		return Failed
 	}
 	return Waiting
+}
+
+// awaitsReceipt reports that the newsroom has all of a document, and its archives do not yet. It is false for nil.
+func (doc *Document) awaitsReceipt() bool {
+	return doc != nil && doc.Fate.Offset > 0 && doc.Fate.Offset == doc.Size
 }
 
 // Own reports whether the entry is the source's, from whichever device.
@@ -96,10 +102,10 @@ func (d *Device) AllSent() bool {
 	return d.Outbox.Waiting+len(d.Outbox.Flight)+len(d.Uploads)+len(d.Cancels) == 0
 }
 
-// AnyMissing reports that an entry which was written on this device is missing, and has not been sent again or cancelled.
+// AnyMissing reports that an entry which was written on this device has failed to arrive, and has not been sent again or cancelled.
 func (d *Device) AnyMissing() bool {
 	for position := range d.Entries {
-		if e := d.Entry(position); e.Own() && !e.Foreign && d.wanting(e) {
+		if e := d.Entry(position); e.Own() && !e.Foreign && !e.Saved && d.wanting(e) {
 			return true
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,8 +135,17 @@ func (w *world) finish(box wick.SessionID, held *session, s *conversation.Step) 
 	}
 }
 
-// confirm tells a source of its choice, as if the log had that at once.
+// confirm tells a source of its choice, and of the documents that a session has left, as if the archives had those at once.
 func (w *world) confirm(box wick.SessionID) {
+	for _, key := range slices.Sorted(maps.Keys(w.boxes[box])) {
+		name, isChore := strings.CutPrefix(key, conversation.ChoreTable)
+		if isChore && conversation.Chore(w.boxes[box][key]) == conversation.ChoreMove {
+			maps.DeleteFunc(w.boxes[box], func(key string, _ []byte) bool { return strings.HasPrefix(key, conversation.PartPrefix(name)) })
+			w.step(box, func(s *conversation.Step) {
+				s.Discharge(conversation.Errand{Name: name, Chore: conversation.ChoreMove})
+			})
+		}
+	}
 	for _, option := range []format.Option{format.NoHistory, format.Void} {
 		if name := conversation.ChoiceName(option); w.boxes[box][conversation.ChoreTable+name] != nil {
 			w.step(box, func(s *conversation.Step) {
