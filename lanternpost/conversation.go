@@ -1,6 +1,7 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -271,12 +272,13 @@ func (c *Conversation) Session() *wick.Session { return c.session.Load() }
 func (c *Conversation) Outdated() bool { return c.outdated.Load() }
 
 // End waits for all that is under way to arrive, and then ends the session,
-// which frees its place at the newsroom. The codename can still return. With [ErrMissing] the session stays, so that it can be sent again.
+// which frees its place at the newsroom. The codename can still return. It ends it even if it then gives [ErrMissing].
 func (c *Conversation) End(ctx context.Context) error {
-	if err := c.WaitSent(ctx); err != nil {
-		return err
+	sent := c.WaitSent(ctx)
+	if sent != nil && sent != ErrMissing {
+		return sent
 	}
-	return c.Session().End(ctx)
+	return cmp.Or(c.Session().End(ctx), sent)
 }
 
 // Close lets go of the conversation exactly as a crash would. Open resumes it.

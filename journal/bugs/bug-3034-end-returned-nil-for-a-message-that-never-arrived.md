@@ -6,7 +6,7 @@
 
 **The cause.** They asked whether anything waits. What is held back, declined or damaged waits no more.
 
-**The fix.** They give `ErrMissing` while an entry that was written on this device has failed to arrive, and is neither sent again nor cancelled. The first try counted what had arrived and was lost later, too. Then a source whose conversation editors had deleted could never end another. `End` then leaves the session open.
+**The fix.** They give `ErrMissing` while an entry that was written on this device has failed to arrive, and is neither sent again nor cancelled. The first try counted what had arrived and was lost later, too. Then a source whose conversation editors had deleted could never end another. `End` still ends the session.
 
 **The test.** `TestAMessageThatIsHeldBackIsNotCalledSent`.
 

@@ -100,6 +100,8 @@ func testAMessageThatIsHeldBackIsNotCalledSent(t *testing.T) {
 	if sent, ended := s.WaitSent(ctx), s.End(ctx); !errors.Is(sent, lanternpost.ErrMissing) || !errors.Is(ended, lanternpost.ErrMissing) {
 		t.Fatalf("WaitSent gives %v, and End %v", sent, ended)
 	}
+	must.Succeed(t, s.Reconnect(ctx))
+	must.Succeed(t, s.WaitReady(ctx))
 	must.Succeed(t, s.Resend(ctx, held.Position))
 	must.Succeed(t, s.End(ctx))
 }
