@@ -12,6 +12,7 @@ import (
 
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/peer"
 )
 
 // A stored is one of the fixtures, as this commit's programs find it.
@@ -31,6 +32,8 @@ func TestWhatEarlierCommitsStoredOpens(t *testing.T) {
 		commit        string
 		spool, backup sources
 	}{
+		{7, fixture.Level7, sessionsGoOn, someGoOn},
+		{7, fixture.Level7Sealed, sessionsGoOn, nil},
 		{6, fixture.Level6, sessionsGoOn, someGoOn},
 		{6, fixture.Level6Sealed, sessionsGoOn, nil},
 		{5, fixture.Level5, sessionsGoOn, nil},
@@ -97,6 +100,9 @@ func (w stored) expectSentTo(t *testing.T, conversion, folder string, cell int, 
 
 func (w *stored) convertSpools(t *testing.T) {
 	for cell := range fixture.Cells {
+		if w.level == peer.Level {
+			break
+		}
 		w.expectSentTo(t, "wick-convert spool", w.Spool(cell), cell, "lanternpost-desk", "run", "desk.toml")
 		w.expectSentTo(t, "the desk's file", w.Spool(cell), cell, "wick-convert", "spool", "intake.toml")
 		said := convertSpoolWithKills(t, w.this, w.Etc(cell), w.Spool(cell), append(w.flags(), "desk.toml")...)
@@ -118,11 +124,14 @@ func (w *stored) restoreWith(t *testing.T, flags ...string) {
 	for cell := range fixture.Cells {
 		must.Succeed(t, os.Rename(w.Spool(cell), filepath.Join(t.TempDir(), "spool")))
 	}
-	w.expectSentTo(t, "wick-convert backup", backup, 0, "lanternpost-desk", append(restore, backup)...)
-	if w.level == 1 {
-		backup = w.Path("backup", "spool.backup")
+	converted := backup
+	if w.level < peer.Level {
+		w.expectSentTo(t, "wick-convert backup", backup, 0, "lanternpost-desk", append(restore, backup)...)
+		if w.level == 1 {
+			backup = w.Path("backup", "spool.backup")
+		}
+		converted = convertBackupWithKills(t, w.this, w.Etc(0), "desk.toml", backup, w.flags()...)
 	}
-	converted := convertBackupWithKills(t, w.this, w.Etc(0), "desk.toml", backup, w.flags()...)
 	for cell := range fixture.Cells {
 		said, err := w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted)...)
 		if err != nil || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
