@@ -7,17 +7,22 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/base/sockets"
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/store/storetest"
 )
 
@@ -100,19 +105,51 @@ func TestARecoveryGoesOnOnlyIfTheAuthoritiesOrTheOperatorSayThatTheCellHasStoppe
 	}
 }
 
-func TestAFolderWithNoneOfTheLogTakesTheOperatorsWord(t *testing.T) {
+func TestAnArchiveThatMayGetNoClaimTakesTheOperatorsWord(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		s, a := startArchived(t, 1)
+		bucket := &storetest.Archive{Name: "bucket"}
+		folder := &storetest.Archive{Name: "folder", IsLocal: true}
+		s := testservice.StartQuickly(t, testnet.Options{Intakes: 1}, intake.Config{Archives: []intake.Archive{bucket, folder}})
 		ctx := testservice.Context(t)
 		must.Succeed(t, s.Nodes[0].Archived(ctx))
 		s.Stop(0)
 		elsewhere := s.Configs[0]
 		elsewhere.Dir = t.TempDir()
-		elsewhere.Archives = []intake.Archive{&storetest.Archive{Name: "folder", IsLocal: true}, a}
-		if _, err := intake.Recover(ctx, elsewhere, intake.Recovery{}); !errors.Is(err, intake.ErrUnproven) || !errors.Is(err, intake.ErrAlive) {
-			t.Fatalf("the recovery gives %v", err)
+		for name, archives := range map[string][]intake.Archive{
+			"another machine's folder": {bucket, &storetest.Archive{Name: "folder", IsLocal: true}},
+			"another bucket":           {&storetest.Archive{Name: "new"}, folder},
+			"one left out":             {bucket},
+		} {
+			elsewhere.Archives = archives
+			if _, err := intake.Recover(ctx, elsewhere, intake.Recovery{}); !errors.Is(err, intake.ErrUnproven) || !errors.Is(err, intake.ErrAlive) {
+				t.Fatalf("with %s, the recovery gives %v", name, err)
+			}
 		}
 		must.Get(intake.Recover(ctx, elsewhere, intake.Recovery{Stopped: true}))(t)
+	})
+}
+
+func TestAnAuthorityHearsANodeThatOnlyListensAndNotOneThatOnlyAnnounces(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := testservice.New(t, testnet.Options{Intakes: 1, Authorities: 1}, intake.Config{})
+		charter := must.Get(keyfile.Load(s.Configs[0].Key))(t).Charter
+		endpoint := link.Endpoint{Identity: must.Get(node.LoadIdentity(s.Configs[0].Identity))(t)}
+		stranded := agent.New(agent.Config{Network: s.Net.Network, Endpoint: endpoint, Intake: true, Charter: charter, Unfit: func() bool { return true }})
+		inquireDuring := func(run func(context.Context)) error {
+			var running sync.WaitGroup
+			defer running.Wait()
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			running.Go(func() { run(ctx) })
+			time.Sleep(time.Second)
+			return (&agent.Inquirer{Network: s.Net.Network, Service: charter.Address}).AwaitQuiet(ctx)
+		}
+		if err := inquireDuring(stranded.Announce); err != nil || !stranded.HeardSince().IsZero() {
+			t.Errorf("while it announces, the inquiry gives %v, and it has heard since %v", err, stranded.HeardSince())
+		}
+		if err := inquireDuring(stranded.Run); err == nil || errors.Is(err, agent.ErrUnanswered) {
+			t.Errorf("while it listens, the inquiry gives %v", err)
+		}
 	})
 }
 

@@ -52,5 +52,5 @@ It also finds the loss when an archive is left out and the desks do not stay off
 - With three authorities it needs `--desks-are-off` while one is down, or is of an earlier release.
 - A node that hears the authorities no longer asks the leader for a lease every 3 s. Losing one authority of three is no break.
 
-**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can taking an archive out of the file before a restore, which nothing can see.
+**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can an archive that is no longer in the file, if the restore is of a backup (3271).
 What a cell confirmed with no archive, before it fell silent, is on its disks alone. The restore is stale if that went on for over ten seconds.

@@ -8,6 +8,6 @@
 
 **The fix.** Without the authorities it takes every archive, for both. That desk could still hear the authorities again and not the bucket. So a restore that finds a folder with none of the log, or is given `--without`, needs `--desks-are-off`. See [one rule for the lease](../one-rule-for-the-lease.md).
 
-**The test.** `TestAfterABreakTheNetworkVouchesOnlyOnceAnArchiveHasAnswered`, `TestAFolderWithNoneOfTheLogTakesTheOperatorsWord`, `TestAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord`.
+**The test.** `TestAfterABreakTheNetworkVouchesOnlyOnceAnArchiveHasAnswered`, `TestAnArchiveThatMayGetNoClaimTakesTheOperatorsWord`, `TestAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord`.
 
 **The cost.** Chat waits while one archive and most authorities are down.

@@ -37,11 +37,12 @@ type record struct {
 	Origin  Origin `json:",omitzero"`
 	Claim   string `json:",omitzero"` // its name
 
-	History archivelog.History
-	Time    time.Time
-	Run     uint64
-	Members []string `json:",omitzero"` // their addresses, for a recovery to ask
-	Ticks   int      // how many of the run's beats came on the second, and not early
+	History  archivelog.History
+	Time     time.Time
+	Run      uint64
+	Members  []string `json:",omitzero"` // their addresses, for a recovery to ask
+	Archives []string `json:",omitzero"` // their names, for a recovery to miss
+	Ticks    int      // how many of the run's beats came on the second, and not early
 
 	// Kept is the revision of the beat from which the next leader should keep changes. It is zero until an archive confirms.
 	Kept    int64   `json:",omitzero"`

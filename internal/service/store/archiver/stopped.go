@@ -31,14 +31,39 @@ func (r *recovery) checkStopped(ctx context.Context, listings []archivelog.Listi
 			return err
 		}
 	}
-	// A folder of the same name on another machine is another archive, and a claim there stops no node.
-	hasLog := func(l archivelog.Listing) bool { return len(l.Objects) > 0 }
+	if r.Stopped || r.Authorities == nil || !slices.ContainsFunc(listings, hasLog) {
+		return nil
+	}
+	return r.checkAllClaimable(listings)
+}
+
+func hasLog(l archivelog.Listing) bool { return len(l.Objects) > 0 }
+
+// checkAllClaimable fails if the cell may have an archive that will get no claim, and so would clear its lease.
+// With no authorities a lease takes every archive, and with no log the operator has said that the archives are lost.
+func (r *recovery) checkAllClaimable(listings []archivelog.Listing) error {
 	for i, in := range r.archives {
-		if in.Local() && !hasLog(listings[i]) && slices.ContainsFunc(listings, hasLog) && !r.Stopped {
+		if in.Local() && !hasLog(listings[i]) {
 			return fmt.Errorf("%w: %v has none of its log, so its nodes may have another folder of that name", archivelog.ErrUnproven, in)
 		}
 	}
+	if r.GoBack { // the copy's names may be long out of date
+		return nil
+	}
+	was, _ := parseRecord(r.spool.Record()) // the recovery fails for that in the end
+	for _, name := range was.Archives {
+		if !slices.Contains(namesOf(r.archives), name) {
+			return fmt.Errorf("%w: it also wrote to %s, which will get no claim", archivelog.ErrUnproven, name)
+		}
+	}
 	return nil
+}
+
+func namesOf(archives []archive) (names []string) {
+	for _, in := range archives {
+		names = append(names, in.String())
+	}
+	return names
 }
 
 // awaitFence comes between the claim and the last reading. Only a break after the claim makes every node meet it.
