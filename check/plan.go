@@ -246,7 +246,7 @@ func (c *planCmd) intakeKeys(name string, self int) string {
 			peers = append(peers, address)
 		}
 	}
-	return fmt.Sprintf("key = %q\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\ncell = %d\n",
+	return fmt.Sprintf("key = %q\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\ncell = %d\nno_archive = true\n",
 		c.keyFile(self), filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity, c.cellOf(self)) + c.Settings
 }
 

@@ -15,10 +15,13 @@ import (
 // DiskReserve is the room that a node keeps free on its disk. Sources are slowed at twice as much.
 const DiskReserve = limits.DiskReserve
 
-// CheckStart fails if [Listen] would refuse the node's network file, its addresses or its spool. Otherwise it says what
-// the spool is. It changes nothing, and the node may be running. See [CheckKey] for the rest.
+// CheckStart fails if [Listen] would refuse the node's network file, addresses, spool or lack of an archive. Otherwise
+// it says what the spool is. It changes nothing, and the node may be running. See [CheckKey] for the rest.
 // Give it any other addresses on which the program will listen.
 func CheckStart(cfg Config, addresses ...string) (string, error) {
+	if err := cfg.checkArchived(); err != nil {
+		return "", err
+	}
 	if _, err := directory.LoadNetwork(cfg.Network); err != nil {
 		return "", err
 	}

@@ -21,6 +21,7 @@ func TestACheckFailsOnWhatAStartWouldRefuse(t *testing.T) {
 	for want, spoil := range map[string]func(*intake.Config){
 		"absent.toml":   func(c *intake.Config) { c.Network = "absent.toml" },
 		"cannot listen": func(c *intake.Config) { c.Listen = "192.0.2.77:4700" },
+		"no_archive":    func(c *intake.Config) { c.NoArchive = false },
 		"another key":   func(c *intake.Config) { c.Cell = 1 },
 		"newer release": func(c *intake.Config) {
 			c.Dir = t.TempDir()

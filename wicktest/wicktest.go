@@ -41,7 +41,7 @@ type Options struct {
 	// Loss is the share of packets that each relay and gateway drops, from 0 to 1.
 	Loss float64
 
-	// Service has the settings of every node, such as Handle. Its paths, addresses, Cell and Log are ignored.
+	// Service has the settings of every node, such as Handle. Its paths, addresses, Cell, Log and NoArchive are ignored.
 	Service intake.Config
 	// Serve, if set, is the service's program. It is called on a goroutine of its own whenever a node
 	// has started. It must return once that node has stopped, which makes Accept fail.

@@ -142,7 +142,7 @@ func TestBothEndsCanBeConfiguredByLiterals(t *testing.T) {
 	files := network.NodeConfig(0)
 	node, err := intake.Listen(t.Context(), intake.Config{
 		Identity: files.Identity, Network: files.Network, Listen: files.Listen, Log: files.Log,
-		Key: files.Key, Dir: files.Dir, Cluster: files.Cluster, Capacity: 32,
+		Key: files.Key, Dir: files.Dir, Cluster: files.Cluster, Capacity: 32, NoArchive: true,
 	})
 	check(t, err)
 	defer node.Close()

@@ -62,7 +62,11 @@ func (c checkCmd) Run(ctx context.Context) error {
 		}
 		return intake.CheckKey(cfg.node)
 	})
-	list.try("node", func(context.Context) (string, error) { return intake.CheckStart(cfg.node, cfg.Listen) })
+	list.try("node", func(context.Context) (string, error) {
+		node := cfg.node
+		node.NoArchive = true // a desk's are in its own file, and are checked below
+		return intake.CheckStart(node, cfg.Listen)
+	})
 	if c.Offline {
 		list.tryFiles(cfg)
 	} else {

@@ -89,6 +89,7 @@ func planUp(dir string, network scenario.Network) (*Layout, error) {
 	}
 	for _, p := range l.withRole(scenario.Intake) {
 		cfg := l.intakeConfig(p, l.path("data", p.Name))
+		cfg.NoArchive = true
 		if err := errors.Join(intake.Create(cfg), writeFile(l.path(p.Name+".toml"), func() ([]byte, error) { return toml.Marshal(cfg) })); err != nil {
 			return nil, errors.Join(err, os.Remove(l.path(layoutFile)))
 		}

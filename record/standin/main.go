@@ -31,6 +31,7 @@ func main() {
 }
 
 func serve(cfg intake.Config, script string) error {
+	cfg.NoArchive = true
 	node, err := intake.Listen(context.Background(), cfg)
 	for err == nil {
 		var chat net.Conn

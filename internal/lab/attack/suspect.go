@@ -58,7 +58,7 @@ func (s suspect) serve() error {
 	read := func(message []byte) { messages = append(messages, message[:sphinx.PayloadSize]...) }
 	cfg := intake.Config{
 		Identity: s.Node.Identity, Network: s.Node.Network, Listen: s.Node.Listen, Metrics: s.Node.Metrics, Log: slog.LevelDebug,
-		Key: s.Key, Dir: s.Spool, Handle: s.handle,
+		Key: s.Key, Dir: s.Spool, NoArchive: true, Handle: s.handle,
 	}
 	n, err := intake.Listen(node.WithHooks(context.Background(), node.Hooks{In: record, Out: record, Read: read}), cfg)
 	if err != nil {

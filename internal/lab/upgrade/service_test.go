@@ -147,7 +147,7 @@ func (s *service) layDesk(i int, key string, archives map[string]any) *desk {
 	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
 	cfg := intake.Config{
 		Identity: nd.Config.Identity, Network: nd.Config.Network, Listen: nd.Config.Listen, Log: nd.Config.Log,
-		Key: key, Dir: filepath.Join(s.dir, fmt.Sprint("spool-", i)), Cluster: cluster(i), Cell: wick.Cell(nd.Cell),
+		Key: key, Dir: filepath.Join(s.dir, fmt.Sprint("spool-", i)), Cluster: cluster(i), Cell: wick.Cell(nd.Cell), NoArchive: true,
 	}
 	for j, other := range s.net.Tiers[directory.IntakeTier] {
 		if j != i && other.Cell == nd.Cell {

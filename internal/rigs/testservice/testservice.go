@@ -56,6 +56,7 @@ func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 func newWithoutGateways(t testnet.T, options testnet.Options, common intake.Config) *Service {
 	t.Helper()
 	dir := t.TempDir()
+	common.NoArchive = true // unless a test gives it one
 	common.Key = filepath.Join(dir, "service.key")
 	address := must.Get(intake.NewKey(common.Key))(t)
 	options.Service = address
