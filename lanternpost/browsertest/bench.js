@@ -73,7 +73,7 @@ async function checkSlowing(stage, site) {
 }
 
 // open goes from a new profile to a first message. By default it does not pause, as a person would. With --reading, it reads every word
-// before each button at so many a minute, and takes a second for a tap and 11 to type five words.
+// before each button at so many a minute, and takes a second for a tap, 49 to note the codename and 11 to type five words.
 async function open(stage, site, number) {
   const browser = await Browser.launch(stage, "chromium", { profile: `visit-${number}` });
   const restore = slowDown(browser);
@@ -88,16 +88,17 @@ async function open(stage, site, number) {
   await read("button.primary", 1);
   await tab.press("Begin a conversation");
   note("begun");
-  await tab.see("What would you like them to know?");
+  await tab.see("This is your codename");
+  await read("a.primary", 49);
+  await tab.noteCodename();
   note("conversation open");
   await read("#compose .primary", 12);
   await tab.fill("#text", "The harbour contract was rigged.");
   await tab.press("Send");
   note("sent");
-  await tab.see("The newsroom has your message.");
+  await tab.see("Saved by the newsroom");
   note("confirmed");
   console.log(`opening ${number}: ${times.join(", ")}`);
-  await tab.noteCodename();
   return { browser, tab, restore };
 }
 

@@ -13,7 +13,7 @@ const content = (name) => `%PDF-1.4 /Author(Ada Quill) ${name}`;
 const names = Array.from({ length: Number(process.env.FILES ?? 300) }, (_, i) => `leak/año ${i % 3}/<b>invoice ${i}.pdf`).sort();
 
 async function begin(page) {
-  await press(page, "Get my codename first");
+  await press(page, "Begin a conversation");
   await see(page, "This is your codename");
   const codename = (await page.locator(".words li").allInnerTexts()).join(" ");
   await page.getByRole("link", { name: "I have noted it" }).click();

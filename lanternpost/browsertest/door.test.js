@@ -133,7 +133,7 @@ test("the front door, right to left", { timeout }, async (t) => {
     await audit("welcome-open");
     assert(await runsLeftToRight(page.locator(".address span")));
 
-    await press(page, "Get my codename first");
+    await press(page, "Begin a conversation");
     await see(page, "This is your codename");
     await audit("codename");
     assert(await runsLeftToRight(page.locator(".words li")));

@@ -36,7 +36,7 @@ test("a source's first minute", { timeout }, async (t) => {
   }
 
   await t.test("a reload says that it has discarded the codename", async () => {
-    await tab.press("Get my codename first");
+    await tab.press("Begin a conversation");
     await tab.see("This is your codename");
     assert(await tab.isInSight("a.primary"));
     await page.reload();
@@ -48,16 +48,24 @@ test("a source's first minute", { timeout }, async (t) => {
     assert.doesNotMatch(await tab.text(), /Throw away/);
   });
 
-  await t.test("a reload before any codename is shown says how to begin again", async () => {
+  await t.test("a second tab, or a reload while the newsroom is being reached, says so too, and locks nobody out", async () => {
     await tab.press("Begin a conversation");
-    await tab.field("#items");
-    await page.reload();
-    await tab.see("If you have none, erase this conversation below");
-    await picture("reloaded-unnoted");
-    assert(await startsInSight(".notice"), "the warning begins out of sight");
-    assert(await tab.isInSight("#main .primary"));
-    await tab.press("Erase from this browser");
-    await tab.see("Begin a conversation");
+    await tab.see("This is your codename");
+    const second = await browser.open(site.link);
+    await second.press("Use it here");
+    await second.see("Begin a conversation");
+    await second.page.close();
+    await tab.press("Use it here");
+    await tab.see("used in another tab, before your conversation began");
+
+    await whileTheDeskHangs(async () => {
+      await tab.press("Begin a conversation");
+      await tab.typeCodenameBack();
+      await tab.field("[data-wait]");
+      assert(await tab.asksBeforeClosing());
+      await page.reload();
+      await tab.see("Throw away the codename that you were given");
+    });
     await page.reload();
     await tab.see("Begin a conversation");
   });
@@ -91,7 +99,8 @@ test("a source's first minute", { timeout }, async (t) => {
     }
   });
 
-  await t.test("130 words lead to Send, and each button is in view, with a greeting and teams that come meanwhile", async () => {
+  let codename;
+  await t.test("beside the codename's screens, 130 words lead to Send, and each button is in view, with a greeting and teams that come meanwhile", async () => {
     const words = [];
     async function read(screen, last) {
       assert(await tab.isInSight(last), `${last} is out of sight on ${screen}`);
@@ -102,6 +111,7 @@ test("a source's first minute", { timeout }, async (t) => {
     await read("1-welcome", "button.primary");
     await whileTheDeskHangs(async () => {
       await tab.press("Begin a conversation");
+      codename = await tab.typeCodenameBack();
       await tab.field("[data-wait]");
       words.push(...(await tab.wordsUpTo("main .card")));
       assert(await tab.isInSight("main .card button"));
@@ -111,7 +121,6 @@ test("a source's first minute", { timeout }, async (t) => {
     await tab.see("Connected to the newsroom");
     await picture("3-conversation");
     assert(await tab.isInSight("#compose .primary"));
-    assert.doesNotMatch(await tab.text(), /^Lock$/m, "nobody could open it again");
 
     await tab.fill("#text", tip);
     for (const name of ["Investigations and public money", "Harbours, shipping, customs and the coastguard", "Sport"]) await robin("keys/team", { name, members: ["robin"] });
@@ -144,31 +153,22 @@ test("a source's first minute", { timeout }, async (t) => {
     await resize(390, 720);
   });
 
-  let codename;
-  await t.test("the codename follows the first message, under word of whether the newsroom has that", async () => {
+  await t.test("a first message is not called saved for an editor's words, and outlasts its tab", async () => {
+    const { id } = await until("the empty conversation", async () => (await robin("conversations?view=silent")).conversations?.[0]);
+    await robin(`conversations/${id}/messages`, { id: "hello", text: "Hello." });
+    await tab.see("Hello.");
     await page.$eval(".teams label", (label) => label.click());
     await whileTheDeskHangs(async () => {
       await tab.press("Send");
       await tab.see("Still sending");
-      await tab.see("keep it secret");
-      assert.doesNotMatch(await tab.text(), /The newsroom has your message|harbour contract|Example Courier/);
-      assert(await tab.isInSight("a.primary"));
+      assert.doesNotMatch(await tab.text(), /Saved by|has your message/);
+      assert(await tab.asksBeforeClosing());
       await picture("6-sending");
+      await page.reload();
     });
-    await tab.see("The newsroom has your message.");
-    assert(await tab.asksBeforeClosing());
-    await picture("6-sent");
-    await tab.audit("first-6-sent");
-    codename = (await tab.all(".words li")).join(" ");
-    await tab.press("I have noted it");
-    await tab.field("#codename");
-    assert(await tab.isInSight("button.primary"));
-    await picture("7-check");
-
-    await page.reload();
-    await tab.see("If you have written down your codename, it still works.");
     await tab.unlock(codename);
     await tab.see(tip);
+    await tab.see("Saved by the newsroom");
   });
 
   await t.test("with no script, the advice and Send are in view beside teams, and a long reply opens at its start", async () => {
@@ -184,6 +184,11 @@ test("a source's first minute", { timeout }, async (t) => {
     const inFrame = (text, look) => until(`"${text}" in the frame`, () => plain.frames()[1]?.evaluate(look, text).catch(() => null));
     const shows = (text) => document.body.innerText.includes(text);
     await follow("main button.primary");
+    await fits("a.primary");
+    const words = await plain.$$eval(".words li", (items) => items.map((item) => item.innerText).join(" "));
+    await follow("a.primary");
+    await plain.type("#codename", words);
+    await follow("main button.primary");
     await until("the teams", () => plain.$(".teams").catch(() => null));
     await inFrame("Tell us", shows);
     await shot("1-teams");
@@ -192,13 +197,8 @@ test("a source's first minute", { timeout }, async (t) => {
     await plain.$eval(".teams label", (label) => label.click());
     await plain.type("#text", "With no script.");
     await follow("#compose .primary");
-    await inFrame("The newsroom has your message.", shows);
+    await inFrame("Saved by the newsroom", shows);
     await shot("2-sent");
-    await fits("a.primary");
-    const words = await plain.$$eval(".words li", (items) => items.map((item) => item.innerText).join(" "));
-    await follow("a.primary");
-    await plain.type("#codename", words);
-    await follow("main button.primary");
 
     await robin(`conversations/${await find("script")}/messages`, { id: "long", text: "Thank you. " + "We have some questions about it. ".repeat(60) });
     const { hidden } = await inFrame("Thank you.", (text) => {

@@ -11,7 +11,7 @@ const see = (page, text) => page.getByText(text).first().waitFor();
 const file = (name, text) => ({ name, mimeType: "application/octet-stream", buffer: Buffer.from(text) });
 
 async function noteCodename(page) {
-  await press(page, "Get my codename first");
+  await press(page, "Begin a conversation");
   await see(page, "This is your codename");
   const codename = (await page.locator(".words li").allInnerTexts()).join(" ");
   await page.getByRole("link", { name: "I have noted it" }).click();

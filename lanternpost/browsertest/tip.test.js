@@ -97,7 +97,7 @@ test("a tip, from the first word to the last", { timeout }, async (t) => {
     await press(source, "Continue");
     await see(source, "Begin a conversation");
     await stage.audit(source, "welcome");
-    await press(source, "Get my codename first");
+    await press(source, "Begin a conversation");
 
     await see(source, "This is your codename");
     const words = await source.locator(".words li").allInnerTexts();
@@ -305,7 +305,7 @@ test("a tip, from the first word to the last", { timeout }, async (t) => {
     let audited;
     const held = new Promise((resolve) => (audited = resolve));
     await source.route("**/wait?*", (route) => held.then(() => route.continue()));
-    await press(source, "Get my codename first");
+    await press(source, "Begin a conversation");
     await see(source, "This is your codename");
     const words = await source.locator(".words li").allInnerTexts();
     await follow(source, "I have noted it");

@@ -61,8 +61,8 @@ func (s *Screens) draw(address wick.Address) source.Entrance {
 	return e
 }
 
-// begin connects at once if the source is to write first, and otherwise leads to the codename.
-func (s *Screens) begin(ctx context.Context, f Form) (string, error) {
+// begin leads to the codename.
+func (s *Screens) begin(_ context.Context, f Form) (string, error) {
 	e, err := s.readEntrance(f)
 	if err != nil {
 		return "", err
@@ -71,9 +71,8 @@ func (s *Screens) begin(ctx context.Context, f Form) (string, error) {
 	s.change(func(st *state) {
 		st.Entrance = &e
 		st.Noted = false
-		st.WritesFirst = f.Get("first") == "message"
 	})
-	return s.retry(ctx, f)
+	return "", nil
 }
 
 func (s *Screens) comeBack(ctx context.Context, f Form) (string, error) {
@@ -105,40 +104,21 @@ func (s *Screens) goDirectly(ctx context.Context, f Form) (string, error) {
 
 func (s *Screens) retry(context.Context, Form) (string, error) {
 	st := s.now()
-	if (st.Noted || st.WritesFirst) && st.Entrance != nil && !s.mustAsk(st) {
+	if st.Noted && st.Entrance != nil && !s.mustAsk(st) {
 		e := *st.Entrance
 		e.Constant = st.Constant
 		e.NoHistory = st.NoHistory
 		e.Early = true
-		enter := func(ctx context.Context) error { return s.enter(ctx, e, st.Noted) }
+		enter := func(ctx context.Context) error { return s.client.Enter(ctx, e) }
 		s.attempt(connecting, enter, (*state).dropCodename)
 	}
 	return "", nil
-}
-
-// enter keeps a codename that is not noted before it tries, since a conversation may be open even after an error.
-func (s *Screens) enter(ctx context.Context, e source.Entrance, noted bool) error {
-	if s.client.Stored() { // an older tab must not replace the codename of the one that is here
-		return source.ErrOccupied
-	}
-	s.change(func(st *state) {
-		st.Unnoted = unnoted{}
-		if !noted {
-			st.Unnoted.Codename = e.Codename
-		}
-	})
-	err := s.client.Enter(ctx, e)
-	if !s.client.Unlocked() {
-		s.change(func(st *state) { st.Unnoted = unnoted{} })
-	}
-	return err
 }
 
 func (st *state) dropCodename() {
 	st.drawn = source.Entrance{}
 	st.Entrance = nil
 	st.Noted = false
-	st.WritesFirst = false
 }
 
 func (s *Screens) restart(context.Context, Form) (string, error) {
@@ -165,7 +145,6 @@ func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {
 	case err != nil:
 		return "", s.blame(f, "", err)
 	}
-	s.change(func(st *state) { st.Unnoted = unnoted{} })
 	return "", nil
 }
 
