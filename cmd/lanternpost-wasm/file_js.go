@@ -30,6 +30,12 @@ type file struct {
 }
 
 func (f *file) inspect() (*source.Document, error) {
+	// A browser may give a file that has gone the size 0, and then nothing would read it.
+	if f.size == 0 {
+		if _, err := browser.Await(f.blob.Call("arrayBuffer")); err != nil {
+			return nil, source.Changed(f.path)
+		}
+	}
 	document, err := source.NewDocument(path.Base(f.path), f.size, f)
 	if err != nil {
 		return nil, err
@@ -60,12 +66,9 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 func (f *file) fetch(start int64) error {
 	size := int(min(windowSize, f.size-start))
 	buffer, err := browser.Await(f.blob.Call("slice", start, start+int64(size)).Call("arrayBuffer"))
-	if err == nil && buffer.Get("byteLength").Int() != size {
-		err = io.ErrUnexpectedEOF
-	}
-	if err != nil {
-		f.failed = err
-		return err
+	if err != nil || buffer.Get("byteLength").Int() != size {
+		f.failed = source.Changed(f.path)
+		return f.failed
 	}
 	if window.bytes == nil {
 		window.bytes = make([]byte, windowSize)

@@ -108,12 +108,13 @@ type member struct {
 func (m member) Read(p []byte) (int, error) {
 	n, err := m.r.Read(p)
 	if err != nil && err != io.EOF {
-		err = changed(m.path)
+		err = Changed(m.path)
 	}
 	return n, err
 }
 
-func changed(path string) error {
+// Changed is for a chosen file that is no longer there as it was.
+func Changed(path string) error {
 	return words.New("{file} has changed since it was checked, or cannot be read, so nothing was sent. When it is ready, choose the files again.", path)
 }
 

@@ -55,7 +55,7 @@ func OpenBundle(ctx context.Context, chosen []string) (*Document, error) {
 		file.rest()
 		file.Path = found.paths[i]
 		if now, _ := filepath.EvalSymlinks(place); now != place { // the listing may be minutes old
-			return nil, changed(file.Path)
+			return nil, Changed(file.Path)
 		}
 		files = append(files, file)
 	}

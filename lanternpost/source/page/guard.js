@@ -44,6 +44,25 @@ document.addEventListener("click", (event) => {
   if (event.target.closest("a")) leaveOnlyForOurs(event);
 });
 
+// If a chosen file has been moved or changed, a browser puts its own error in the page's place, and the message is lost.
+let filesAreChecked = false;
+
+/** @param {SubmitEvent} event */
+async function checkFilesFirst(event) {
+  const { target: form, submitter } = event;
+  const files = chosenFiles(); // in live.js
+  if (filesAreChecked || event.defaultPrevented || form.id !== "compose" || submitter?.formEnctype || !files.length) return;
+  event.preventDefault();
+  const reads = await Promise.allSettled(files.map((file) => (file.size ? file.slice(0, 1) : file).arrayBuffer()));
+  const changed = files.find((_, i) => reads[i].status === "rejected");
+  const complain = document.getElementById("changed");
+  complain.value = changed?.name ?? "";
+  filesAreChecked = true;
+  form.requestSubmit(changed ? complain : submitter);
+  filesAreChecked = false;
+}
+document.addEventListener("submit", checkFilesFirst);
+
 // fetchOurs resolves to the text of an answer from Lanternpost, or to null if that has stopped.
 async function fetchOurs(address) {
   for (let failures = 0; failures < 3 && !hasStopped; failures++) {

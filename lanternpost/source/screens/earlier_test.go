@@ -39,6 +39,6 @@ func testTheRepliesThatConstantPacingLeavesOutCanBeShown(t *testing.T) {
 	if strings.Contains(thread, "reply 0") {
 		t.Error("the thread has every reply")
 	}
-	v.want(thread, `href="earlier"`, "reply 1")
+	v.want(thread, `name="screen" value="earlier"`, "reply 1")
 	v.want(v.settle("earlier"), "reply 0", "reply 4")
 }

@@ -29,11 +29,35 @@ function showChosen() {
   document.getElementById("chosen").replaceChildren(...[...names].slice(0, 50).flatMap((name) => [isolated(name), " "]));
   document.getElementById("unchoose").hidden = !names.size;
 }
-addEventListener("change", ({ target }) => target.type === "file" && showChosen());
+
+/** @type {WeakMap<HTMLInputElement, File[]>} what each field had, since the browser replaces that at the next choice */
+const added = new WeakMap();
+
+/**
+ * @param {HTMLInputElement} field
+ * @param {File[]} files
+ */
+function setChosen(field, files) {
+  const transfer = new DataTransfer();
+  for (const file of files) transfer.items.add(file);
+  field.files = transfer.files;
+  added.set(field, files);
+  showChosen();
+}
+
+/**
+ * A file that is chosen twice goes once. Two files may have one name, as a camera's do.
+ * @param {HTMLInputElement} field
+ */
+function addChosen(field) {
+  const identity = (/** @type {File} */ file) => JSON.stringify([file.webkitRelativePath, file.name, file.size, file.lastModified]);
+  const fresh = new Set([...field.files].map(identity));
+  setChosen(field, [...(added.get(field) ?? []).filter((file) => !fresh.has(identity(file))), ...field.files]);
+}
+addEventListener("change", ({ target }) => target.type === "file" && addChosen(target));
 addEventListener("click", ({ target }) => {
   if (target.id !== "unchoose") return;
-  for (const field of fileFields()) field.value = "";
-  showChosen();
+  for (const field of fileFields()) setChosen(field, []);
   document.getElementById("file").focus();
 });
 
