@@ -133,6 +133,8 @@ func reworded(e lanternpost.Entry) []byte {
 		text = "The desk says that it was restored, and cannot tell whether this codename had been voided. It brings back no history, and whoever has returned with it may not be your source."
 	case says("Replies that were waiting"):
 		text = "The desk says that it was restored, and has not sent the replies that were waiting at its backup. Unless the source has answered them, write them again."
+	case says("never fetched"):
+		text = "The desk says that the source has returned with no history, on a device that may lack a file which was offered here and never fetched. If it still matters, send it again."
 	case says("An editor deleted"):
 		text = "The desk says that this conversation, or a document in it, was deleted before a restore, and is kept because it may hold what no editor had seen."
 	case says("restricted it again"):

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,7 +23,9 @@ var (
 	FetchRisk = words.New("Fetching keeps it inside Lanternpost, encrypted. Whoever runs your network can see a download and its size, and a large one can help a newsroom to confirm a guess at your internet address.")
 	// FasterRisk goes with the choice of fast pacing, for a [File] that is Slow.
 	FasterRisk = words.New("Fetching faster can fill your connection, which lets a newsroom that has a guess at your internet address confirm it. Your own documents then go faster too.")
-	SaveRisk   = words.New("A file on your device can give you away. Once it is saved, your codename does not protect it, and erasing the conversation does not remove it. It may be marked as yours, and opening it may tell someone where you are. Open it only offline, on a device that your employer does not control.")
+	// FilesWithheld goes with [Withholding] and [Withheld]. The newsroom has erased its key to such a file's offer.
+	FilesWithheld = words.New("With no history, a file that the editors have offered does not come back with your codename, even if you have not fetched it. If you lack one, ask them to send it again.")
+	SaveRisk      = words.New("A file on your device can give you away. Once it is saved, your codename does not protect it, and erasing the conversation does not remove it. It may be marked as yours, and opening it may tell someone where you are. Open it only offline, on a device that your employer does not control.")
 )
 
 // A File says what can be done with one that the editors have offered.
@@ -48,7 +49,7 @@ func (c *Client) describeFile(item *Item, e lanternpost.Entry, now time.Time) {
 		item.Name = bundle.Portable(d.Name)
 		item.Size = l.Size(d.Size)
 	}
-	item.File = File{Offered: true, Fetchable: !d.Accepted && !d.Deleted, Fetching: d.Accepted && !d.Fetched, Fetched: d.Fetched}
+	item.File = File{Offered: true, Fetchable: !d.Accepted && !d.Deleted && e.Standing != lanternpost.Forgotten, Fetching: d.Accepted && !d.Fetched, Fetched: d.Fetched}
 	pacing, takes := c.timeToFetch(d.Size)
 	item.File.Slow = pacing == wick.Stepped && takes >= longUpload && (item.File.Fetchable || item.File.Fetching)
 	item.File.Forecast = l.Say("Fetching will take about {time}, or longer on a slow connection or device. It goes only while Lanternpost is open.", l.Span(takes))
@@ -136,17 +137,23 @@ func (c *Client) SaveFile(ctx context.Context, key, folder string) (path string,
 	}
 	defer content.Close()
 	path = filepath.Join(folder, name)
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return "", words.New("{file} is there already, and was left as it is. Save this one in another folder.", path)
-	}
-	if err != nil {
-		return "", err
-	}
-	_, err = io.Copy(f, content)
-	if err := errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(folder)); err != nil {
-		durable.Remove(path)
+	if err := saveWhole(path, content); err != nil {
 		return "", err
 	}
 	return path, nil
+}
+
+// saveWhole gives a file its name last, so that a kill leaves only one that is called unfinished.
+// It renames, since the disk may be one that has no links.
+func saveWhole(path string, content io.Reader) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "unfinished-")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, content)
+	err = errors.Join(err, f.Sync())
+	if _, absent := os.Lstat(path); absent == nil {
+		err = words.New("{file} is there already, and was left as it is. Save this one in another folder.", path)
+	}
+	return durable.Replace(path, f, err)
 }

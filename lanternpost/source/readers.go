@@ -190,6 +190,9 @@ func (c *Client) items(history []lanternpost.Entry, described []Item, m lanternp
 		if (status.Withheld || status.Withholding) && mayRepeat(history[:i], e) {
 			item.Caution = strings.TrimPrefix(item.Caution+". "+l.Say("This may be an earlier reply, shown twice after an upgrade"), ". ")
 		}
+		if (status.Withheld || status.Withholding) && (item.File.Fetchable || item.File.Fetching) {
+			item.Caution = strings.TrimPrefix(item.Caution+". "+l.Say("Only this device can fetch it, since your codename brings back no history"), ". ")
+		}
 		if !e.Seal.Good() {
 			item = verdictItem(l, e, status.Readers)
 		}

@@ -112,6 +112,7 @@ func Resume(tx Tx, w World, lookup tipline.ID) (*Step, error) {
 	s.Returns++
 	s.Returned = s.stamp()
 	s.touch(s.Returned)
+	s.noteUnfetched()
 	return s, nil
 }
 

@@ -60,7 +60,7 @@ func (d *Device) Accept(position int, c Copy) error {
 	switch {
 	case d.DownloadAt(position) != nil:
 		return nil
-	case !offered || d.Entry(position).File.Fate.Deleted:
+	case !offered || d.Entry(position).File.Fate.Deleted || d.Denied():
 		return ErrNoFile
 	case d.Choices[format.Void].Wanted:
 		return ErrVoid
@@ -89,6 +89,13 @@ func (d *Device) Discard(position int) {
 		d.Abandoned = append(d.Abandoned, dl.Stream)
 	}
 	d.Downloads = slices.DeleteFunc(d.Downloads, func(other Download) bool { return other.Position == position })
+}
+
+// stopDownloads gives up those that are not whole.
+func (d *Device) stopDownloads() {
+	for dl := d.NextDownload(); dl != nil; dl = d.NextDownload() {
+		d.Discard(dl.Position)
+	}
 }
 
 // FailDownload is Discard, for one that was cut short or has other bytes than were offered.

@@ -278,6 +278,7 @@ func (d *Device) deny(at Place, u format.Unknown) {
 	d.Kept = append(d.Kept, d.Uploads...)
 	d.Uploads = nil
 	d.Cancels = nil
+	d.stopDownloads()
 	d.Choices[format.NoHistory] = Choice{Wanted: d.Choices[format.NoHistory].Wanted}
 	d.returnToVoid()
 }

@@ -13,6 +13,8 @@ import (
 
 var errNotOffered error = words.New("The newsroom has offered no file of that name. Give the name as it is shown, or none for the latest.")
 
+var errLaterFile error = words.New("The newsroom has offered a later file of this name, which is not on this device. This is the earlier one.")
+
 // tellOfFile follows a change of a file's state.
 func (t *terminal) tellOfFile(item source.Item) {
 	switch {
@@ -23,29 +25,37 @@ func (t *terminal) tellOfFile(item source.Item) {
 	}
 }
 
-// fileNamed returns the latest file that has a name, or with none the latest of all. One that is apt for the command comes first.
-// A glance may have left it out.
-func (t *terminal) fileNamed(ctx context.Context, typed string, apt func(source.File) bool) (source.Item, error) {
+// filesNamed returns the files that have a name, or with none all of them, the latest first. A glance may have left some out.
+func (t *terminal) filesNamed(ctx context.Context, typed string) ([]source.Item, error) {
 	view, err := t.client.View(ctx)
 	if err != nil {
-		return source.Item{}, err
+		return nil, err
 	}
 	files := slices.DeleteFunc(view.Items, func(item source.Item) bool { return !item.File.Offered })
 	if typed != "" {
 		files = documentsNamed(files, typed)
 	}
 	if len(files) == 0 {
-		return source.Item{}, errNotOffered
+		return nil, errNotOffered
 	}
 	slices.Reverse(files)
-	return files[max(slices.IndexFunc(files, func(item source.Item) bool { return apt(item.File) }), 0)], nil
+	return files, nil
 }
 
+// firstApt returns the index of the first file that is apt for a command. If none is, the latest is to be refused.
+func firstApt(files []source.Item, apt func(source.File) bool) int {
+	return max(slices.IndexFunc(files, func(item source.Item) bool { return apt(item.File) }), 0)
+}
+
+func fetchable(f source.File) bool { return f.Fetchable }
+func accepted(f source.File) bool  { return f.Fetched || f.Fetching }
+
 func (t *terminal) fetchFile(ctx context.Context, typed string) error {
-	item, err := t.fileNamed(ctx, typed, func(f source.File) bool { return !f.Fetched })
+	files, err := t.filesNamed(ctx, typed)
 	if err != nil {
 		return err
 	}
+	item := files[firstApt(files, fetchable)]
 	t.say("\n" + item.Name + ", " + item.Size)
 	t.say(source.FetchRisk.In(t.Language) + " " + item.File.Forecast)
 	if item.File.Slow {
@@ -54,16 +64,46 @@ func (t *terminal) fetchFile(ctx context.Context, typed string) error {
 	if yes, err := t.confirm(ctx, t.Say("Fetch it?")); !yes {
 		return err
 	}
+	t.awaited[item.Key] = true
 	return t.client.FetchFile(ctx, item.Key)
+}
+
+func (t *terminal) noteFetching(item source.Item) {
+	if item.File.Fetching && !t.awaited[item.Key] {
+		t.awaited[item.Key] = false
+	}
+}
+
+// checkFetched fails if a file that a script has waited for is not here. One that an earlier run asked for may still be coming.
+func (t *terminal) checkFetched(ctx context.Context) error {
+	if len(t.awaited) == 0 {
+		return nil
+	}
+	view, err := t.client.View(ctx)
+	if err != nil {
+		return err
+	}
+	for _, item := range view.Items {
+		asked, awaited := t.awaited[item.Key]
+		if awaited && !item.File.Fetched && (asked || !item.File.Fetching) {
+			return words.New("{file} was not fetched. Look at it in the conversation.", oneLine(item.Name))
+		}
+	}
+	return nil
 }
 
 // saveFile puts one in the present folder. A pipe cannot see when it has come, and so waits for that.
 func (t *terminal) saveFile(ctx context.Context, s *shown, typed string) error {
-	item, err := t.fileNamed(ctx, typed, func(f source.File) bool { return f.Fetched || f.Fetching })
+	files, err := t.filesNamed(ctx, typed)
 	if err == nil && t.editor == nil {
 		err = t.awaitFiles(ctx, s)
 	}
 	if err != nil {
+		return err
+	}
+	chosen := firstApt(files, accepted)
+	item := files[chosen]
+	if err := t.tellOfLater(item, files[:chosen]); err != nil {
 		return err
 	}
 	folder, err := os.Getwd()
@@ -81,14 +121,29 @@ func (t *terminal) saveFile(ctx context.Context, s *shown, typed string) error {
 	return err
 }
 
+// tellOfLater keeps a file from passing for a later one of its name. A script cannot weigh that, and so stops if it could fetch the later one.
+func (t *terminal) tellOfLater(item source.Item, later []source.Item) error {
+	later = slices.DeleteFunc(slices.Clone(later), func(other source.Item) bool { return other.Name != item.Name })
+	switch {
+	case len(later) == 0:
+	case t.editor == nil && later[firstApt(later, fetchable)].File.Fetchable:
+		return errLaterFile
+	default:
+		t.say(source.ExplainIn(t.Language, errLaterFile))
+	}
+	return nil
+}
+
 func (t *terminal) removeFile(ctx context.Context, typed string) error {
-	item, err := t.fileNamed(ctx, typed, func(f source.File) bool { return f.Fetched || f.Fetching })
+	files, err := t.filesNamed(ctx, typed)
 	if err != nil {
 		return err
 	}
+	item := files[firstApt(files, accepted)]
 	if yes, err := t.confirm(ctx, t.Say("Remove {name} from Lanternpost?", item.Name)); !yes {
 		return err
 	}
+	delete(t.awaited, item.Key)
 	return t.client.DiscardFile(ctx, item.Key)
 }
 
