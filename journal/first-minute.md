@@ -1,5 +1,7 @@
 # The codename follows the first message
 
+This order was [taken out again](codename-first.md), with its tests.
+
 A source on a phone was to send a first message within a minute. [A second reader](pages-tried.md) estimated 105 s, of which 49 went to writing seven words on paper and typing them back. No cut in the text could close that.
 
 | option | against it |
