@@ -234,7 +234,7 @@ test("the front door, right to left", { timeout }, async (t) => {
     const plain = await stage.page({ locale: "ar", javaScriptEnabled: false });
     await stage.source("plain", plain, link);
     await plain.getByRole("button", { name: "Español" }).click();
-    await plain.getByRole("button", { name: "Ver antes mi nombre en clave" }).click();
+    await plain.getByRole("button", { name: "Empezar una conversación" }).click();
     await plain.getByText("Este es su nombre en clave").waitFor();
     await plain.close();
   });

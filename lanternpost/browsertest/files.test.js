@@ -69,8 +69,10 @@ test("an editor sends a source a PDF", { timeout }, async (t) => {
   await phone.see("Offered, and not fetched");
   await phone.audit("file-offered");
   assert.deepEqual(await phone.all("#items .document strong"), [savedAs]);
+  await phone.write("I will look. ".repeat(200).trim());
   await phone.page.$eval("[formaction=fetch]", (button) => button.click());
   await phone.see("Fetched, and kept inside Lanternpost");
+  assert(await phone.isInSight("#items .document strong"), "the file has been scrolled out of sight");
   await see(desk, "The source has fetched it");
   await stage.audit(desk, "file-sent");
   assert(!(await phone.stored()).contents.includes("Achterberg"), "the browser keeps it in the clear");

@@ -83,7 +83,18 @@ test("nothing that a source has chosen is dropped without a word", { timeout }, 
     await tab.unlock(codename);
     assert.deepEqual(await held(), ["A draft.", "memo.txt"]);
     await tab.press("Leave these out");
-    await tab.fill("#text", "");
+    await tab.write("A draft.");
+  });
+
+  await t.test("a thread opens at the first reply since the source wrote", async () => {
+    const id = await stage.editor.find("A draft.");
+    for (const word of ["First.", "Second.", "Third."]) await stage.editor.reply(id, `${word} ${"And more words. ".repeat(60)}`);
+    await tab.see("Third.");
+    await tab.press("Español");
+    await tab.field("html[lang=es] #items");
+    const top = await tab.page.$eval("#items > li:nth-last-of-type(3)", (reply) => reply.getBoundingClientRect().top - reply.closest(".scroll").getBoundingClientRect().top);
+    await tab.press("English");
+    assert(top >= 0 && top < 30, `it begins ${top} pixels down`);
   });
 
   await t.test("a choice that is not confirmed is named at a closing, a lock and an erasure", async () => {

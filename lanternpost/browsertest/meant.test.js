@@ -177,7 +177,8 @@ async function backIsAStepBack(stage) {
   await page.goBack();
   await see(page, "What would you like them to know?");
   assert.equal(await page.locator("#text").inputValue(), "half a thought");
-  await see(page, "Choose it again");
+  await see(page, "chosen.txt");
+  await press(page, "Leave these out");
 
   // Cancelling one document keeps the draft, and the next file that was chosen.
   await page.locator("#file").setInputFiles(file("large.bin", "x".repeat(3e6)));

@@ -6,7 +6,7 @@ import (
 	"example.org/wick/lanternpost"
 )
 
-// Cancel stops the document of an [Item] that is Cancellable or Dismissible, or the sending that has taken its place since.
+// Cancel stops an [Item] that is Cancellable or Dismissible, or the sending that has taken its place since.
 // It may give [lanternpost.ErrTooLate].
 func (c *Client) Cancel(ctx context.Context, key string) error {
 	if err := ctx.Err(); err != nil {

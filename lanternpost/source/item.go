@@ -75,6 +75,8 @@ func (c *Client) item(e lanternpost.Entry, status lanternpost.Status, now time.T
 	switch e.Kind {
 	case lanternpost.Unavailable:
 		item.Text = l.Say("This copy of Lanternpost is too old") + ". " + getNewer.In(l)
+	case lanternpost.FromSource:
+		item.Dismissible = e.Cancellable
 	case lanternpost.FromEditor:
 		if e.Document != nil {
 			c.describeFile(&item, e, now)

@@ -16,9 +16,10 @@ func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
 		{Time: now},
 		{Time: now.Add(-time.Hour), Kind: lanternpost.Upload, Document: &lanternpost.Document{}},
 	}
+	since := now.Add(-time.Hour)
 	told := func() (said [3]bool) {
 		items := []Item{{Tone: Waiting}, {Tone: Waiting}, {Tone: Waiting}, {}}
-		explainQuotas(words.English, items, history, now)
+		explainQuotas(words.English, items, history, since, now)
 		for i := range said {
 			said[i] = strings.Contains(items[i].State+items[i].Progress, "until an editor has answered")
 		}
@@ -27,6 +28,16 @@ func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
 	if got := told(); got != [3]bool{true, false, false} {
 		t.Errorf("a stranger is told: %v", got)
 	}
+	since = now.Add(-time.Second)
+	if got := told(); got != [3]bool{} {
+		t.Errorf("just after an outage it is told: %v", got)
+	}
+	since = now.Add(-time.Hour)
+	history[0], history[2] = history[2], history[0]
+	if got := told(); got != [3]bool{} {
+		t.Errorf("of a message behind its document it is told: %v", got)
+	}
+	history[0], history[2] = history[2], history[0]
 	history = append(history, lanternpost.Entry{Kind: lanternpost.FromEditor})
 	if got := told(); got != [3]bool{} {
 		t.Errorf("one that has been answered is told: %v", got)
@@ -47,7 +58,7 @@ func TestASourceIsToldWhyItsSeventeenthDocumentWaits(t *testing.T) {
 				items[i].Tone = Good
 			}
 		}
-		explainQuotas(words.English, items, history, time.Now())
+		explainQuotas(words.English, items, history, time.Time{}, time.Now())
 		return strings.Contains(items[17].State, "until an editor has answered")
 	}
 	if !told(16) || told(15) {

@@ -184,6 +184,10 @@ func (d *Device) Cancel(position int) error {
 	switch {
 	case e.Document != nil && e.Document.Withdrawn:
 		return nil
+	case e.Document == nil && d.Standing(e) == Held: // the person says that another device's sending stands for it
+		e.Replaced = true
+		d.put(e)
+		return nil
 	case !d.Cancellable(e):
 		return ErrTooLate
 	}
@@ -201,9 +205,10 @@ func (d *Device) Cancel(position int) error {
 	return nil
 }
 
-// Cancellable reports that an entry is a document which can still go from this device, or has failed.
+// Cancellable reports that an entry is a document which can still go from this device, or has failed, or a message that is held back.
 func (d *Device) Cancellable(e Entry) bool {
-	return d.HasCopy(e.Position) || d.Standing(e) == Failed && !e.Saved && !e.Replaced
+	standing := d.Standing(e)
+	return d.HasCopy(e.Position) || (standing == Failed || standing == Held && e.Document == nil) && !e.Saved && !e.Replaced
 }
 
 func (d *Device) latestSending(e Entry) Entry {

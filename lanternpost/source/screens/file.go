@@ -9,6 +9,7 @@ import (
 )
 
 func (s *Screens) fetchFile(ctx context.Context, f Form) (string, error) {
+	s.change(func(st *state) { st.OpenAt = f.Get("item") })
 	return "", s.client.FetchFile(ctx, f.Get("item"))
 }
 

@@ -149,6 +149,7 @@ async function followThread(ask) {
     live.toggleAttribute("data-void", "void" in body.dataset);
     if ("settled" in body.dataset) document.getElementById("problem")?.remove(); // a voiding that was in doubt no longer is
     patch(live, body);
+    if (live.querySelector("#connection.ok")) document.querySelector("#problem[data-passing]")?.remove();
     reader.follow(place);
     if (document.hidden && replies().length > before) document.title = "● Lanternpost";
   } while (version); // the thread that says "not open here" has none

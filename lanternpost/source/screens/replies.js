@@ -48,8 +48,10 @@ class Reader {
     const isNew = (/** @type {Element} */ item) => !known.has(item.id) && item.matches(".message:not(.mine), :has(.doubted)");
     const answers = entries.slice(entries.findLastIndex((item) => item.matches(".mine")) + 1).filter(isNew);
     const isFirstDrawing = known.size === 0;
-    const reply = isFirstDrawing ? answers.at(-1) : (answers[0] ?? entries.findLast(isNew));
-    if (reply && atEnd && answers.length) this.#scrollTo(reply);
+    const reply = answers[0] ?? entries.findLast(isNew);
+    const pressed = isFirstDrawing && entries.find(({ id }) => id === this.#live.getAttribute("data-open-at"));
+    if (pressed) this.#scrollTo(pressed);
+    else if (reply && atEnd && answers.length) this.#scrollTo(reply);
     if (reply && !isFirstDrawing && !this.#unseen?.isConnected) {
       this.#unseen = reply;
       this.#sight.observe(reply);
