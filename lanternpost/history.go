@@ -95,6 +95,7 @@ func describe(d *device.Device, e device.Entry, status wick.Status) Entry {
 		described.Kind = FromSource
 		described.Text = bytes.Clone(d.Text(e))
 		described.Kept = described.Text != nil
+		described.Cancellable = d.Cancellable(e)
 	case e.File != nil:
 		described.Kind = FromEditor
 		described.Document = describeAttachment(d, e)
