@@ -87,9 +87,10 @@ test("nothing that a source has chosen is dropped without a word", { timeout }, 
   });
 
   await t.test("a thread opens at the first reply since the source wrote", async () => {
-    const id = await stage.editor.find("A draft.");
+    const id = await stage.editor.find("A tip.");
     for (const word of ["First.", "Second.", "Third."]) await stage.editor.reply(id, `${word} ${"And more words. ".repeat(60)}`);
     await tab.see("Third.");
+    assert.match((await tab.all(".mine .state")).at(-1), /Saved by the newsroom/);
     await tab.press("Español");
     await tab.field("html[lang=es] #items");
     const top = await tab.page.$eval("#items > li:nth-last-of-type(3)", (reply) => reply.getBoundingClientRect().top - reply.closest(".scroll").getBoundingClientRect().top);
