@@ -110,7 +110,7 @@ func (r *Recovery) Supply(h History, at time.Time, keys uint64, goBack bool, lis
 func (r *Recovery) nextForCopy(l Listing, listings []Listing) (Step, error) {
 	head := l.last()
 	order := r.history.Era.compare(head.Era)
-	r.lacking = head != Object{} && (order < 0 || order == 0 && !r.history.has(head.Beat)) || len(l.Forged) > 0
+	r.lacking = head != Object{} && (order < 0 || order == 0 && !r.copyHas(head)) || len(l.Forged) > 0
 	claimed := r.claim != Era{}
 	switch {
 	case claimed && l.latestClaim().compare(r.claim) > 0:
@@ -120,6 +120,12 @@ func (r *Recovery) nextForCopy(l Listing, listings []Listing) (Step, error) {
 	}
 	r.at.Era = head.Era
 	return r.conclude(l, listings, !claimed && head != r.goal)
+}
+
+// copyHas takes an object of the copy's era. A beat that the copy has forgotten came before a snapshot that all its archives had.
+// So that is taken for its own, unless the times say otherwise.
+func (r *Recovery) copyHas(o Object) bool {
+	return r.history.has(o.Beat) || !r.history.lacks(o.Beat) && o.Time <= r.at.Time
 }
 
 // HeadTime returns that of the beat which a recovery would reach.

@@ -185,3 +185,22 @@ func TestWhatIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatHasForgottenTheLogsHeadIsAheadOfIt(t *testing.T) {
+	c, _ := threeBeats(t)
+	putBack := c.list()
+	ended := c.now()
+	c = c.successor()
+	c.archive = archive{}
+	for range 2 {
+		c.commit()
+		c.mustStore()
+	}
+	for at, want := range map[time.Time]error{c.now(): nil, ended.Add(-time.Second): ErrBehind} {
+		r := NewRecovery(Rehearse, 0)
+		r.Supply(c.history, at, 0, false, putBack)
+		if _, err := r.Next(nil, putBack); err != want || c.history.has(putBack.last().Beat) {
+			t.Errorf("a copy of %v gives %v", at, err)
+		}
+	}
+}
