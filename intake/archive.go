@@ -60,12 +60,13 @@ func (n *Node) heedArchives() {
 func (n *Node) explainRefusal(err error) error {
 	switch {
 	case errors.Is(err, archivelog.ErrSuperseded):
-		return fmt.Errorf("%w, so %s will not serve again. To join the restored cell, move that folder away and start the node", err, n.cfg.Dir)
+		return fmt.Errorf("%w, so %s will not serve again. To join the restored cell, move that folder away, keep it, and start the node. "+
+			"If the restore was a mistake, salvage the latest of the earlier disks, and restore that", err, n.cfg.Dir)
 	case errors.Is(err, archivelog.ErrBehind) && n.cfg.keepsOwnLog():
 		return fmt.Errorf("%w (%s): %w, so it will not serve. %s", ErrWentBack, n.cfg.Dir, err, salvageAdvice)
 	case errors.Is(err, archivelog.ErrBehind):
 		return fmt.Errorf("%w (%s): %w, as when all the cell's disks are put back to a copy or made anew, so it will not serve. "+
-			"Stop every node of the cell. If you have the later disks, put them all back. If not, move the folders away and restore from the archive", ErrWentBack, n.cfg.Dir, err)
+			"Stop every node of the cell. If you have the later disks, put them all back. If not, salvage the latest disk, move the folders away, keep them, and restore what you salvaged", ErrWentBack, n.cfg.Dir, err)
 	}
 	return err
 }

@@ -35,8 +35,9 @@ const unreachedTrouble = "what sources send does not arrive, since most relays o
 
 // progress is what a node has seen of its own work.
 type progress struct {
-	taken   atomic.Int64                  // bulk bytes, ever
-	service atomic.Pointer[func() string] // see WatchTrouble
+	taken   atomic.Int64                    // bulk bytes, ever
+	service atomic.Pointer[func() string]   // see WatchTrouble
+	alarms  atomic.Pointer[func() []string] // see WatchAlarms
 
 	// For how long the node has saved nothing, and for how long sessions have been held back while
 	// no bulk byte came. Both are counted in surveys, so that a wrong clock or a pause cannot add to them.
@@ -232,6 +233,11 @@ func (n *Node) examine() (troubles []health.Trouble) {
 	if trouble := n.health.service.Load(); trouble != nil {
 		add(health.Service, (*trouble)())
 	}
+	if alarms := n.health.alarms.Load(); alarms != nil {
+		for _, why := range (*alarms)() {
+			add(health.Shared, why)
+		}
+	}
 	for _, why := range n.shortages(n.state()) {
 		add(health.Shared, why)
 	}
@@ -280,6 +286,9 @@ func (n *Node) Troubles() (troubles []string) {
 // or an empty string. It is called often, from any goroutine, and must not wait. If another node is spared a trouble
 // for 20 s, this one gives its sessions up. So have every node try that thing every 10 s, even one that has none.
 func (n *Node) WatchTrouble(trouble func() string) { n.health.service.Store(&trouble) }
+
+// WatchAlarms is [Node.WatchTrouble], for troubles that no other node would escape. They move no session.
+func (n *Node) WatchAlarms(alarms func() []string) { n.health.alarms.Store(&alarms) }
 
 // Withdrawn says why this node has given its sessions up to nodes that are better off, for as long as that
 // cause lasts. A load balancer should then pass it over too. It is empty otherwise, and never waits.

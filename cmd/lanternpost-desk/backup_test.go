@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -173,16 +175,17 @@ func TestABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 
 func testABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 	layFolders(t, "old")
-	const path = "old/mi/minutes/7"
-	sound := must.Get(os.ReadFile(path))(t)
-	must.Succeed(t, os.WriteFile(path, append([]byte{sound[0] ^ 1}, sound[1:]...), 0o600))
-	if err := backUp(t, left.empty, ""); err == nil || !strings.Contains(err.Error(), "minutes/7") || !exists("backup/spool.backup") {
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	path := slices.Min(slices.Collect(maps.Keys(left.archive)))
+	sound := left.archive[path].Data
+	must.Succeed(t, os.WriteFile("old/"+path, append([]byte{sound[0] ^ 1}, sound[1:]...), 0o600))
+	if err := backUp(t, left.full, ""); err == nil || !strings.Contains(err.Error(), path[len("xx/"):]) || !exists("backup/spool.backup") {
 		t.Errorf("it should save the rest, and name the part: %v", err)
 	}
-	must.Succeed(t, os.WriteFile(path, sound, 0o600))
-	must.Succeed(t, backUp(t, left.empty, ""))
-	if got := must.Get(newsroom.Folder("backup/archive").Get(t.Context(), "minutes", 7))(t); got[0] != 2 {
-		t.Errorf("the backup has %v", got)
+	must.Succeed(t, os.WriteFile("old/"+path, sound, 0o600))
+	must.Succeed(t, backUp(t, left.full, ""))
+	if !bytes.Equal(must.Get(os.ReadFile("backup/archive/"+path))(t), sound) {
+		t.Error("the backup has other bytes")
 	}
 }
 
@@ -374,7 +377,7 @@ func TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds(t *testing.T) {
 		virtual.Run(t, name, func(t *testing.T) {
 			layFolders(t, "old")
 			must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
-			must.Succeed(t, os.RemoveAll("old/mi")) // no spool is known to have needed it, so it may be a loss
+			must.Succeed(t, os.Rename("old/mi", "backup/archive/mi")) // no spool is known to have needed it, so it may be a loss
 			next := left.emptied
 			if c.needed {
 				next = left.full

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -100,7 +101,7 @@ func (l *checklist) try(what string, check func(context.Context) (found string, 
 func (l *checklist) tryFiles(cfg config) {
 	l.try("certificate", cfg.checkCertificate)
 	l.try("documents and reminders", func(context.Context) (string, error) {
-		_, _, archiveErr := cfg.existingArchive()
+		_, _, archiveErr := cfg.Existing()
 		_, remindersErr := cfg.reminders()
 		return "their settings can be read", errors.Join(archiveErr, remindersErr)
 	})
@@ -109,6 +110,9 @@ func (l *checklist) tryFiles(cfg config) {
 func (l *checklist) tryAll(cfg config, send bool) {
 	l.try("certificate", cfg.checkCertificate)
 	l.try("documents", cfg.checkArchive)
+	if len(cfg.Folders()) > 0 {
+		l.try("folders", cfg.checkFolders)
+	}
 	reminders, err := cfg.reminders()
 	if err != nil || len(reminders.Channels) == 0 {
 		l.try("reminders", func(context.Context) (string, error) {
@@ -152,6 +156,19 @@ func checkMakeable(folder string) error {
 	}
 }
 
+// checkWritableBy fails if the desk's user, who may be unknown, surely cannot write in a folder, or make it. Root, who checks, always can.
+func checkWritableBy(user *syscall.Stat_t, folder string) error {
+	path := folder
+	var dir syscall.Stat_t
+	for syscall.Stat(path, &dir) != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	if user == nil || dir.Uid == user.Uid || dir.Mode&0o022 != 0 {
+		return nil
+	}
+	return fmt.Errorf("the desk's user cannot write in %s: run `mkdir -p %s && chown -R %d:%d %[2]s`", path, folder, user.Uid, user.Gid)
+}
+
 func (c config) checkCertificate(context.Context) (string, error) {
 	files, err := c.certificate(slog.New(slog.DiscardHandler))
 	if files == nil {
@@ -176,31 +193,24 @@ func (c config) checkCertificate(context.Context) (string, error) {
 	return found, nil
 }
 
-// existingArchive leaves out the folders that are not there. Made now, they might belong to another user than the desk's.
-func (c config) existingArchive() (store archive.Archive, unmade []string, err error) {
-	for _, folder := range c.Folders() {
-		if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
-			unmade = append(unmade, folder)
-		}
-	}
-	store, err = c.Without(unmade)
-	return store, unmade, err
-}
-
 func (c config) checkNew(ctx context.Context) error {
-	store, _, err := c.existingArchive()
+	store, _, err := c.Existing()
 	if err != nil || store == nil {
 		return err
 	}
-	address, err := intake.KeyAddress(c.node.Key)
-	if err != nil {
-		return err
+	return archive.CheckNew(ctx, store, c.address, wick.Cell(c.node.Cell))
+}
+
+// checkFolders is apart from checkArchive, which tries them only as whoever runs it.
+func (c config) checkFolders(context.Context) (_ string, err error) {
+	for _, folder := range c.Folders() {
+		err = errors.Join(err, checkWritableBy(firstUser(c.node.Dir, c.node.Key), folder))
 	}
-	return archive.CheckNew(ctx, store, address, wick.Cell(c.node.Cell))
+	return "none belongs to another user than the desk's", err
 }
 
 func (c config) checkArchive(ctx context.Context) (string, error) {
-	store, unmade, err := c.existingArchive()
+	store, unmade, err := c.Existing()
 	var found []string
 	for _, folder := range unmade {
 		err = errors.Join(err, checkMakeable(folder))
@@ -208,6 +218,14 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	}
 	if err != nil || store == nil {
 		return strings.Join(found, "; "), cmp.Or(err, archive.CheckMark(ctx, nil, c.node.Dir))
+	}
+	store = c.guard(store)
+	err = archive.CheckOwner(ctx, store, c.address)
+	if errors.Is(err, archive.ErrOtherArchive) {
+		return "", err
+	}
+	if err != nil {
+		return "", fmt.Errorf("reading failed: %w: %s", err, c.archiveRemedy())
 	}
 	err = errors.Join(archive.Check(ctx, store), c.giveToDesk(probes), c.giveToDesk("log"))
 	if errors.Is(err, archive.ErrKeepsVersions) {

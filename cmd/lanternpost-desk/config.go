@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost/archive"
@@ -36,8 +37,9 @@ type config struct {
 	// nobody keeps the desk open. See journal/reminders.md.
 	Reminders *reminders `toml:"reminders"`
 
-	node intake.Config
-	key  desk.Key
+	node    intake.Config
+	key     desk.Key
+	address wick.Address
 }
 
 func loadConfig(path string) (c config, err error) {
@@ -62,6 +64,10 @@ func loadConfig(path string) (c config, err error) {
 	}
 	if len(c.Folders()) > 0 && (len(c.node.Peers) > 0 || c.node.Cell != 0) {
 		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], and a [[mirror]] that is a bucket too", path)
+	}
+	c.address, err = intake.KeyAddress(c.node.Key)
+	if err != nil {
+		return c, err
 	}
 	c.key, err = intake.DeriveKey(c.node.Key, "lanternpost desk")
 	return c, err
@@ -110,3 +116,8 @@ func (c config) url() string {
 }
 
 func (c config) archive() (newsroom.Archive, error) { return c.Open() }
+
+// guard is [archive.Guard], for a command. A desk that runs has its own.
+func (c config) guard(store newsroom.Archive) newsroom.Archive {
+	return archive.Guard(store, c.address, c.node.Dir)
+}

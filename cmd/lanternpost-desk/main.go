@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/intake"
 	"example.org/wick/internal/base/certfile"
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/command/cli"
@@ -40,6 +39,7 @@ type commands struct {
 }
 
 func main() {
+	deferHangUps = deferSignals
 	cli.Main("lanternpost-desk", "A newsroom's end of the Lanternpost tip line.", &commands{})
 }
 
@@ -145,9 +145,6 @@ func (c addressCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	address, err := intake.KeyAddress(cfg.node.Key)
-	if err == nil {
-		fmt.Println(address)
-	}
-	return err
+	fmt.Println(cfg.address)
+	return nil
 }

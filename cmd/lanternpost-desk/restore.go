@@ -18,7 +18,6 @@ import (
 	"golang.org/x/term"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/newsroom"
@@ -57,6 +56,14 @@ type restoreCmd struct {
 }
 
 func (c restoreCmd) Run(ctx context.Context) error {
+	err := c.run(ctx)
+	if errors.Is(err, newsroom.ErrLost) && c.Without != "" {
+		return fmt.Errorf("%w\nThe archive that was left out may have them", err)
+	}
+	return err
+}
+
+func (c restoreCmd) run(ctx context.Context) error {
 	cfg, store, err := loadArchive(c.Config)
 	if err == nil {
 		store, err = c.choose(store)
@@ -71,6 +78,11 @@ func (c restoreCmd) Run(ctx context.Context) error {
 	}
 	if _, err := filesIn(string(c.kept())); err != nil && c.Folder != "" {
 		return err
+	}
+	if c.Folder != "" {
+		if err := archive.CheckBackup(ctx, c.kept(), cfg.address); err != nil {
+			return err
+		}
 	}
 	if !c.Rehearse || c.Folder == "" { // a backup's rehearsal asks no archive
 		asking, stop := context.WithCancel(ctx)
@@ -113,7 +125,10 @@ func (c restoreCmd) choose(store newsroom.Archive) (newsroom.Archive, error) {
 		return store, nil
 	}
 	all := archive.Copies(store)
-	rest := slices.DeleteFunc(slices.Clone(all), func(a newsroom.Archive) bool { return strings.Contains(a.String(), c.Without) })
+	rest := slices.DeleteFunc(slices.Clone(all), func(a newsroom.Archive) bool { return a.String() == c.Without })
+	if len(rest) == len(all) { // a whole name may be a part of another
+		rest = slices.DeleteFunc(rest, func(a newsroom.Archive) bool { return strings.Contains(a.String(), c.Without) })
+	}
 	if len(rest) == 0 || len(rest) != len(all)-1 {
 		return nil, fmt.Errorf("--without must name just one of %v, and leave another", all)
 	}
@@ -128,11 +143,10 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	if c.Without != "" && !c.DesksAreOff && !c.Force {
 		return explainRefusal(fmt.Errorf("%w: the archive that is left out gets no claim, so it would let the old desks go on", intake.ErrUnproven))
 	}
-	address, unread := intake.KeyAddress(cfg.node.Key)
-	if err := errors.Join(err, unread); err != nil {
+	if err != nil {
 		return err
 	}
-	err = archive.CheckOwner(ctx, store, address)
+	err = archive.CheckOwner(ctx, store, cfg.address)
 	if err != nil && len(archive.Copies(store)) > 1 {
 		return fmt.Errorf("%w\n%s", err, withoutHint)
 	}
@@ -175,26 +189,31 @@ func (c restoreCmd) recoverSpool(ctx context.Context, cfg config, store newsroom
 		if err != nil {
 			return got, err
 		}
+		if c.GoBack {
+			fmt.Printf("Taking the spool in %s, as --go-back says.\n", c.Folder)
+		} else {
+			fmt.Printf("Taking the spool in %s, since there is no log of this cell in %s.\n", c.Folder, store)
+		}
 		return c.recoverCopy(ctx, cfg, r)
 	case err != nil:
 		return got, err
 	}
 	rebuild := recoverShowing
-	if c.Folder != "" && !exists(string(c.kept())) { // it is a salvaged disk, which may be ahead of the log
-		salvaged, err := rehearseIn(ctx, cfg, r, c.recoverCopy, nil)
-		if err == nil {
-			head = salvaged.Time
-			rebuild = c.recoverCopy
-		} else if !errors.Is(err, intake.ErrOldCopy) {
+	if c.Folder != "" {
+		known, err := c.compare(ctx, cfg, r, head)
+		if err != nil {
 			return got, err
 		}
-	} else if made := c.timeOfBackup(ctx, cfg); made.Sub(head) > mostLag {
-		if !c.Stale {
-			return got, fmt.Errorf("the log ends at %s, but the backup shows that the cell still ran at %s, so every archive has been put back: find a later copy of one, "+
-				"or add --stale, which takes the backup, suspends every account and withholds every history", head.UTC().Format(time.RFC3339), made.UTC().Format(time.RFC3339))
+		takesCopy, why, err := known.choose()
+		if err != nil {
+			return got, err
 		}
-		r.GoBack = true
-		rebuild = c.recoverCopy
+		fmt.Println(why)
+		if takesCopy {
+			head = known.made
+			r.GoBack = !known.hasHead
+			rebuild = c.recoverCopy
+		}
 	}
 	if !c.Stale {
 		r.Died, err = c.confirmEnd(head)
@@ -205,33 +224,21 @@ func (c restoreCmd) recoverSpool(ctx context.Context, cfg config, store newsroom
 	return rebuild(ctx, cfg, r)
 }
 
-// timeOfBackup is zero unless one is named, and can be read. A restore from the log does not need it.
-func (c restoreCmd) timeOfBackup(ctx context.Context, cfg config) time.Time {
-	if c.Folder == "" {
-		return time.Time{}
-	}
-	cfg.node.Archives = nil
-	got, _ := rehearseIn(ctx, cfg, intake.Recovery{}, c.recoverCopy, nil)
-	return got.Time
-}
-
 // A rebuilder makes a spool in cfg's folder.
 type rebuilder func(context.Context, config, intake.Recovery) (intake.Recovered, error)
 
 // rehearseIn rebuilds a spool in a scratch folder, has that read if there is a reader, and removes it. A desk that was
 // started on it would have a live desk's keys, and the network could not tell the two apart.
 func rehearseIn(ctx context.Context, cfg config, r intake.Recovery, rebuild rebuilder, read func(config) error) (got intake.Recovered, err error) {
-	scratch, err := scratchFolder(cfg)
-	if err != nil {
-		return got, err
-	}
-	defer durable.RemoveAll(scratch)
-	cfg.node.Dir = filepath.Join(scratch, "spool")
 	r.Rehearse = true
-	got, err = rebuild(ctx, cfg, r)
-	if err == nil && read != nil {
-		err = read(cfg)
-	}
+	err = inScratch(cfg, func(scratch string) error {
+		cfg.node.Dir = filepath.Join(scratch, "spool")
+		got, err = rebuild(ctx, cfg, r)
+		if err == nil && read != nil {
+			err = read(cfg)
+		}
+		return err
+	})
 	return got, err
 }
 
@@ -333,18 +340,19 @@ func (c restoreCmd) rehearse(ctx context.Context, cfg config, store newsroom.Arc
 		cfg.node.Archives = nil
 		rebuild = c.recoverCopy
 	}
-	var needed []archive.Part
-	got, err := rehearseIn(ctx, cfg, r, rebuild, func(rebuilt config) (err error) {
-		if c.Folder == "" {
-			needed, err = archive.NeededOnDisk(ctx, rebuilt.node)
-		} else { // every cell's
-			needed, err = archive.Needed(cfg.node, c.spool(), archive.KeptBy)
-		}
-		return err
-	})
-	if err == nil {
-		err = archive.Verify(ctx, store, needed...)
+	var got intake.Recovered
+	findNeeded := func() (needed []archive.Part, err error) {
+		got, err = rehearseIn(ctx, cfg, r, rebuild, func(rebuilt config) (err error) {
+			if c.Folder == "" {
+				needed, err = archive.NeededOnDisk(ctx, rebuilt.node)
+			} else { // every cell's
+				needed, err = archive.Needed(cfg.node, c.spool(), archive.KeptBy)
+			}
+			return err
+		})
+		return needed, err
 	}
+	err := archive.VerifyLive(ctx, store, findNeeded)
 	if err == nil {
 		fmt.Printf("A restore would work: cell %d was rebuilt%s, and every part of its documents and history was read. Nothing has changed.\n", cfg.node.Cell, asOf(got))
 	}

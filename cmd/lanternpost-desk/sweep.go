@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +29,15 @@ func (c sweepCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	_, leftOut := archive.Working(ctx, store, cfg.node.Dir) // a backup would go on without those
+	if err := cmp.Or(leftOut, archive.CheckNamed(ctx, store, cfg.address)); err != nil {
+		return fmt.Errorf("nothing is removed, since every archive must be known as this newsroom's: %w", err)
+	}
 	listed, err := archive.ListNames(ctx, store)
 	if err != nil {
 		return err
 	}
-	if err := backupCmd(c).Run(ctx); err != nil {
+	if err := backupCmd(c).save(ctx, cfg, store, nil); err != nil {
 		return fmt.Errorf("nothing is removed, since the backup is not whole: %w", err)
 	}
 	spool := filepath.Join(c.Folder, spoolBackup)

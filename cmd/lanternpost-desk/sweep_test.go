@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -19,7 +20,14 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
+// markFor gives a folder the mark that a desk would.
+func markFor(t *testing.T, folder string, address wick.Address) {
+	must.Succeed(t, archive.Folder(folder).Put(t.Context(), "mark", 0, fmt.Appendf(nil, "wick archive mark 2\n{\"Address\":%q}", address.String())))
+}
+
 func sweep(t *testing.T, file string, spool []byte, script string) error {
+	cfg := must.Get(loadConfig(file))(t)
+	markFor(t, cfg.Documents, cfg.address)
 	standIn(t, spool, script)
 	defer func() { barrier = awaitArchived }()
 	barrier = func(context.Context, config) error { return nil }
@@ -87,6 +95,28 @@ func testASweepRemovesNothingThatAnyDeskMayNeed(t *testing.T) {
 	if held("old") != len(left.archive) {
 		t.Errorf("%d parts are left", held("old"))
 	}
+}
+
+func TestASweepRemovesNothingUnlessEveryArchiveIsKnownAsTheNewsrooms(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		layFolders(t, "old")
+		must.Succeed(t, errors.Join(
+			os.CopyFS("other", left.archive),
+			os.WriteFile("two.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\ndocuments = 'old'\nmirror = [{documents = 'other'}]"), 0o600),
+		))
+		refused := func(when string) {
+			if err := sweep(t, "two.toml", left.empty, ""); err == nil || held("other") != len(left.archive) {
+				t.Fatalf("%s it gives %v, and leaves %d parts", when, err, held("other"))
+			}
+		}
+		refused("with no mark")
+		must.Succeed(t, archive.Folder("other").Put(t.Context(), "mark", 0, nil))
+		refused("with a mark that names nobody")
+		markFor(t, "other", wick.Address{1})
+		refused("with another newsroom's")
+		markFor(t, "other", must.Get(loadConfig("two.toml"))(t).address)
+		must.Succeed(t, sweep(t, "two.toml", left.empty, ""))
+	})
 }
 
 func TestASweepWaitsForARetiredCellThatWasNeverEmptied(t *testing.T) {

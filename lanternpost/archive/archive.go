@@ -8,6 +8,7 @@
 //	client.go    how a node uses one; health.go, whether it works; room.go, whether it is full
 //	scrub.go     comparing the archives with holding.go, what the spool needs; mend.go, findings.go and filled.go, what comes of that
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
+//	guard.go     keeping out of one that is another's; mount.go, out of a folder whose disk is away
 //	copy.go      backing up and restoring; needed.go, what a spool refers to; sweep.go, removing the rest
 //	memos.go     what earlier releases left for a restore
 package archive
@@ -17,7 +18,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,12 +67,12 @@ func maxStored(name string) int64 {
 	return maxPart
 }
 
-// parsePart reads the end of a path. What is not a part, such as a file that is half written, is not ok.
-// Nor is a name by which a bucket could lead a backup out of its folder.
+// parsePart reads a name, a slash and a number. What is not a part, such as a file that is half written or one in a folder of
+// somebody else's, is not ok. Nor is a name by which a bucket could lead a backup out of its folder.
 func parsePart(at string) (p Part, ok bool) {
-	number, err := strconv.Atoi(path.Base(at))
-	name := path.Base(path.Dir(at))
-	return Part{Name: name, Number: number}, err == nil && !strings.HasPrefix(name, ".")
+	name, digits, _ := strings.Cut(at, "/")
+	number, err := strconv.Atoi(digits)
+	return Part{Name: name, Number: number}, err == nil && digits == strconv.Itoa(number) && name != "" && !strings.HasPrefix(name, ".")
 }
 
 // withSum returns a part as it is stored. The checksum is for a backup, which has no key to tell damage by.

@@ -40,7 +40,7 @@ func (w *versionWatch) RoundTrip(request *http.Request) (*http.Response, error) 
 // checkDeletes fails if the last thing that was deleted from an archive is still there, as an old version.
 func checkDeletes(a Archive) error {
 	return inEach(a, func(one Archive) error {
-		if bucket, is := one.(*Bucket); is && (bucket.versions.kept.Load() || bucket.versions.denied.Load()) {
+		if bucket, is := unguarded(one).(*Bucket); is && (bucket.versions.kept.Load() || bucket.versions.denied.Load()) {
 			return ErrKeepsVersions
 		}
 		return nil

@@ -40,13 +40,21 @@ func (c *Client) Claim(ctx context.Context) error {
 		return err
 	}
 	u := c.asUser(s.note)
-	if err := u.sign(ctx, c.store, !s.found); err != nil {
-		return err
+	copies := Copies(c.store)
+	if !u.Signed || s.mark.Address == "" { // a copy that is being filled gets neither from here
+		copies, _, err = marked(ctx, c.store)
 	}
-	if s.mark.Address == "" {
-		if err := writeMark(ctx, c.store, markName, mark{Address: u.Address}); err != nil {
-			return err
-		}
+	if err == nil && s.note.Value == nil { // the cell has kept nothing yet, so none of them lacks anything
+		err = c.updateFindings(ctx, func(f *findings) { f.Filled = names(copies) })
+	}
+	if err == nil {
+		err = u.sign(ctx, Mirror(copies...), !s.found)
+	}
+	if err == nil && s.mark.Address == "" {
+		err = writeMark(ctx, Mirror(copies...), markName, mark{Address: u.Address})
+	}
+	if err != nil {
+		return err
 	}
 	if !u.Signed {
 		err := c.node.Swap(ctx, intake.Entry{Key: MarkedKey, Version: s.note.Version, Value: []byte(noteSigned)})
@@ -55,5 +63,5 @@ func (c *Client) Claim(ctx context.Context) error {
 		}
 		u.Signed = true
 	}
-	return saveUser(c.dir, u)
+	return errors.Join(saveUser(c.dir, u), saveMounts(ctx, c.store, c.dir))
 }

@@ -36,6 +36,8 @@ var (
 	ErrFailed = errors.New("the archive failed")
 	// ErrLost means that the archive works, and that something in it is missing or damaged.
 	ErrLost = errors.New("is missing from the archive, or damaged")
+	// ErrUnreadable means that an archive fails on one part, and so may still have it.
+	ErrUnreadable = errors.New("could not be read")
 )
 
 // A Client is one node's use of its newsroom's archive.
@@ -52,21 +54,26 @@ type Client struct {
 	losses     rate.Sometimes
 }
 
-// NewClient returns that of the node whose spool is in dir.
+// NewClient returns that of the node whose spool is in dir. The archive should come from [Guard].
 func NewClient(a Archive, node *intake.Node, cells *fanout.Cells, dir string, log *slog.Logger) *Client {
 	return &Client{store: a, node: node, cells: cells, dir: dir, log: log, losses: rate.Sometimes{Interval: time.Second}}
 }
 
-// use runs fn on the archive, and gives up if that hangs.
+// use is attempt, for an archive that is known by its mark.
 func (c *Client) use(ctx context.Context, fn func(context.Context, Archive) error) error {
-	err := stall.Do(ctx, requestTimeout, func(ctx context.Context) error {
+	return c.attempt(ctx, func(ctx context.Context, a Archive) error {
 		if !c.health.right.Load() {
 			if _, err := c.checkMark(ctx); err != nil {
 				return err
 			}
 		}
-		return fn(ctx, c.store)
+		return fn(ctx, a)
 	})
+}
+
+// attempt runs fn on the archive, and gives up if that hangs.
+func (c *Client) attempt(ctx context.Context, fn func(context.Context, Archive) error) error {
+	err := stall.Do(ctx, requestTimeout, func(ctx context.Context) error { return fn(ctx, c.store) })
 	if err != nil {
 		c.health.errors.Add(1)
 		return fmt.Errorf("%w: %w", ErrFailed, err)
@@ -135,9 +142,9 @@ func (c *Client) GetOpened(ctx context.Context, name string, number int, open fu
 		}
 		return nil, err
 	}
-	err = c.use(ctx, func(ctx context.Context, a Archive) (err error) {
+	err = c.attempt(ctx, func(ctx context.Context, a Archive) (err error) { // a part that is there needs no mark to vouch for it
 		plain, err = fromAny(ctx, a, get)
-		if errors.Is(err, fs.ErrNotExist) { // perhaps with all the rest, as when a disk is not mounted
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrLost) { // perhaps with all the rest, as when a disk is not mounted
 			_, wrong := c.checkMark(ctx)
 			return cmp.Or(wrong, err)
 		}

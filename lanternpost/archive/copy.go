@@ -8,7 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -26,16 +27,21 @@ const (
 // A copying is one pass over an archive.
 type copying struct {
 	to, from      Archive
-	overrules     bool // see [Overrule]
+	others        []Archive // which are asked for a needed part before from is
+	overrules     bool      // see [Overrule]
 	count, unread atomic.Int64
-	lost          chan error
+
+	mu      sync.Mutex
+	leftOut map[Part]bool
+	named   []error // why the first few were
 }
 
-// Copy gives an archive those of some parts that it lacks or that have rotted, from another, and reads each back.
-// It then gives it the other's signatures and mark. It refuses to copy from one that has no mark, or to another newsroom's.
+// Copy gives each of an archive's copies those of some parts that it lacks or that have rotted, from the rest or from another archive,
+// and reads each back. It then gives the other's signatures and mark to the copies that have a mark, or to all if none has: only
+// the scrub knows when a new copy has what every cell needs. It refuses to copy from one that has no mark, or to another newsroom's.
 //
 // A part that is damaged, cannot be read or is nowhere is left out. So is one that is there already under the key of
-// another copy of the spool, which may need it. Copy then finishes the rest, and names some in an error that is [ErrLost].
+// another copy of the spool, which may need it. Copy then finishes the rest, and names some in an error that is [ErrLost] or [ErrUnreadable].
 func Copy(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
 	return new(copying).fill(ctx, to, from, needed)
 }
@@ -46,9 +52,15 @@ func Overrule(ctx context.Context, to, from Archive, needed ...Part) (copied int
 }
 
 func (c *copying) fill(ctx context.Context, to, from Archive, needed []Part) (copied int64, err error) {
-	for _, one := range Copies(to) {
-		m, err := c.run(ctx, one, from, needed, isSignature)
-		if err == nil {
+	toMark, _, err := marked(ctx, to)
+	if err != nil {
+		return 0, err
+	}
+	for i, one := range Copies(to) {
+		marks := slices.Contains(names(toMark), one.String())
+		c.others = slices.Delete(slices.Clone(Copies(to)), i, i+1)
+		m, err := c.run(ctx, one, from, needed, func(p Part) bool { return marks && isSignature(p) })
+		if err == nil && marks {
 			err = writeMark(ctx, one, markName, m)
 		}
 		if err != nil {
@@ -60,7 +72,29 @@ func (c *copying) fill(ctx context.Context, to, from Archive, needed []Part) (co
 
 // Verify reads some parts, and names those that it cannot, as [Copy] does.
 func Verify(ctx context.Context, a Archive, needed ...Part) error {
-	c := &copying{lost: make(chan error, maxNamed)}
+	_, err := verify(ctx, a, needed)
+	return err
+}
+
+// VerifyLive is [Verify], for an archive from which desks delete meanwhile. If some parts fail, it asks again what is needed, and names only those that still are.
+func VerifyLive(ctx context.Context, a Archive, needed func() ([]Part, error)) error {
+	parts, err := needed()
+	if err != nil {
+		return err
+	}
+	failed, err := verify(ctx, a, parts)
+	if !errors.Is(err, ErrLost) {
+		return err
+	}
+	parts, err = needed()
+	if err != nil {
+		return err
+	}
+	return Verify(ctx, a, slices.DeleteFunc(parts, func(p Part) bool { return !failed[p.place()] })...)
+}
+
+func verify(ctx context.Context, a Archive, needed []Part) (failed map[Part]bool, err error) {
+	c := new(copying)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxCopying)
 	for _, part := range needed {
@@ -69,8 +103,8 @@ func Verify(ctx context.Context, a Archive, needed ...Part) error {
 			return err
 		})
 	}
-	_, err := c.outcome(g.Wait())
-	return err
+	_, err = c.outcome(g.Wait())
+	return c.leftOut, err
 }
 
 // BackUp is [Copy], to an archive that no desk is to use. That gets every document and history that it lacks, needed or not.
@@ -79,7 +113,7 @@ func BackUp(ctx context.Context, to, from Archive, needed ...Part) (copied int64
 		return 0, err
 	}
 	c := new(copying)
-	m, err := c.run(ctx, to, from, needed, func(p Part) bool { return !isLocal(p) })
+	m, err := c.run(ctx, to, from, needed, func(p Part) bool { return ownName.MatchString(p.Name) || isSignature(p) })
 	if err == nil {
 		err = writeMark(ctx, to, markName, mark{Address: m.Address, Backup: true})
 	}
@@ -119,9 +153,6 @@ func (c *copying) run(ctx context.Context, to, from Archive, needed []Part, want
 	}
 	c.to = timed{to}
 	c.from = timed{from}
-	if c.lost == nil {
-		c.lost = make(chan error, maxNamed)
-	}
 	if err := c.all(ctx, needed, wanted); err != nil {
 		return m, err
 	}
@@ -129,15 +160,12 @@ func (c *copying) run(ctx context.Context, to, from Archive, needed []Part, want
 	return m, err
 }
 
-// outcome names what is lost, unless the copy has failed.
+// outcome names what was left out, unless the copy has failed.
 func (c *copying) outcome(failure error) (copied int64, err error) {
 	if failure != nil {
 		return c.count.Load(), failure
 	}
-	for len(c.lost) > 0 {
-		err = errors.Join(err, <-c.lost)
-	}
-	return c.count.Load(), err
+	return c.count.Load(), errors.Join(c.named...)
 }
 
 func (c *copying) all(ctx context.Context, needed []Part, wanted func(Part) bool) error {
@@ -151,7 +179,7 @@ func (c *copying) all(ctx context.Context, needed []Part, wanted func(Part) bool
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxCopying)
 	for _, part := range needed {
-		seen[Part{Name: part.Name, Number: part.Number}] = true
+		seen[part.place()] = true
 		g.Go(func() error { return c.mend(ctx, part) })
 	}
 	for part, err := range c.from.Parts(ctx) {
@@ -172,12 +200,15 @@ func (c *copying) mend(ctx context.Context, part Part) error {
 		return nil
 	}
 	if err == nil && !c.overrules {
-		c.leaveOut(fmt.Errorf("%s/%d %w: %s has it under the key of another copy of the spool, and keeps that. "+
-			"If this is a backup, make it in a new folder", part.Name, part.Number, ErrLost, c.to))
+		c.leaveOut(part, fmt.Errorf("%w: %s has it under the key of another copy of the spool, and keeps that. "+
+			"If this is a backup, make it in a new folder", ErrLost, c.to))
 		return nil
 	}
 	return c.one(ctx, part, true)
 }
+
+// place returns the part without its keys, to compare.
+func (p Part) place() Part { return Part{Name: p.Name, Number: p.Number} }
 
 // opens is false of a part that the spool has no key to. After a revocation, a spool that was put back draws another key for an upload.
 func (p Part) opens(sealed []byte) bool {
@@ -189,7 +220,11 @@ func (p Part) opens(sealed []byte) bool {
 }
 
 func (c *copying) one(ctx context.Context, p Part, needed bool) error {
-	sealed, ok, err := c.read(ctx, c.from, p, needed)
+	from := c.from
+	if needed && len(c.others) > 0 {
+		from = timed{Mirror(append(slices.Clone(c.others), c.from)...)}
+	}
+	sealed, ok, err := c.read(ctx, from, p, needed)
 	if !ok {
 		return err
 	}
@@ -208,29 +243,32 @@ func (c *copying) read(ctx context.Context, a Archive, p Part, needed bool) (sea
 		}
 		return sealed, err
 	})
-	missing := errors.Is(err, fs.ErrNotExist)
+	damaged := errors.Is(err, ErrLost)
+	gone := damaged || errors.Is(err, fs.ErrNotExist)
 	switch {
-	case missing && !needed: // it has just been deleted
-	case missing || errors.Is(err, ErrLost):
-		c.leaveOut(fmt.Errorf("%s/%d %w", p.Name, p.Number, ErrLost))
-	case err != nil && (c.unread.Add(1) > maxUnread || ctx.Err() != nil):
-		return nil, false, err
-	case err != nil:
-		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))
-	default:
+	case err == nil:
 		return sealed, true, nil
+	case damaged && isSignature(p): // any file will do for one
+		return encodeMark(signature{1}), true, nil
+	case gone && !needed: // it has just been deleted, or nothing leads to it
+	case gone:
+		c.leaveOut(p, ErrLost)
+	case c.unread.Add(1) > maxUnread || ctx.Err() != nil:
+		return nil, false, err
+	default:
+		c.leaveOut(p, fmt.Errorf("%w: %v", ErrUnreadable, err))
 	}
 	return nil, false, nil
 }
 
-func (c *copying) leaveOut(why error) {
-	select {
-	case c.lost <- why:
-	default:
+func (c *copying) leaveOut(p Part, why error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leftOut == nil {
+		c.leftOut = map[Part]bool{}
 	}
-}
-
-// isLocal reports that a part belongs to its archive, and so to no backup: the mark, and what earlier releases put beside it.
-func isLocal(p Part) bool {
-	return p.Name == markName || strings.HasPrefix(p.Name, markName+"-") || strings.HasSuffix(p.Name, MemoSuffix)
+	if !c.leftOut[p.place()] && len(c.named) < maxNamed {
+		c.named = append(c.named, fmt.Errorf("%s/%d %w", p.Name, p.Number, why))
+	}
+	c.leftOut[p.place()] = true
 }

@@ -2,6 +2,8 @@ package archive
 
 // An archive gets the newsroom's mark and a cell's signature only once it has all that the cell needs. So a desk that is
 // given none but a new, emptied or unmounted one refuses that, and calls nothing lost.
+//
+// A mark does not show what an archive missed while the desks went without it. So it also has to be in [findings.Filled].
 
 import (
 	"context"
@@ -31,23 +33,29 @@ func (u user) unfilled(ctx context.Context, a Archive) (copies []int, err error)
 	return copies, errors.Join(errs...)
 }
 
+// names returns those of some archives.
+func names(copies []Archive) (names []string) {
+	for _, a := range copies {
+		names = append(names, a.String())
+	}
+	return names
+}
+
 func (u user) hasFilled(ctx context.Context, a Archive) (bool, error) {
 	var m mark
 	marked, err := readMark(ctx, a, markName, &m)
-	switch {
-	case err != nil || !marked:
+	if err != nil || !marked {
 		return false, err
-	case m.Backup:
-		return false, errBackup
 	}
-	if err := m.agrees(mark{Address: u.Address}); err != nil {
+	if err := m.admits(u.Address); err != nil {
 		return false, err
 	}
 	return readMark(ctx, a, signatureName(u.Cell), new(signature))
 }
 
+// markFilled also writes over a mark and a signature that are there, which makes them young again.
 func (u user) markFilled(ctx context.Context, a Archive) error {
-	if err := u.sign(ctx, a, false); err != nil {
+	if err := writeMark(ctx, a, signatureName(u.Cell), signature{1}); err != nil {
 		return err
 	}
 	return writeMark(ctx, a, markName, mark{Address: u.Address})

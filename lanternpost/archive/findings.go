@@ -29,9 +29,10 @@ type findings struct {
 	Losses int `json:",omitempty"`
 	// LossAt is when the latest was.
 	LossAt time.Time `json:",omitzero"`
-	// Filled names the archives that had everything, when the last pass ended.
+	// Filled names the archives that had everything when the last pass ended, and that no node has gone without since.
 	Filled []string `json:",omitempty"`
-	// Mending is the parts that are being copied, and Hopeless some of the lost. Each pass begins with both.
+	// Mending is the parts that are being copied, and Hopeless some of those that no archive gives. Each pass begins with both.
+	// Any more of those than Lost counts are unreadable: an archive fails on them, and has not said that it lacks them.
 	Mending, Hopeless []suspect `json:",omitempty"`
 	// Reported is the parts that readers have found damaged in some archive.
 	Reported []Part `json:",omitempty"`
@@ -41,6 +42,12 @@ func (f *findings) addLosses(count int, now time.Time) {
 	if count > 0 {
 		f.Losses += count
 		f.LossAt = now
+	}
+}
+
+func (f *findings) addReports(reported []Part) {
+	for _, p := range reported {
+		f.Reported = withReport(f.Reported, p)
 	}
 }
 
@@ -99,12 +106,15 @@ func (a *alarm) troubles(now time.Time) (troubles []string) {
 		troubles = append(troubles, fmt.Sprintf("%d parts of documents or history have no copy in any archive: "+
 			"bring them back with `lanternpost-desk restore --archive-only`, or delete the conversations that one desk's log names", f.Lost))
 	}
+	if len(f.Hopeless) > f.Lost {
+		troubles = append(troubles, "some parts of documents or history cannot be read from any archive, which may still have them, as in cold storage: one desk's log has the archives' own words")
+	}
 	if a.stalled {
 		troubles = append(troubles, "the archives cannot be compared or mended: this desk's log says why")
 	}
 	switch {
 	case a.filling:
-		troubles = append(troubles, "an archive is new or was emptied, and is being filled from the other: drop neither until this ends")
+		troubles = append(troubles, "an archive is new, was emptied or has been left out, and is being filled from any other: drop none until this ends")
 	case f.Short > 0:
 		troubles = append(troubles, fmt.Sprintf("%d parts of documents or history are missing or damaged in one archive, and are being copied from the other: drop neither until this ends", f.Short))
 	case f.Lost == 0 && now.Sub(f.LossAt).Abs() < a.lasts:

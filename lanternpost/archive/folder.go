@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/drafts"
@@ -65,10 +66,11 @@ func (f Folder) Numbers(_ context.Context, name string) (numbers []int, err erro
 func (f Folder) Parts(ctx context.Context) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
 		err := fs.WalkDir(os.DirFS(string(f)), ".", func(at string, d fs.DirEntry, err error) error {
-			if errors.Is(err, fs.ErrNotExist) || at == "lost+found" || at == "log" { // deleted meanwhile, the file system's own, or the log's
+			spread, rest, _ := strings.Cut(at, "/")
+			if errors.Is(err, fs.ErrNotExist) || len(spread) > 2 && d.IsDir() { // deleted meanwhile, the log's, or somebody else's
 				return fs.SkipDir
 			}
-			if p, ok := parsePart(at); err == nil && ok && !d.IsDir() && !yield(p, nil) {
+			if p, ok := parsePart(rest); err == nil && ok && !d.IsDir() && !yield(p, nil) {
 				return fs.SkipAll
 			}
 			return cmp.Or(err, ctx.Err())

@@ -60,7 +60,7 @@ func (h *health) trouble() string {
 	return ""
 }
 
-// Troubles returns what waits for the operator's word. The node itself is told of an archive that fails.
+// Troubles returns what waits for the operator's word, and is no better on another node.
 func (c *Client) Troubles() (troubles []string) {
 	if err := checkDeletes(c.store); err != nil {
 		troubles = append(troubles, ErrKeepsVersions.Error())
@@ -81,7 +81,7 @@ func (c *Client) Probe(ctx context.Context) {
 	defer reading.Wait()
 	reading.Go(func() { c.keepReading(ctx) })
 	for _, a := range Copies(c.store) {
-		if bucket, is := a.(*Bucket); is {
+		if bucket, is := unguarded(a).(*Bucket); is {
 			reading.Go(func() { c.keepClearingMarkers(ctx, bucket) })
 		}
 	}
@@ -150,9 +150,6 @@ func (c *Client) probe(ctx context.Context) error {
 	if err == nil {
 		err = checkRoom(c.store, format.PartSize)
 	}
-	if err == nil && len(Copies(c.store)) > 1 {
-		_, err = c.asUser(intake.Entry{}).unfilled(ctx, c.store) // one may be another newsroom's
-	}
 	if err == nil {
 		c.health.putFailed.Store(false)
 		err = c.checkShared(ctx)
@@ -192,7 +189,9 @@ func (c *Client) checkShared(ctx context.Context) error {
 // Serve has the node report the archive's metrics and trouble, and answer the other cells' probes.
 func (c *Client) Serve() error {
 	lacksMethod.Serve(c.node, c.lacks)
+	damagedMethod.Serve(c.node, c.takeDamage)
 	c.node.WatchTrouble(c.health.trouble)
+	c.node.WatchAlarms(c.Troubles)
 	failing := prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "lanternpost_archive_failing", Help: "1 if the archive failed the latest write, reading or probe."},
 		func() float64 {

@@ -62,6 +62,14 @@ func (m mark) agrees(other mark) error {
 	return nil
 }
 
+// admits fails unless the newsroom of this address may use the archive.
+func (m mark) admits(address string) error {
+	if m.Backup {
+		return errBackup
+	}
+	return m.agrees(mark{Address: address})
+}
+
 func signatureName(cell wick.Cell) string { return signedName + "-" + strconv.Itoa(int(cell)) }
 
 func isSignature(p Part) bool { return strings.HasPrefix(p.Name, signedName) }
@@ -128,6 +136,23 @@ func findMark(ctx context.Context, a Archive) (m mark, err error) {
 	return m, err
 }
 
+// marked returns those of an archive's copies that have a mark. If none has, the archive is new, and it returns them all.
+func marked(ctx context.Context, a Archive) (copies []Archive, isNew bool, err error) {
+	for _, one := range Copies(a) {
+		found, err := readMark(ctx, one, markName, new(mark))
+		if err != nil {
+			return nil, false, failureIn(one, err)
+		}
+		if found {
+			copies = append(copies, one)
+		}
+	}
+	if copies == nil {
+		return Copies(a), true, nil
+	}
+	return copies, false, nil
+}
+
 // check fails unless u may use an archive. If it has been marked, it must still have its mark.
 func (u user) check(ctx context.Context, a Archive, marked bool) (m mark, found bool, err error) {
 	found, err = readMark(ctx, a, markName, &m)
@@ -135,10 +160,8 @@ func (u user) check(ctx context.Context, a Archive, marked bool) (m mark, found 
 	case err != nil:
 	case !found && marked:
 		err = ErrOtherArchive
-	case m.Backup:
-		err = errBackup
 	default:
-		err = m.agrees(mark{Address: u.Address})
+		err = m.admits(u.Address)
 	}
 	if err == nil && u.Signed {
 		err = u.checkSigned(ctx, a, m.Address != "")

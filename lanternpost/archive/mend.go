@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
+	"time"
 
 	"example.org/wick/intake"
 	"golang.org/x/sync/errgroup"
@@ -16,14 +16,16 @@ import (
 // A mending is one pass's work on its suspects.
 type mending struct {
 	*scrubber
-	wasFilled []string
-	alarmed   bool  // some parts had no copy, so one that has a single copy may be on its way back
-	unfilled  []int // among the copies
-	examined  map[Part]bool
-	waiting   int  // suspects that are still to be examined
-	found     bool // a loss
-	lost      int
-	hopeless  []suspect
+	wasFilled  []string
+	alarmed    bool  // some parts had no copy, so one that has a single copy may be on its way back
+	unfilled   []int // among the copies
+	unmarked   bool  // all of them, so only what they have can show that they are the cell's
+	examined   map[Part]bool
+	waiting    int  // suspects that are still to be examined
+	found      bool // a loss
+	lost       int
+	unreadable int
+	hopeless   []suspect
 }
 
 // A flaw is a needed part that some archives cannot give.
@@ -31,23 +33,36 @@ type flaw struct {
 	suspect
 	sound  []byte // or nil, if none can
 	lacked []Archive
+	unread error // why some of those failed, which have not said that they lack it
 }
 
-// checkFilled fails if no archive is known to have everything, as when the only one that does has been unmounted.
-func (m *mending) checkFilled(ctx context.Context) (unfilled []int, err error) {
-	unfilled, err = m.asUser(intake.Entry{}).unfilled(ctx, m.store)
-	if err == nil && len(unfilled) == len(m.copies) {
-		err = ErrOtherArchive
+// checkMarked fails if no archive has its marks, as when the only one that did has been unmounted.
+func (m *mending) checkMarked(ctx context.Context) error {
+	unmarked, err := m.asUser(intake.Entry{}).unfilled(ctx, m.store)
+	if err == nil && len(unmarked) == len(m.copies) {
+		return ErrOtherArchive
 	}
-	return unfilled, err
+	return err
 }
 
-func (m *mending) begin(ctx context.Context) (err error) {
-	m.unfilled, err = m.checkFilled(ctx)
-	for _, i := range m.unfilled {
-		if err == nil && slices.Contains(m.wasFilled, m.copies[i].String()) {
-			m.log.Error("an archive has lost its mark, so it was emptied or is not mounted; it is being filled from the other", "archive", m.copies[i].String())
-			err = m.updateFindings(ctx, func(f *findings) { f.addLosses(1, m.node.Now()) })
+func (m *mending) begin(ctx context.Context) error {
+	unmarked, err := m.asUser(intake.Entry{}).unfilled(ctx, m.store)
+	if err != nil {
+		return err
+	}
+	m.unmarked = len(unmarked) == len(m.copies)
+	for i, a := range m.copies {
+		lacksMark := slices.Contains(unmarked, i)
+		wasFilled := slices.Contains(m.wasFilled, a.String())
+		if lacksMark || !wasFilled {
+			m.unfilled = append(m.unfilled, i)
+		}
+		if err == nil && lacksMark && wasFilled {
+			m.log.Error("an archive has lost its mark: it was emptied, is not mounted, or has a rule that removes old objects", "archive", a.String())
+			err = m.updateFindings(ctx, func(f *findings) {
+				f.addLosses(1, m.node.Now())
+				f.Filled = slices.DeleteFunc(f.Filled, func(name string) bool { return name == a.String() })
+			})
 		}
 	}
 	return err
@@ -73,8 +88,10 @@ func (m *mending) examine(ctx context.Context, suspects []suspect, cutShort bool
 	if err != nil || len(flaws) == 0 {
 		return err
 	}
-	if _, err := m.checkFilled(ctx); err != nil {
-		return err
+	if slices.ContainsFunc(flaws, func(f flaw) bool { return f.sound == nil }) {
+		if err := m.checkMarked(ctx); err != nil {
+			return err
+		}
 	}
 	flaws, err = m.raiseAlarm(ctx, flaws)
 	if err != nil {
@@ -100,7 +117,7 @@ func (m *mending) inspect(ctx context.Context, p suspect) (f flaw, err error) {
 	}
 	f.suspect = p
 	for _, a := range m.copies {
-		sealed, err := m.readCopy(ctx, a, p.Part)
+		sealed, unread, err := m.readCopy(ctx, a, p.Part)
 		switch {
 		case err != nil:
 			return flaw{}, failureIn(a, err)
@@ -108,6 +125,7 @@ func (m *mending) inspect(ctx context.Context, p suspect) (f flaw, err error) {
 			f.sound = sealed
 		default:
 			f.lacked = append(f.lacked, a)
+			f.unread = errors.Join(f.unread, failureIn(a, unread))
 		}
 	}
 	if f.lacked != nil {
@@ -119,18 +137,19 @@ func (m *mending) inspect(ctx context.Context, p suspect) (f flaw, err error) {
 	return f, nil
 }
 
-// readCopy returns nothing if an archive has no such part, or fails on it twice and works otherwise, as with a bad sector.
-func (m *mending) readCopy(ctx context.Context, a Archive, p Part) ([]byte, error) {
+// readCopy returns nothing if an archive has no such part. If that works otherwise, and fails on the part twice, it returns only why:
+// a bad sector and cold storage look alike.
+func (m *mending) readCopy(ctx context.Context, a Archive, p Part) (sealed []byte, unread, err error) {
 	for range 2 {
-		sealed, err := a.Get(ctx, p.Name, p.Number)
-		if err == nil || errors.Is(err, ErrLost) || errors.Is(err, fs.ErrNotExist) {
-			return sealed, nil
+		sealed, unread = a.Get(ctx, p.Name, p.Number)
+		if unlessMissing(unread) == nil || errors.Is(unread, ErrLost) {
+			return sealed, nil, nil
 		}
 		if _, err := a.Get(ctx, markName, 0); unlessMissing(err) != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return nil, ctx.Err()
+	return nil, unread, ctx.Err()
 }
 
 func (m *mending) isNeeded(ctx context.Context, p suspect) (h holding, needed bool, err error) {
@@ -148,11 +167,7 @@ func (m *mending) raiseAlarm(ctx context.Context, flaws []flaw) (mendable []flaw
 	for _, f := range flaws {
 		part := fmt.Sprintf("%s/%d", f.Name, f.Number)
 		if f.sound == nil {
-			m.lost++
-			if len(m.hopeless) < mendBatch {
-				m.hopeless = append(m.hopeless, f.suspect)
-				m.log.Error("a part has no copy in any archive", "part", part, "conversation", f.Holder.Box, "record", f.Holder.Key)
-			}
+			m.noteHopeless(f, part)
 			continue
 		}
 		mendable = append(mendable, f)
@@ -177,6 +192,24 @@ func (m *mending) raiseAlarm(ctx context.Context, flaws []flaw) (mendable []flaw
 	})
 }
 
+// noteHopeless counts a part that no archive gives. It is lost only if every one has said so.
+func (m *mending) noteHopeless(f flaw, part string) {
+	if f.unread == nil {
+		m.lost++
+	} else {
+		m.unreadable++
+	}
+	if len(m.hopeless) >= mendBatch {
+		return
+	}
+	m.hopeless = append(m.hopeless, f.suspect)
+	if f.unread == nil {
+		m.log.Error("a part has no copy in any archive", "part", part, "conversation", f.Holder.Box, "record", f.Holder.Key)
+	} else {
+		m.log.Error("a part cannot be read from any archive", "part", part, "err", f.unread)
+	}
+}
+
 func (m *mending) isFilling(a Archive) bool {
 	return slices.ContainsFunc(m.unfilled, func(i int) bool { return m.copies[i].String() == a.String() })
 }
@@ -193,7 +226,7 @@ func (m *mending) mend(ctx context.Context, f flaw) error {
 // removeIfDeleted follows every mend, which may have landed just after the part's deletion.
 func (m *mending) removeIfDeleted(ctx context.Context, p suspect) error {
 	h, err := m.holdingOf(ctx, m.keeper, p.Holder)
-	if err != nil || h.name == p.Name || h.unreadable {
+	if err != nil || h.name == p.Name || h.unreadable || m.unmarked { // with no mark, the deletion itself still waits
 		return err
 	}
 	return m.Remove(ctx, p.Name)
@@ -201,20 +234,34 @@ func (m *mending) removeIfDeleted(ctx context.Context, p suspect) error {
 
 // end marks the archives that have been filled, and saves the pass's findings.
 func (m *mending) end(ctx context.Context, reported []Part) error {
-	if _, err := m.checkFilled(ctx); err != nil {
+	unmarked, err := m.asUser(intake.Entry{}).unfilled(ctx, m.store)
+	if err != nil {
 		return err
 	}
-	for _, i := range m.unfilled {
-		if err := m.asUser(intake.Entry{}).markFilled(ctx, m.copies[i]); err != nil {
-			return failureIn(m.copies[i], err)
+	remark := time.Since(m.markedAt) > remarkEvery
+	var filled []string
+	for i, a := range m.copies {
+		filling := slices.Contains(m.unfilled, i)
+		switch {
+		case !filling && slices.Contains(unmarked, i):
+			return failureIn(a, errors.New("it has lost its mark meanwhile"))
+		case filling && m.unreadable > 0: // it lacks what another may still have
+			continue
+		case filling || remark:
+			if err := m.asUser(intake.Entry{}).markFilled(ctx, a); err != nil {
+				return failureIn(a, err)
+			}
 		}
-		m.log.Info("an archive has been filled", "archive", m.copies[i].String())
+		if filling {
+			m.log.Info("an archive has been filled", "archive", a.String())
+		}
+		filled = append(filled, a.String())
+	}
+	if remark {
+		m.markedAt = time.Now()
 	}
 	return m.updateFindings(ctx, func(f *findings) {
-		*f = findings{Lost: m.lost, Hopeless: m.hopeless, Losses: f.Losses, LossAt: f.LossAt, Reported: f.Reported}
+		*f = findings{Lost: m.lost, Hopeless: m.hopeless, Losses: f.Losses, LossAt: f.LossAt, Filled: filled, Reported: f.Reported}
 		f.Reported = slices.DeleteFunc(f.Reported, func(p Part) bool { return slices.Contains(reported, p) })
-		for _, a := range m.copies {
-			f.Filled = append(f.Filled, a.String())
-		}
 	})
 }

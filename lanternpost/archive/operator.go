@@ -3,6 +3,7 @@ package archive
 // This file is an operator's side of mark.go. None of it needs a node.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,27 @@ func CheckOwner(ctx context.Context, a Archive, address wick.Address) error {
 		_, _, err := user{Address: address.String()}.check(ctx, one, false)
 		return err
 	})
+}
+
+// CheckNamed fails unless the mark of each of an archive's copies names this newsroom. A mark that names nobody may be anybody's.
+func CheckNamed(ctx context.Context, a Archive, address wick.Address) error {
+	return inEach(a, func(one Archive) error {
+		m, err := findMark(ctx, one)
+		if err == nil && m.Address == "" {
+			return errors.New("its mark does not say whose it is: see that the desk's file names the right one, and let the desks run with that for a minute")
+		}
+		return cmp.Or(err, m.admits(address.String()))
+	})
+}
+
+// CheckBackup fails if a backup's copy of the archive is another newsroom's.
+func CheckBackup(ctx context.Context, kept Archive, address wick.Address) error {
+	var m mark
+	_, err := readMark(ctx, kept, markName, &m)
+	if err == nil && m.agrees(mark{Address: address.String()}) != nil {
+		err = errOtherNewsroom
+	}
+	return failureIn(kept, err)
 }
 
 // NameSilent asks each of an archive's copies for its mark, in the background, and calls silent with any that has neither answered nor refused in time.

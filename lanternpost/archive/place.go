@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -126,6 +127,17 @@ func (p Place) Open() (Archive, error) {
 	}
 	a, unopened := p.Without(nil)
 	return a, errors.Join(err, unopened)
+}
+
+// Existing is Open, but leaves out the folders that are not there. Made now, they might belong to another user than the desk's.
+func (p Place) Existing() (a Archive, unmade []string, err error) {
+	for _, folder := range p.Folders() {
+		if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
+			unmade = append(unmade, folder)
+		}
+	}
+	a, err = p.Without(unmade)
+	return a, unmade, err
 }
 
 // Without is Open, but leaves some folders out, and makes none.

@@ -13,7 +13,7 @@ const logRoom = 4 << 30
 // checkRoom fails if a folder among the archives has too little room for a part of that size. A bucket does not say what it has.
 func checkRoom(a Archive, size int) error {
 	for _, one := range Copies(a) {
-		folder, isFolder := one.(Folder)
+		folder, isFolder := unguarded(one).(Folder)
 		if !isFolder {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/when"
+	"example.org/wick/lanternpost/fanout"
 )
 
 // The pace. A pass lists every part, and reads some.
@@ -34,6 +35,8 @@ const (
 	alarmRests = 6
 	// It also fails once so many passes in a row have.
 	stalledAfter = 4
+	// The marks are written again so often, or a provider's rule for old objects would take them before anything else.
+	remarkEvery = 12 * time.Hour
 	// mendBatch is how many suspects are held in memory, and noted in the spool, at a time.
 	mendBatch = 128
 )
@@ -76,34 +79,54 @@ func (c *Client) Scrub(ctx context.Context, keeper Keeper, every time.Duration) 
 
 // followFindings hands in what this node's readers have found, learns what the scrub has, and says when a pass should not wait.
 func (c *Client) followFindings(ctx context.Context, every time.Duration, urgent chan<- struct{}) {
-	var filledAt time.Time
+	own := names(Copies(c.store))
+	var markedAt time.Time // when every archive was last seen to have its marks
+	var hasKept, unmarked bool
 	for ; ctx.Err() == nil; when.Sleep(ctx, every/followsPerRest) {
+		if !hasKept { // this is read first, since Claim writes it after the findings
+			note, _ := c.node.Get(ctx, MarkedKey)
+			hasKept = note.Value != nil
+		}
 		reported := c.alarm.takeReports()
 		c.updateFindings(ctx, func(f *findings) { // if that fails, the last that were read stand
-			for _, p := range reported {
-				f.Reported = withReport(f.Reported, p)
-			}
+			f.addReports(reported)
+			f.Filled = slices.DeleteFunc(f.Filled, func(name string) bool { return !slices.Contains(own, name) }) // it misses what this node puts
 		})
-		filling := false
-		if copies := len(Copies(c.store)); copies > 1 && time.Since(filledAt) > every {
+		if !hasKept { // a cell that has kept nothing has nothing to fill
+			continue
+		}
+		f := c.alarm.findings()
+		behind := len(f.Filled) < len(own)
+		c.alarm.update(func() { c.alarm.filling = behind || unmarked })
+		if time.Since(markedAt) > every || !c.health.right.Load() {
 			brief, cancel := context.WithTimeout(ctx, fetchTimeout)
 			unfilled, err := c.asUser(intake.Entry{}).unfilled(brief, c.store)
 			cancel()
-			if err == nil { // the probe reports the rest, and that no archive is filled
-				filling = len(unfilled) > 0 && len(unfilled) < copies
-				c.alarm.update(func() { c.alarm.filling = filling })
+			if err == nil { // the probe reports the rest
+				unmarked = len(unfilled) > 0
+				c.alarm.update(func() { c.alarm.filling = behind || unmarked })
 			}
-			if err == nil && len(unfilled) == 0 {
-				filledAt = time.Now()
+			if err == nil && !unmarked {
+				markedAt = time.Now()
 			}
 		}
-		if f := c.alarm.findings(); filling || len(f.Reported) > 0 {
+		if behind || unmarked || len(f.Reported) > 0 {
 			select {
 			case urgent <- struct{}{}:
 			default:
 			}
 		}
+		if len(reported) > 0 { // a reader may be of any cell, and only the part's own can mend it
+			fanout.Gather(ctx, c.cells, c.cells.Others(), damagedMethod, reported, fanout.Patience) // one that is silent finds it in its turn
+		}
 	}
+}
+
+var damagedMethod = intake.Method[[]Part, fanout.None]("newsroom.damaged/1")
+
+// takeDamage answers another cell's followFindings.
+func (c *Client) takeDamage(ctx context.Context, reported []Part) (fanout.None, error) {
+	return fanout.None{}, c.updateFindings(ctx, func(f *findings) { f.addReports(reported) })
 }
 
 // A scrubber is what one pass leaves to the next.
@@ -115,6 +138,7 @@ type scrubber struct {
 	read        Part // the last that was read in its turn
 	hurry       int  // how many are still to be read at the greatest pace
 	readAt      time.Time
+	markedAt    time.Time
 }
 
 // An inventory has every part that the cell needs, by name.
@@ -148,7 +172,7 @@ func (s *scrubber) pass(ctx context.Context) error {
 		return err
 	}
 	for _, p := range earlier.Reported {
-		if st := all[p.Name]; st != nil { // or it is another cell's, which will find it in its turn
+		if st := all[p.Name]; st != nil { // or it is another cell's, which has been told too
 			unlisted = append(unlisted, suspect{p, st.holder})
 		}
 	}
@@ -165,7 +189,7 @@ func (s *scrubber) pass(ctx context.Context) error {
 		}
 		when.Sleep(ctx, time.Duration(len(batch))*readGap)
 	}
-	if m.found { // an archive that has lost one part has often damaged others
+	if m.found || m.unreadable > 0 { // an archive that has lost one part has often damaged others
 		s.hurry = parts
 	}
 	return m.end(ctx, earlier.Reported)

@@ -5,7 +5,7 @@
 //
 //	convert.go  one cell's conversion, and a node's spool
 //	backup.go   a backup, in each of its forms
-//	node.go     the node's file, and a newsroom's archive
+//	node.go     the node's file, and a newsroom's archive; earlierlog.go, what an abandoned upgrade has left there
 package convert
 
 import (
@@ -57,7 +57,12 @@ func (c *spoolCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	done, err := rewrite.Disk(n.intake, func(w *rewrite.Rewrite) error { return n.convert(ctx, w) })
+	done, err := rewrite.Disk(n.intake, func(w *rewrite.Rewrite) error {
+		if err := n.checkNoLog(ctx, w.From); err != nil {
+			return err
+		}
+		return n.convert(ctx, w)
+	})
 	if err != nil {
 		return err
 	}

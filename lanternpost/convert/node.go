@@ -132,7 +132,7 @@ func (n *node) findMemos() (err error) {
 		return nil
 	}
 	var noDeskKeys, noStoreKeys error
-	n.memos.Live, err = n.desk.Open()
+	n.memos.Live, _, err = n.desk.Existing()
 	n.memos.DeskKeys, noDeskKeys = n.everyKey("lanternpost desk")
 	n.memos.StoreKeys, noStoreKeys = n.everyKey("lanternpost key store")
 	return errors.Join(err, noDeskKeys, noStoreKeys)

@@ -226,6 +226,7 @@ func testARemovalFromAFolderThatIsNotMountedIsNotDone(t *testing.T) {
 }
 
 func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
+	bad := archive.Key{1}.Name()
 	stall := func(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
@@ -234,8 +235,8 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 		request string
 		fault   func(context.Context) error
 	}{
-		"a part stalls":         {"get bad", stall},
-		"a part cannot be read": {"get bad", func(context.Context) error { return fs.ErrPermission }},
+		"a part stalls":         {"get " + bad, stall},
+		"a part cannot be read": {"get " + bad, func(context.Context) error { return fs.ErrPermission }},
 		"the list stalls":       {"list", stall},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -248,11 +249,11 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 					}
 					return nil
 				}}
-				for _, name := range []string{"mark", "bad", "sound"} {
+				for _, name := range []string{"mark", bad, archive.Key{2}.Name()} {
 					must.Succeed(t, from.Put(ctx, name, 0, []byte{1}))
 				}
 				_, err := archive.BackUp(ctx, to, from)
-				finished := errors.Is(err, newsroom.ErrLost) && strings.Contains(err.Error(), "bad/0")
+				finished := errors.Is(err, archive.ErrUnreadable) && !errors.Is(err, newsroom.ErrLost) && strings.Contains(err.Error(), bad+"/0")
 				if err == nil || finished != (c.request != "list") {
 					t.Errorf("a backup gives %v", err)
 				}

@@ -1,4 +1,4 @@
-// Package diskroom says how much more a server may write to a folder's disk.
+// Package diskroom says how much more a server may write to a folder's disk, and where that is mounted.
 package diskroom
 
 import "math"

@@ -1,6 +1,10 @@
 package diskroom
 
-import "golang.org/x/sys/unix"
+import (
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
 
 // A disk with no inodes left is as full as one with no blocks, and a folder of documents takes two for each. So the
 // last few count as room: 4,096 of them as 512 MiB.
@@ -20,4 +24,20 @@ func Of(dir string) Room {
 		r.Free = min(r.Free, int64(fs.Ffree)*inodeWorth)
 	}
 	return r
+}
+
+// MountPoint returns the top of the file system that a folder is on, or nothing if the folder is not there.
+func MountPoint(dir string) string {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	var folder, above unix.Stat_t
+	if err != nil || unix.Stat(dir, &folder) != nil {
+		return ""
+	}
+	for dir != "/" && unix.Stat(filepath.Dir(dir), &above) == nil && above.Dev == folder.Dev {
+		dir = filepath.Dir(dir)
+	}
+	return dir
 }

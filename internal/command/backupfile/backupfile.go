@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"example.org/wick/api"
 	"example.org/wick/intake"
@@ -19,6 +20,7 @@ import (
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/archiver"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -134,6 +136,20 @@ func Cells(cfg intake.Config, path string) (found []api.Cell) {
 		found = append(found, api.Cell(number))
 	}
 	return found
+}
+
+// Time is [archiver.TimeOfCopy], for the part of a backup that is of cfg's cell.
+func Time(cfg intake.Config, path string) (time.Time, error) {
+	spool, err := spoolconfig.Of(cfg)
+	if err != nil {
+		return time.Time{}, err
+	}
+	own, err := OpenCell(path, cfg.Cell)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer own.Close()
+	return archiver.TimeOfCopy(spool, own)
 }
 
 // OpenCell opens one cell's part of a backup.

@@ -201,12 +201,28 @@ func (r *recovery) takeCopy(ctx context.Context, listings []archivelog.Listing) 
 	if err := r.spool.explain(r.spool.AddBackup(r.Copy)); err != nil {
 		return err
 	}
-	was, err := parseRecord(r.spool.Record())
-	if was.Origin.Rehearsal || was.History.Last == 0 {
-		was = record{} // it shows nothing of the log
-	}
+	was, err := recordOfCopy(r.spool.Draft)
 	r.rules.Supply(was.History, was.Time, r.keys.Revocations(), r.GoBack, listings...)
 	return cmp.Or(err, r.spool.flush())
+}
+
+// recordOfCopy is zero if a copy shows nothing of the log.
+func recordOfCopy(d *replica.Draft) (record, error) {
+	was, err := parseRecord(d.Record())
+	if was.Origin.Rehearsal || was.History.Last == 0 {
+		return record{}, err
+	}
+	return was, err
+}
+
+// TimeOfCopy reads a backup through, and returns the time of its last beat, which is zero if it has none. It writes nothing.
+func TimeOfCopy(cfg replica.Config, backup io.Reader) (time.Time, error) {
+	d := replica.NewDraft(cfg, io.Discard)
+	if err := d.AddBackup(backup); err != nil {
+		return time.Time{}, err
+	}
+	was, err := recordOfCopy(d)
+	return was.Time.Truncate(time.Second), err
 }
 
 func (r *recovery) claim(ctx context.Context, era archivelog.Era, listings []archivelog.Listing) (err error) {

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
+)
+
+// The invariant: the log is never taken over a copy that may be later, nor a copy over a later log, and the choice is always explained.
+func TestARestoreNeverPassesOverWhatMayBeLater(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 85))
+	head := time.Unix(1_800_000_000, 0)
+	for range 200 {
+		k := comparison{head: head, salvaged: random.IntN(2) == 0, stale: random.IntN(2) == 0}
+		if random.IntN(4) > 0 {
+			k.made = head.Add(time.Duration(random.IntN(20)-10) * time.Second)
+			k.hasHead = k.salvaged && !k.made.Before(head) && random.IntN(2) == 0
+		}
+		takesCopy, why, err := k.choose()
+		mayBeLater := k.hasHead || k.made.Sub(head) > mostLag || k.made.IsZero() && k.stale
+		if err != nil && !mayBeLater || err == nil && (takesCopy != mayBeLater || strings.HasPrefix(why, "Taking the log") == takesCopy) {
+			t.Fatalf("%+v gives %t, %q, %v", k, takesCopy, why, err)
+		}
+	}
+}
+
+func TestABackupThatCannotBeReadIsNotPassedOver(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		layLog(t)
+		must.Succeed(t, os.Truncate("backup/"+spoolBackup, 100))
+		err := restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Stale: true}.Run(t.Context())
+		if err == nil || !strings.Contains(err.Error(), "name no folder") || exists("spool/member") {
+			t.Errorf("it gives %v", err)
+		}
+	})
+}
+
+func TestWhatAKilledCommandLeftIsClearedAway(t *testing.T) {
+	temp := t.TempDir()
+	t.Setenv("TMPDIR", temp)
+	must.Succeed(t, errors.Join(os.MkdirAll(temp+"/lanternpost-123/spool", 0o700), os.MkdirAll(temp+"/lanternpost-demo-123/spool", 0o700)))
+	must.Succeed(t, inScratch(config{}, func(inUse string) error {
+		return errors.Join(os.Mkdir(inUse+"/spool", 0o700), clearScratch(), os.Remove(inUse+"/spool"))
+	}))
+	if files := must.Get(os.ReadDir(temp))(t); len(files) != 1 || files[0].Name() != "lanternpost-demo-123" {
+		t.Errorf("the temporary folder has %v", files)
+	}
+}
+
+func TestACheckFailsOnAFolderThatIsNotForTheDesksUser(t *testing.T) {
+	folder := t.TempDir()
+	must.Succeed(t, os.Chmod(folder, 0o755))
+	owner := uint32(os.Geteuid())
+	for _, path := range []string{folder, folder + "/yet/unmade"} {
+		must.Succeed(t, checkWritableBy(&syscall.Stat_t{Uid: owner}, path))
+		if checkWritableBy(&syscall.Stat_t{Uid: owner + 1}, path) == nil {
+			t.Errorf("%s passes", path)
+		}
+	}
+}

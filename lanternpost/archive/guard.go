@@ -1,0 +1,147 @@
+package archive
+
+// Each archive is known by its own mark, and never by another's. One that is not the newsroom's counts as down.
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+)
+
+// Guard returns a, with a check on each of its copies. A copy fails every request, for parts and for the log, while it is another
+// newsroom's, a backup's, or a folder whose disk is not mounted. One with no mark passes, since it is yet to be filled. dir is the spool's.
+func Guard(a Archive, address wick.Address, dir string) Archive {
+	var copies []Archive
+	for _, one := range Copies(a) {
+		copies = append(copies, &guarded{Archive: one, owner: address.String(), dir: dir})
+	}
+	return Mirror(copies...)
+}
+
+type guarded struct {
+	Archive
+	owner, dir string
+	passed     atomic.Bool // at the latest reading of its mark, which a node repeats every few seconds
+}
+
+// unguarded returns the folder or the bucket itself.
+func unguarded(a Archive) Archive {
+	if g, is := a.(*guarded); is {
+		return g.Archive
+	}
+	return a
+}
+
+func (g *guarded) admit(ctx context.Context) error {
+	if g.passed.Load() && checkMounted(g.Archive, g.dir) == nil {
+		return nil
+	}
+	_, err := readMark(ctx, g, markName, new(mark))
+	return err
+}
+
+// getMark judges the archive by every answer that it passes on.
+func (g *guarded) getMark(ctx context.Context) ([]byte, error) {
+	text, err := g.Archive.Get(ctx, markName, 0)
+	var refusal error
+	switch {
+	case err == nil:
+		var m mark
+		refusal = decodeMark(text, &m)
+		if refusal == nil {
+			refusal = m.admits(g.owner)
+		}
+	case errors.Is(err, ErrLost): // what is damaged names nobody
+	case unlessMissing(err) == nil:
+		refusal = checkMounted(g.Archive, g.dir)
+	default: // an answer that fails says nothing of whose it is
+		return nil, err
+	}
+	g.passed.Store(refusal == nil)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return text, err
+}
+
+func (g *guarded) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	if name == markName && n == 0 {
+		return g.getMark(ctx)
+	}
+	if err := g.admit(ctx); err != nil {
+		return nil, err
+	}
+	return g.Archive.Get(ctx, name, n)
+}
+
+func (g *guarded) Put(ctx context.Context, name string, n int, part []byte) error {
+	if err := g.admit(ctx); err != nil {
+		return err
+	}
+	return g.Archive.Put(ctx, name, n, part)
+}
+
+func (g *guarded) Delete(ctx context.Context, name string) error {
+	if err := g.admit(ctx); err != nil {
+		return err
+	}
+	return g.Archive.Delete(ctx, name)
+}
+
+func (g *guarded) Numbers(ctx context.Context, name string) ([]int, error) {
+	if err := g.admit(ctx); err != nil {
+		return nil, err
+	}
+	return g.Archive.Numbers(ctx, name)
+}
+
+func (g *guarded) Parts(ctx context.Context) iter.Seq2[Part, error] {
+	if err := g.admit(ctx); err != nil {
+		return func(yield func(Part, error) bool) { yield(Part{}, err) }
+	}
+	return g.Archive.Parts(ctx)
+}
+
+func (g *guarded) Logs() (logs []intake.Archive) {
+	for _, log := range g.Archive.Logs() {
+		logs = append(logs, guardedLog{log, g})
+	}
+	return logs
+}
+
+type guardedLog struct {
+	intake.Archive
+	guard *guarded
+}
+
+func (l guardedLog) Put(ctx context.Context, name string, body []byte) error {
+	if err := l.guard.admit(ctx); err != nil {
+		return err
+	}
+	return l.Archive.Put(ctx, name, body)
+}
+
+func (l guardedLog) Get(ctx context.Context, name string) ([]byte, error) {
+	if err := l.guard.admit(ctx); err != nil {
+		return nil, err
+	}
+	return l.Archive.Get(ctx, name)
+}
+
+func (l guardedLog) List(ctx context.Context, folder, after string) ([]string, error) {
+	if err := l.guard.admit(ctx); err != nil {
+		return nil, err
+	}
+	return l.Archive.List(ctx, folder, after)
+}
+
+func (l guardedLog) Delete(ctx context.Context, name string) error {
+	if err := l.guard.admit(ctx); err != nil {
+		return err
+	}
+	return l.Archive.Delete(ctx, name)
+}

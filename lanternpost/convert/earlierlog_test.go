@@ -1,0 +1,40 @@
+package convert
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
+)
+
+func TestTheLogOfAnAbandonedUpgradeStopsTheNextAndNoFolderIsMade(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		dir := t.TempDir()
+		s := testservice.Start(t, testnet.Options{}, intake.Config{ArchiveDirs: []string{dir + "/first"}})
+		cfg := s.Configs[0]
+		cfg.ArchiveDirs = nil
+		must.Succeed(t, errors.Join(
+			s.Nodes[0].Archived(ctx),
+			os.WriteFile(dir+"/intake.toml", must.Get(toml.Marshal(cfg))(t), 0o600),
+			os.WriteFile(dir+"/desk.toml", fmt.Append(nil, "intake = 'intake.toml'\ndocuments = 'first'\nmirror = [{documents = 'second'}]"), 0o600),
+		))
+		n := must.Get(nodeArgs{File: filepath.Join(dir, "desk.toml")}.load())(t)
+		must.Succeed(t, errors.Join(n.checkNoLog(ctx, 6), n.findMemos())) // the cell runs, so this node is only late
+		s.Stop(0)
+		expectRefusal(t, n.checkNoLog(ctx, 6), "move log/0/")
+		must.Succeed(t, errors.Join(os.RemoveAll(dir+"/first/log"), n.checkNoLog(ctx, 6)))
+		if _, err := os.Stat(dir + "/second"); err == nil {
+			t.Error("it has made a folder, which the desk's user may not own")
+		}
+	})
+}
