@@ -16,7 +16,10 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
-var ours, theirs = wick.Address{1}, wick.Address{2}
+var (
+	ours   = wick.Address{1}
+	theirs = wick.Address{2}
+)
 
 func markedFolder(t *testing.T, m mark) Folder {
 	f := Folder(t.TempDir())
