@@ -8,7 +8,7 @@
 //	client.go    how a node uses one; health.go, whether it works; room.go, whether it is full
 //	scrub.go     comparing the archives with holding.go, what the spool needs; mend.go, findings.go and filled.go, what comes of that
 //	mark.go      whose it is; claim.go is a node's side of that, and operator.go an operator's
-//	guard.go     keeping out of one that is another's; mount.go, out of a folder whose disk is away
+//	guard.go     keeping out of one that is another's; known.go, what a node remembers of each
 //	copy.go      backing up and restoring; needed.go, what a spool refers to; sweep.go, removing the rest
 //	memos.go     what earlier releases left for a restore
 package archive

@@ -63,5 +63,5 @@ func (c *Client) Claim(ctx context.Context) error {
 		}
 		u.Signed = true
 	}
-	return errors.Join(saveUser(c.dir, u), saveMounts(ctx, c.store, c.dir))
+	return errors.Join(saveUser(c.dir, u), saveKnown(ctx, c.store, c.dir))
 }

@@ -90,6 +90,9 @@ func (c *Client) Put(ctx context.Context, name string, number int, sealed []byte
 func (c *Client) PutLike(ctx context.Context, name string, number int, sealed []byte, same func(back, sealed []byte) bool) error {
 	err := c.use(ctx, func(ctx context.Context, a Archive) error {
 		err := checkRoom(a, len(sealed))
+		if err == nil && !c.alarm.view().read { // an archive that has been dropped must not go on passing for filled
+			err = c.readFindings(ctx, nil)
+		}
 		if err == nil {
 			err = putAndCompare(ctx, a, name, number, sealed, same)
 		}

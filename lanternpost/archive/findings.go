@@ -59,19 +59,30 @@ type suspect struct {
 
 // An alarm is one node's view of the findings.
 type alarm struct {
-	mu       sync.Mutex
-	latest   findings
-	lasts    time.Duration // from a loss
-	stalled  bool          // this node's passes keep failing
-	filling  bool          // one of this node's archives has yet to be filled
+	mu sync.Mutex
+	alarmView
 	reported []Part
 }
 
-func (a *alarm) findings() findings {
+type alarmView struct {
+	latest   findings
+	lasts    time.Duration // from a loss
+	stalled  bool          // this node's passes keep failing
+	read     bool          // the findings have been, and list no archive that this node lacks
+	hasKept  bool          // the cell has had an archive, and so may have something to fill one with
+	behind   bool          // the findings do not call one of this node's archives filled
+	unmarked bool          // one of them lacks its marks
+}
+
+func (v alarmView) filling() bool { return v.behind || v.unmarked }
+
+func (a *alarm) view() alarmView {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.latest
+	return a.alarmView
 }
+
+func (a *alarm) findings() findings { return a.view().latest }
 
 func (a *alarm) update(change func()) {
 	a.mu.Lock()
@@ -113,7 +124,7 @@ func (a *alarm) troubles(now time.Time) (troubles []string) {
 		troubles = append(troubles, "the archives cannot be compared or mended: this desk's log says why")
 	}
 	switch {
-	case a.filling:
+	case a.filling():
 		troubles = append(troubles, "an archive is new, was emptied or has been left out, and is being filled from any other: drop none until this ends")
 	case f.Short > 0:
 		troubles = append(troubles, fmt.Sprintf("%d parts of documents or history are missing or damaged in one archive, and are being copied from the other: drop neither until this ends", f.Short))

@@ -25,8 +25,15 @@ func Guard(a Archive, address wick.Address, dir string) Archive {
 type guarded struct {
 	Archive
 	owner, dir string
-	passed     atomic.Bool // at the latest reading of its mark, which a node repeats every few seconds
+	verdict    atomic.Int32 // of the latest reading of its mark, which a node repeats every few seconds
 }
+
+// The verdicts.
+const (
+	unjudged = iota
+	passed
+	refused
+)
 
 // unguarded returns the folder or the bucket itself.
 func unguarded(a Archive) Archive {
@@ -37,10 +44,13 @@ func unguarded(a Archive) Archive {
 }
 
 func (g *guarded) admit(ctx context.Context) error {
-	if g.passed.Load() && checkMounted(g.Archive, g.dir) == nil {
+	if g.verdict.Load() == passed && g.checkMounted() == nil {
 		return nil
 	}
 	_, err := readMark(ctx, g, markName, new(mark))
+	if err != nil && g.checkMounted() == nil && g.wasKnown() && g.verdict.CompareAndSwap(unjudged, passed) {
+		return nil // or one object that cannot be read would keep the node from starting
+	}
 	return err
 }
 
@@ -57,14 +67,15 @@ func (g *guarded) getMark(ctx context.Context) ([]byte, error) {
 		}
 	case errors.Is(err, ErrLost): // what is damaged names nobody
 	case unlessMissing(err) == nil:
-		refusal = checkMounted(g.Archive, g.dir)
+		refusal = g.checkMounted()
 	default: // an answer that fails says nothing of whose it is
 		return nil, err
 	}
-	g.passed.Store(refusal == nil)
 	if refusal != nil {
+		g.verdict.Store(refused)
 		return nil, refusal
 	}
+	g.verdict.Store(passed)
 	return text, err
 }
 

@@ -83,11 +83,12 @@ func TestAFolderWhoseDiskIsAwayIsNotFilledWhereItIs(t *testing.T) {
 	defer func(was func(string) string) { mountPoint = was }(mountPoint)
 	mountPoint = func(string) string { return top }
 	running := Guard(folder, ours, dir)
-	must.Succeed(t, saveMounts(ctx, running, dir))
+	must.Succeed(t, errors.Join(Check(ctx, running), saveKnown(ctx, running, dir)))
 	top = "/"
 	must.Succeed(t, os.RemoveAll(string(folder)+"/ma"))
 	for _, a := range []Archive{running, Guard(folder, ours, dir)} {
-		for _, err := range []error{a.Logs()[0].Put(ctx, "log/0/a", nil), a.Put(ctx, "part", 0, nil), saveMounts(ctx, a, dir)} {
+		must.Succeed(t, saveKnown(ctx, a, dir))
+		for _, err := range []error{a.Logs()[0].Put(ctx, "log/0/a", nil), a.Put(ctx, "part", 0, nil)} {
 			if err == nil || !strings.Contains(err.Error(), "no longer mounted") {
 				t.Errorf("it gives %v", err)
 			}

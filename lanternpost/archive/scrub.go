@@ -77,40 +77,53 @@ func (c *Client) Scrub(ctx context.Context, keeper Keeper, every time.Duration) 
 	}
 }
 
+// Begin has a node that starts learn what the scrub has found, before anybody asks for its health, and remember its archives.
+func (c *Client) Begin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	c.readFindings(ctx, nil) // Scrub and Probe do both again
+	saveKnown(ctx, c.store, c.dir)
+}
+
+// readFindings also hands in some reports, and strikes off the archives that miss what this node puts.
+func (c *Client) readFindings(ctx context.Context, reported []Part) error {
+	own := names(Copies(c.store))
+	note, err := c.node.Get(ctx, MarkedKey) // this is read first, since Claim writes it after the findings
+	if err != nil {
+		return err
+	}
+	err = c.updateFindings(ctx, func(f *findings) {
+		f.addReports(reported)
+		f.Filled = slices.DeleteFunc(f.Filled, func(name string) bool { return !slices.Contains(own, name) })
+	})
+	if err == nil {
+		c.alarm.update(func() {
+			c.alarm.read = true
+			c.alarm.hasKept = note.Value != nil
+			c.alarm.behind = c.alarm.hasKept && len(c.alarm.latest.Filled) < len(own)
+		})
+	}
+	return err
+}
+
 // followFindings hands in what this node's readers have found, learns what the scrub has, and says when a pass should not wait.
 func (c *Client) followFindings(ctx context.Context, every time.Duration, urgent chan<- struct{}) {
-	own := names(Copies(c.store))
 	var markedAt time.Time // when every archive was last seen to have its marks
-	var hasKept, unmarked bool
 	for ; ctx.Err() == nil; when.Sleep(ctx, every/followsPerRest) {
-		if !hasKept { // this is read first, since Claim writes it after the findings
-			note, _ := c.node.Get(ctx, MarkedKey)
-			hasKept = note.Value != nil
-		}
 		reported := c.alarm.takeReports()
-		c.updateFindings(ctx, func(f *findings) { // if that fails, the last that were read stand
-			f.addReports(reported)
-			f.Filled = slices.DeleteFunc(f.Filled, func(name string) bool { return !slices.Contains(own, name) }) // it misses what this node puts
-		})
-		if !hasKept { // a cell that has kept nothing has nothing to fill
-			continue
-		}
-		f := c.alarm.findings()
-		behind := len(f.Filled) < len(own)
-		c.alarm.update(func() { c.alarm.filling = behind || unmarked })
-		if time.Since(markedAt) > every || !c.health.right.Load() {
+		c.readFindings(ctx, reported) // if that fails, the last that were read stand
+		if c.alarm.view().hasKept && (time.Since(markedAt) > every || !c.health.right.Load()) {
 			brief, cancel := context.WithTimeout(ctx, fetchTimeout)
 			unfilled, err := c.asUser(intake.Entry{}).unfilled(brief, c.store)
 			cancel()
 			if err == nil { // the probe reports the rest
-				unmarked = len(unfilled) > 0
-				c.alarm.update(func() { c.alarm.filling = behind || unmarked })
+				c.alarm.update(func() { c.alarm.unmarked = len(unfilled) > 0 })
 			}
-			if err == nil && !unmarked {
+			if err == nil && len(unfilled) == 0 {
 				markedAt = time.Now()
 			}
 		}
-		if behind || unmarked || len(f.Reported) > 0 {
+		if v := c.alarm.view(); v.filling() || len(v.latest.Reported) > 0 {
 			select {
 			case urgent <- struct{}{}:
 			default:

@@ -152,7 +152,7 @@ func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	if _, err := archive.Copy(ctx, theirs, ours); err == nil {
 		t.Error("a restore takes it from its own newsroom")
 	}
-	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: theirs}).Rooms[0].Archive().Keep(ctx, []byte("more")); err == nil {
+	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: archive.Mirror(theirs, newsroom.Folder(t.TempDir()))}).Rooms[0].Archive().Keep(ctx, []byte("more")); err == nil {
 		t.Error("a new newsroom uses it")
 	}
 	backup := newsroom.Folder(t.TempDir())
