@@ -42,6 +42,14 @@ func TestABackupThatCannotBeReadIsNotPassedOver(t *testing.T) {
 	})
 }
 
+func TestABackupOutlastsADeletion(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		layFolders(t, "old")
+		must.Succeed(t, os.WriteFile("emptied", left.emptied, 0o600))
+		must.Succeed(t, backUp(t, left.full, `cp emptied "$(dirname "$0")/spool"`))
+	})
+}
+
 func TestWhatAKilledCommandLeftIsClearedAway(t *testing.T) {
 	temp := t.TempDir()
 	t.Setenv("TMPDIR", temp)

@@ -1,0 +1,11 @@
+# 3013: An archive that came back passed for filled
+
+**Found by** the outside test of the operator's tools. **It showed** so: `/healthz` passed while it lacked a document, so the other was dropped and emptied.
+
+**Cause.** Its old mark and signature stood for being filled.
+
+**Fix.** A desk strikes an archive that it lacks off the findings' list before it serves or puts. One that is not on the list fails health, and starts a pass at once. Only a cell that has never kept anything lists its archives without a pass.
+
+**Test.** `TestAnArchiveThatComesBackIsNotFilledUntilItHasCaughtUp`.
+
+**Cost.** Health fails for one pass after an upgrade, or after an archive's address changes. Every desk of a cell must spell the addresses alike.
