@@ -23,7 +23,9 @@ To move the survey out would have meant merging a listing with all that was conf
 A segment now begins where the last *stored* one ends. From the last *confirmed* one, a large segment would cross a narrow link twice. One listing confirms all that arrived before it.
 The model still has one segment at a time: a listing changes nothing in an archive, and `Writer.Stored` still takes them in order and refuses a gap.
 
-A survey still delays confirmations, and so receipts. And a **new** leader surveys before its first segment, since a spool that has gone back must not write. Health fails if that takes long.
+A survey still delays confirmations, and so receipts. A new leader first lists only the log's end. If that is a beat which its spool has, its segments follow at once (`Writer.Resume`).
+A spool that has gone back sees its rival's beats there, and writes nothing. Confirmations still wait for the survey, so the fence is as modelled. `Resume` itself is not in the model.
+We first left this out, as health would fail meanwhile. On a busy MinIO with five days' markers, a restarted cell then stored nothing in five minutes.
 
 ## Transfers are timed by their progress
 

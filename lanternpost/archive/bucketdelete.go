@@ -89,11 +89,33 @@ var usedOnce = regexp.MustCompile(`^(log/\d+/.*-part-|log/probe/|probe-)`)
 func (b *Bucket) clearMarkers(ctx context.Context) error {
 	for _, prefix := range []string{"log/", "probe-"} {
 		versions := b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: true})
-		if err := b.removeEach(ctx, loneMarkers(ctx, versions)); err != nil {
+		if err := b.removeInBatches(ctx, loneMarkers(ctx, versions)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeInBatches is for the millions that a month leaves. A store that has markers can delete a thousand in one request.
+func (b *Bucket) removeInBatches(ctx context.Context, objects iter.Seq[minio.ObjectInfo]) error {
+	var listing error
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, func(yield func(minio.ObjectInfo) bool) {
+		for object := range objects {
+			listing = object.Err
+			if listing != nil || !yield(object) {
+				return
+			}
+		}
+	}, minio.RemoveObjectsOptions{})
+	if err != nil {
+		return err
+	}
+	for result := range results {
+		if result.Err != nil && minio.ToErrorResponse(result.Err).Code != minio.NoSuchKey {
+			return result.Err
+		}
+	}
+	return cmp.Or(listing, ctx.Err())
 }
 
 // loneMarkers yields each marker that is its key's only version, and any error. A key's versions are listed together.

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"encoding/xml"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -80,9 +81,15 @@ func TestOnlyMarkersThatHideNothingAreCleared(t *testing.T) {
 	removed := make(chan string, 10)
 	bucket := bucketAt(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case r.Method == http.MethodDelete:
-			removed <- r.URL.Path
-			w.WriteHeader(http.StatusNoContent)
+		case r.Method == http.MethodPost:
+			var batch struct {
+				Keys []string `xml:"Object>Key"`
+			}
+			xml.NewDecoder(r.Body).Decode(&batch)
+			for _, key := range batch.Keys {
+				removed <- key
+			}
+			fmt.Fprint(w, "<DeleteResult></DeleteResult>")
 		case r.URL.Query().Get("prefix") == "log/":
 			fmt.Fprint(w, "<ListVersionsResult>", entry("DeleteMarker", "log/0/a-part-0", true),
 				entry("DeleteMarker", "log/0/b-part-0", true), entry("Version", "log/0/b-part-0", false), entry("DeleteMarker", "log/0/c-claim", true),
@@ -97,7 +104,7 @@ func TestOnlyMarkersThatHideNothingAreCleared(t *testing.T) {
 		got = append(got, <-removed)
 	}
 	slices.Sort(got)
-	if !slices.Equal(got, []string{"/tips/log/0/a-part-0", "/tips/log/0/e-part-0"}) {
+	if !slices.Equal(got, []string{"log/0/a-part-0", "log/0/e-part-0"}) {
 		t.Errorf("it removes %q", got)
 	}
 }

@@ -59,5 +59,5 @@ func isStoresAnswer(method string, answer *http.Response, body []byte) bool {
 // storeDocuments are the roots of what a store answers with. SeaweedFS gives its region in a CreateBucketConfiguration.
 var storeDocuments = []string{
 	"ListBucketResult", "ListBucketV2Result", "ListVersionsResult", "ListBucketVersionsResult",
-	"LocationConstraint", "CreateBucketConfiguration", "VersioningConfiguration",
+	"LocationConstraint", "CreateBucketConfiguration", "VersioningConfiguration", "DeleteResult",
 }

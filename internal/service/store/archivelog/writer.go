@@ -26,6 +26,7 @@ var (
 type Writer struct {
 	keys      uint64
 	surveyed  bool
+	resumed   bool   // and not yet surveyed
 	base      Object // the snapshot at which the archive's chain begins
 	head      uint64 // the beat at which it ends; zero if there is no chain
 	confirmed uint64
@@ -39,12 +40,13 @@ type Writer struct {
 // NewWriter returns a writer under the keys that follow so many revocations.
 func NewWriter(keys uint64) Writer { return Writer{keys: keys} }
 
-// Survey takes a listing of the whole log. One comes before anything is stored, and later ones find what has been lost.
+// Survey takes a listing of the whole log. One comes before anything is confirmed, and later ones find what has been lost.
 // After [ErrSuperseded] or [ErrBehind], the writer confirms no more.
 func (w *Writer) Survey(h History, l Listing) error {
 	if err := w.check(h, l); errors.Is(err, ErrBehind) {
 		return err
 	}
+	w.resumed = false
 	w.surveyed = l.claims(h.Era)
 	if !w.surveyed {
 		return cmp.Or(w.stopped, ErrUnclaimed)
@@ -58,6 +60,19 @@ func (w *Writer) Survey(h History, l Listing) error {
 		w.base = links[0]
 	}
 	return w.stopped
+}
+
+// Resume takes a listing from some beat on, before the first survey. If the log ends with a beat that the spool has, segments
+// may follow that at once. A survey must still come before any is confirmed.
+func (w *Writer) Resume(h History, l Listing) error {
+	if err := w.check(h, l); err != nil {
+		return err
+	}
+	if last := l.last(); last.Last && last.Era == h.Era && last.Keys == w.keys && h.has(last.Beat) {
+		w.head = last.Beat.Number
+		w.resumed = true
+	}
+	return nil
 }
 
 func (w *Writer) check(h History, l Listing) error {
@@ -112,7 +127,9 @@ func (w *Writer) Snapshot(h History, at time.Time, oldest uint64) (o Object, due
 func (w Writer) Head() uint64 { return w.head }
 
 // Extends reports whether segments can be added to that chain.
-func (w Writer) Extends(oldest uint64) bool { return w.ready() && !w.broken(oldest) }
+func (w Writer) Extends(oldest uint64) bool {
+	return (w.surveyed || w.resumed) && w.stopped == nil && !w.broken(oldest)
+}
 
 func (w Writer) ready() bool { return w.surveyed && w.stopped == nil }
 

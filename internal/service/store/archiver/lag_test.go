@@ -189,6 +189,21 @@ func TestASlowSurveyHoldsUpNoSegment(t *testing.T) {
 	})
 }
 
+func TestANewLeadersSegmentsDoNotWaitForItsSurvey(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		j, surveyDelay := judgedCell(t)
+		j.watch(2 * time.Second)
+		surveyDelay.Store(int64(time.Hour))
+		story{cell: j.cell}.leader().stop()
+		if _, worst := j.watch(6 * time.Second); worst > 2*time.Second {
+			t.Errorf("a restore would have lost %v", worst)
+		}
+		if j.serving()[0].Log().Archived(t.Context()) == nil {
+			t.Error("a barrier passes with no survey")
+		}
+	})
+}
+
 func TestAFollowerThatKeepsRestartingStopsNeitherTheLogNorABarrier(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		j, surveyDelay := judgedCell(t)

@@ -29,7 +29,8 @@ type lane struct {
 	listings chan archivelog.Listing // for upkeep
 
 	// These belong to keepConfirming.
-	surveyed time.Time         // zero if a survey is due
+	surveyed time.Time // zero if a survey is due
+	resumed  bool
 	previous archivelog.Object // the last that was confirmed
 
 	// The rest are under the run's lock.
@@ -105,6 +106,11 @@ func (l *lane) note(err error) {
 
 // surveyAndConfirm makes whichever listings are due.
 func (l *lane) surveyAndConfirm(ctx context.Context) error {
+	if !l.resumed {
+		if err := l.resume(ctx); err != nil {
+			return err
+		}
+	}
 	r := l.run
 	r.mu.Lock()
 	doubted := l.doubted
@@ -123,6 +129,25 @@ func (l *lane) surveyAndConfirm(ctx context.Context) error {
 		return nil
 	}
 	return l.confirm(ctx, arrived)
+}
+
+// resume lists only the log's end, so that a new leader's segments need not wait for its survey.
+func (l *lane) resume(ctx context.Context) error {
+	from := archivelog.Object{Keys: l.in.keys.Revocations()}
+	l.with(func(latest beat) error {
+		from.Era = latest.History.Era
+		from.Beat.Number = l.run.tail.oldest
+		return nil
+	})
+	listing, err := l.in.listWithin(ctx, from.Prefix(), requestPatience)
+	if err != nil {
+		return err
+	}
+	l.resumed = true
+	return l.with(func(latest beat) error {
+		defer l.advance()
+		return l.writer.Resume(latest.History, listing)
+	})
 }
 
 // confirm lists what could overtake the objects that have been put. That is the fence. The listing also reaches back to

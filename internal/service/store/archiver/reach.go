@@ -145,6 +145,9 @@ func (d *detour) plan(k kind) (ways []string, patience time.Duration) {
 	if k.large {
 		patience = max(patience, archivelog.BeatEvery)
 	}
+	if k.large && !k.put { // no segment waits for a survey, and each copy has the store walk the whole log
+		patience = max(patience, requestPatience)
+	}
 	return ways, patience
 }
 

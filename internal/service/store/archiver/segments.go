@@ -25,8 +25,8 @@ const (
 	// A slow archive has up to mostAhead segments in hand, while they are small. More would slow a narrow link further.
 	mostAhead    = 5
 	largestAhead = 1 << 20
-	// mostUnconfirmed segments outlast a survey that stalls, and the next.
-	mostUnconfirmed = int(2 * surveyPatience / archivelog.BeatEvery)
+	// Segments go on for an hour while listings fail.
+	mostUnconfirmed = int(time.Hour / archivelog.BeatEvery)
 )
 
 // stored is the outcome of putting a snapshot's or a segment's parts.
