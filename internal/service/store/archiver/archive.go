@@ -78,6 +78,12 @@ func (a archive) list(ctx context.Context, after string) (archivelog.Listing, er
 	return a.listWithin(ctx, after, 2*surveyPatience)
 }
 
+// listEnd returns what sorts from a beat on, under the present keys.
+func (a archive) listEnd(ctx context.Context, era archivelog.Era, beat uint64) (archivelog.Listing, error) {
+	from := archivelog.Object{Era: era, Keys: a.keys.Revocations(), Beat: archivelog.Beat{Number: beat}}
+	return a.listWithin(ctx, from.Prefix(), requestPatience)
+}
+
 func (a archive) listWithin(ctx context.Context, after string, patience time.Duration) (archivelog.Listing, error) {
 	var names []string
 	err := a.request(ctx, "list", patience, func(ctx context.Context) (err error) {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -26,6 +27,10 @@ func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records 
 		}
 		histories = append(histories, rec.History)
 	}
+	latest := slices.MaxFunc(histories, func(h, g archivelog.History) int {
+		return cmp.Or(cmp.Compare(h.Era.Number, g.Era.Number), cmp.Compare(h.Last, g.Last))
+	})
+	archives = slices.DeleteFunc(archives, func(a archive) bool { return a.endsWithin(ctx, latest) })
 	listings, unanswered := listAll(ctx, archives) // one that fails is empty
 	for _, l := range listings {
 		if !slices.ContainsFunc(histories, func(h archivelog.History) bool { return h.Check(l) == nil }) {
@@ -33,4 +38,14 @@ func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records 
 		}
 	}
 	return unanswered
+}
+
+// lastBeats is how many of a disk's own are looked at first. A whole listing may be slow, and must not hold up a sound cell's start.
+const lastBeats = 60
+
+// endsWithin reports whether the archive's log ends at one of a history's last beats, with no later claim.
+func (a archive) endsWithin(ctx context.Context, h archivelog.History) bool {
+	listing, err := a.listEnd(ctx, h.Era, h.Last-min(h.Last, lastBeats))
+	writer := archivelog.NewWriter(a.keys.Revocations())
+	return err == nil && writer.Resume(h, listing) == nil && writer.Head() != 0
 }

@@ -201,6 +201,8 @@ func TestANewLeadersSegmentsDoNotWaitForItsSurvey(t *testing.T) {
 		if j.serving()[0].Log().Archived(t.Context()) == nil {
 			t.Error("a barrier passes with no survey")
 		}
+		j.stop()
+		j.start() // nor does a cold start
 	})
 }
 

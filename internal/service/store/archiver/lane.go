@@ -133,13 +133,11 @@ func (l *lane) surveyAndConfirm(ctx context.Context) error {
 
 // resume lists only the log's end, so that a new leader's segments need not wait for its survey.
 func (l *lane) resume(ctx context.Context) error {
-	from := archivelog.Object{Keys: l.in.keys.Revocations()}
-	l.with(func(latest beat) error {
-		from.Era = latest.History.Era
-		from.Beat.Number = l.run.tail.oldest
-		return nil
-	})
-	listing, err := l.in.listWithin(ctx, from.Prefix(), requestPatience)
+	l.run.mu.Lock()
+	era := l.run.latest.History.Era
+	oldest := l.run.tail.oldest
+	l.run.mu.Unlock()
+	listing, err := l.in.listEnd(ctx, era, oldest)
 	if err != nil {
 		return err
 	}
