@@ -25,6 +25,7 @@ The model still has one segment at a time: a listing changes nothing in an archi
 
 A survey still delays confirmations, and so receipts. A new leader first lists only the log's end. If that is a beat which its spool has, its segments follow at once (`Writer.Resume`).
 A spool that has gone back sees its rival's beats there, and writes nothing. Confirmations still wait for the survey, so the fence is as modelled. `Resume` itself is not in the model.
+A cold start checks the disks against the log's end in the same way.
 We first left this out, as health would fail meanwhile. On a busy MinIO with five days' markers, a restarted cell then stored nothing in five minutes.
 
 ## Transfers are timed by their progress

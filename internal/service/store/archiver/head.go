@@ -45,7 +45,7 @@ const lastBeats = 60
 
 // endsWithin reports whether the archive's log ends at one of a history's last beats, with no later claim.
 func (a archive) endsWithin(ctx context.Context, h archivelog.History) bool {
-	listing, err := a.listEnd(ctx, h.Era, h.Last-min(h.Last, lastBeats))
+	listing, err := a.listEnd(ctx, h.Era, max(h.Last, lastBeats)-lastBeats+1)
 	writer := archivelog.NewWriter(a.keys.Revocations())
 	return err == nil && writer.Resume(h, listing) == nil && writer.Head() != 0
 }
