@@ -157,8 +157,10 @@ func TestWithNoTroubleARestoreLosesAtMostTwoSeconds(t *testing.T) {
 				set(false)
 				limit := patient(t)
 				j.delay(50 * time.Millisecond)
-				for j.watch(time.Second); j.trouble() != ""; j.watch(time.Second) {
+				j.watch(time.Second)
+				for j.trouble() != "" {
 					must.Succeed(t, limit.Err())
+					j.watch(time.Second)
 				}
 			}
 		})
