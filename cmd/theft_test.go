@@ -79,7 +79,7 @@ func TestATheft(t *testing.T) {
 	source.say(codename)
 	posing := thief.enrol(w.run("lanternpost-desk", "invite", thief.file, "mara"), "BCDEFGHIJKLMNOPQRSTUVWXYZ234567A") // his restore has suspended her account
 	posing.await("/api/conversations/"+conversation, `"source":"(connected)"`)
-	source.expect("restored from a backup") // which the thief has had to do
+	source.expect("The newsroom was restored") // which the thief has had to do
 	// Once this is saved nothing of his is owed an answer, so he spends no blocks on it after the revocation.
 	posing.reply(conversation, "nothing has changed")
 	posing.await("/api/conversations/"+conversation, `nothing has changed"[^}]*"delivery":"(saved)"`)

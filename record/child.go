@@ -205,7 +205,7 @@ func (c *child) screen() *View {
 		case s.Notice && strings.Contains(s.Text, "a key that you do not have"):
 			v.Alarms = append(v.Alarms, s.Text)
 		case s.Notice:
-			v.Restored = v.Restored || strings.Contains(s.Text, "restored from a backup")
+			v.Restored = v.Restored || strings.Contains(s.Text, "The newsroom was restored on")
 		case !s.Deleted || s.Cancelled && item.Tok != "A": // one that is deleted comes back as "A document"
 			v.Items = append(v.Items, item)
 		}

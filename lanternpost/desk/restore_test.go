@@ -235,7 +235,7 @@ func testEditorsAreToldWhatARestoreMayHaveCost(t *testing.T) {
 	ada.want(200, "GET", "/api/conversations", nil, `"restored":"`)
 	ada.want(200, "POST", api+"/messages", map[string]any{"id": "2", "text": "See you soon"})
 	ada.want(200, "GET", api, nil, `"restored":{"day":"`, `"length":1}`)
-	order := regexp.MustCompile(`(?s)a tip.*restored from a backup.*See you soon`)
+	order := regexp.MustCompile(`(?s)a tip.*was restored on.*See you soon`)
 	if !order.MatchString(ada.want(200, "GET", page, nil)) {
 		t.Error("the conversation does not show where it was cut off")
 	}

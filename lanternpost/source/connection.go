@@ -34,7 +34,7 @@ func (o *opened) connection(l *words.Language, status lanternpost.Status, coming
 func forgotten(l *words.Language, unknown *lanternpost.UnknownError) Connection {
 	why := l.Say("The editors may have deleted it, or your codename may have been voided on another device.")
 	if !unknown.Restored.IsZero() {
-		why += " " + l.Say("It may also have been lost on {day}, when the newsroom was restored from a backup.", l.Day(unknown.Restored.UTC()))
+		why += " " + l.Say("It may also have been lost on {day}, when the newsroom was restored.", l.Day(unknown.Restored.UTC()))
 	}
 	next := l.Say("If you send anything now, a new conversation begins under this codename, and it works again for anyone who has it. If you do not want that, erase this conversation, and begin with a new codename.")
 	return Connection{Tone: Bad, Gone: true, Title: l.Say("Connected to the newsroom, which has no conversation under your codename"), Advice: why + " " + next}
@@ -58,7 +58,7 @@ func connection(l *words.Language, status wick.Status, err error) Connection {
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"), Advice: notTaken.In(l)}
 	case over(status, err):
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"),
-			Advice: l.Say("The newsroom may have been restored from a backup, closed the conversation, or needed its place. Or your codename was used or voided on another device. Reconnect to carry on here, and ask the editors if you do not know which it was.")}
+			Advice: l.Say("The newsroom may have been restored, closed the conversation, or needed its place. Or your codename was used or voided on another device. Reconnect to carry on here, and ask the editors if you do not know which it was.")}
 	case status.Trouble == wick.ErrSlowLink: // so what is written does not go by itself
 		return troubled(l, status.Trouble)
 	case status.Trouble != nil:

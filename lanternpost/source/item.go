@@ -44,9 +44,9 @@ func gapItem(l *words.Language, status lanternpost.Status) Item {
 	return item
 }
 
-// restoreItem is the newsroom's word that it has gone back to a backup. No device can list all that this has cost.
+// restoreItem is the newsroom's word that it was restored, from a backup or its log. No device can list all that this has cost.
 func restoreItem(l *words.Language, status lanternpost.Status) Item {
-	text := l.Say("The newsroom was restored from a backup on {day}. What you or the editors sent before then may be missing, even if it was shown as saved. Send again what matters, and ask the editors to repeat anything that you may have missed.", l.Day(status.Restored.UTC()))
+	text := l.Say("The newsroom was restored on {day}. What you or the editors sent before then may be missing, even if it was shown as saved. Send again what matters, and ask the editors to repeat anything that you may have missed.", l.Day(status.Restored.UTC()))
 	return Item{Key: fmt.Sprint("restored-", status.Restored.Unix(), "-", status.RestoredAt), Notice: true, Time: status.Restored, DayOnly: true, Text: text}
 }
 

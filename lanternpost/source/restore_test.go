@@ -235,7 +235,7 @@ func testEveryDeviceIsToldOfARestore(t *testing.T) {
 	go r.Rooms[0].Watch(ctx)
 	told := func(c *Client) bool {
 		return slices.ContainsFunc(must.Get(c.View(ctx))(t).Items, func(item Item) bool {
-			return item.Notice && strings.Contains(item.Text, "restored from a backup on")
+			return item.Notice && strings.Contains(item.Text, "restored on")
 		})
 	}
 	away := newPerson(t, r.Network, r.Address)
@@ -270,7 +270,7 @@ func testEveryDeviceIsToldOfARestore(t *testing.T) {
 	}
 	c = late.start(t.TempDir())
 	err := c.Enter(ctx, late.prepare(c, Entrance{Return: true}))
-	if said, _ := Describe(c.Language(), err); !strings.Contains(said, "restored from a backup on") {
+	if said, _ := Describe(c.Language(), err); !strings.Contains(said, "restored on") {
 		t.Errorf("a source whose whole conversation is lost is told %q", said)
 	}
 }
