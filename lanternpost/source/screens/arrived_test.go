@@ -106,3 +106,12 @@ func TestAMessageThatIsHeldBackCanBeGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestADocumentThatAnotherTabHasDisplacedIsNamedAsNotSent(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		k := newTalker(t)
+		first := documentOn(k.choose("", "first.txt"))
+		k.choose("", "second.txt")
+		k.want(k.press("document", "document", first, "name", "first"), "first.txt was not sent", "second.txt")
+	})
+}
