@@ -48,9 +48,9 @@ It also finds the loss when an archive is left out and the desks do not stay off
 ## Costs
 
 - Chat waits while one archive and most authorities are down. It waits too if the whole cell restarts, or loses the authorities, while every archive is down.
-- A restore claims no sooner than 10 s after the desks were stopped, or 40 s after they fell silent. Before, that was 4.5 s.
+- A restore claims no sooner than 10 s after the desks were stopped, or up to 40 s after they fell silent: one such restore on the real programs ended 23 s after the cut. Before, the wait was 4.5 s.
 - With three authorities it needs `--desks-are-off` while one is down, or is of an earlier release.
-- A node that hears the authorities no longer asks the leader for a lease every 3 s. Losing one authority of three is no break.
+- A node that hears the authorities no longer asks the leader for a lease every 3 s. Losing one authority of three is no break: with one cut off together with a desk, the longest gap between notes was 0.33 to 0.45 s in three runs, and 0.19 to 0.24 s once both archives were down too.
 
 **What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can an archive that is no longer in the file, if the restore is of a backup (3271).
 What a cell confirmed with no archive, before it fell silent, is on its disks alone. The restore is stale if that went on for over ten seconds.

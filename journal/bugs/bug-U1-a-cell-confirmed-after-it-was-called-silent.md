@@ -10,4 +10,4 @@
 
 **The test.** `TestARecoveryOutwaitsANodeThatHasJustBeenCutOffFromTheAuthorities`, `TestARecoveryFailsIfTheNodeWakesJustBeforeItsClaim`.
 
-**The cost.** No restore claims sooner than 10 s after the desks were stopped, or 40 s after they lost power.
+**The cost.** No restore claims sooner than 10 s after the desks were stopped, or up to 40 s after they lost power.
