@@ -8,6 +8,6 @@
 
 To bring the offer back was weighed, and not built. The desk would have to keep its key for as long as the file is unfetched, so whoever forced out the codename would get a file that the source had seen and chosen to leave.
 
-**Test.** `TestBothEndsAreToldOfAFileThatNoHistoryLeavesOut`.
+**Test.** `TestBothEndsAreToldOfAFileThatNoHistoryLeavesOut`, and the end of `files.test.js`.
 
 **Cost.** The file has to be sent again. A return with no history reads the conversation's records of documents. One new key in a box, `id/unfetched`, which is absent until there is a note. A device names only its 32 newest replies, so a note may be needless.

@@ -36,12 +36,17 @@ async function send(stage, robin, id) {
   return page;
 }
 
-async function saveFromProgram(stage, codename, options, words) {
+async function comeBack(stage, computer, codename, options) {
   const page = await stage.page(options);
-  const program = await stage.source(`computer-${options.locale}`, page, "--proxy=none", "--lang", options.locale, stage.address);
+  const program = await stage.source(computer, page, "--proxy=none", "--lang", options.locale, stage.address);
   await page.goto(`${page.url()}return`);
   await page.fill("#codename", codename);
   await page.locator("#main button").first().click();
+  return { page, program };
+}
+
+async function saveFromProgram(stage, codename, options, words) {
+  const { page, program } = await comeBack(stage, `computer-${options.locale}`, codename, options);
   const thread = options.javaScriptEnabled === false ? page.frameLocator("iframe") : page;
   await thread.getByRole("button", { name: words.fetch }).press("Enter");
   await thread.locator(".saving summary").press("Enter");
@@ -90,5 +95,16 @@ test("an editor sends a source a PDF", { timeout }, async (t) => {
 
   await saveFromProgram(stage, codename, { locale: "ar" }, { fetch: "اجلبه", risk: "قد يكشفك" });
   await saveFromProgram(stage, codename, { locale: "en", javaScriptEnabled: false }, { fetch: "Fetch it", risk: "can give you away" });
+
+  // With no history an offer does not come back, and both ends are told.
+  const { page: first } = await comeBack(stage, "first", codename, { locale: "en" });
+  await press(first, "Bring back no history…");
+  await press(first, "Bring back no history");
+  await fetch(`${robin.api}/api/conversations/${id}/files?id=a&name=more.txt&as_is=true`, { method: "POST", headers: { Authorization: `Bearer ${robin.token}` }, body: "more" });
+  await see(first.locator(".message", { hasText: "more.txt" }), "Only this device can fetch it");
+  await until("its receipt", async () => (await robin(`conversations/${id}`)).entries.at(-1).delivery === "saved");
+  const { page: second } = await comeBack(stage, "second", codename, { locale: "en" });
+  await see(second.locator("#empty"), "ask them to send it again");
+  await see(desk, "offered here and never fetched");
   assert.deepEqual(stage.complaints, []);
 });
