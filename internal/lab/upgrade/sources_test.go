@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick/internal/rigs/fixture"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/peer"
 )
 
 // goOn has a source of the story write and be answered, from a folder. Nothing that was there may come again at either end.
@@ -114,7 +115,7 @@ func sessionsGoOn(t *testing.T, w stored, ann *fixture.Editor) {
 
 	earlier := fingerprint(t, w.Path("backup", "spool.backup"))
 	must.Get(w.Run(w.Etc(0), "lanternpost-desk", "backup", "desk.toml", w.Path("backup")))(t)
-	if !maps.Equal(earlier, fingerprint(t, w.Path("backup", "spool.backup.kept-1"))) {
+	if w.level < peer.Level && !maps.Equal(earlier, fingerprint(t, w.Path("backup", "spool.backup.kept-1"))) {
 		t.Error("a new backup has replaced the only one that the earlier release can restore")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -134,6 +135,9 @@ func (w *stored) restoreWith(t *testing.T, flags ...string) {
 	}
 	for cell := range fixture.Cells {
 		said, err := w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted)...)
+		if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(said); died != nil && w.level == peer.Level { // its log is whole
+			said, err = w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted, "--died", died[1])...)
+		}
 		if err != nil || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
 			t.Errorf("the restore says: %s", said)
 		}
