@@ -97,7 +97,9 @@ func testAMessageThatIsHeldBackIsNotCalledSent(t *testing.T) {
 	s.Resume()
 	testnet.Eventually(t, "its session is over", func() bool { return s.Session().Err() != nil })
 	must.Succeed(t, s.Reconnect(ctx))
-	if sent, ended := s.WaitSent(ctx), s.End(ctx); !errors.Is(sent, lanternpost.ErrMissing) || !errors.Is(ended, lanternpost.ErrMissing) {
+	sent := s.WaitSent(ctx)
+	ended := s.End(ctx)
+	if !errors.Is(sent, lanternpost.ErrMissing) || !errors.Is(ended, lanternpost.ErrMissing) {
 		t.Fatalf("WaitSent gives %v, and End %v", sent, ended)
 	}
 	must.Succeed(t, s.Reconnect(ctx))

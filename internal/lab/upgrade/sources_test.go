@@ -55,7 +55,7 @@ func goOn(t *testing.T, w stored, ann *fixture.Editor, name, folder string, show
 func someGoOn(t *testing.T, w stored, ann *fixture.Editor) {
 	goOn(t, w, ann, "long", w.Folder("long"), "the first tip of long", "question 0", "question 19", "a reply that waits for long")
 	goOn(t, w, ann, "answered", t.TempDir(), "the first tip of answered", "a reply that waits for answered")
-	if !w.restored {
+	if !w.restored || w.level == peer.Level { // a restore from a whole log is not stale
 		if screen := goOn(t, w, ann, "withheld", t.TempDir(), "a reply that waits for withheld"); strings.Contains(screen, "no return may show") {
 			t.Errorf("a history that was withheld has come back:\n%s", screen)
 		}

@@ -224,8 +224,10 @@ func expected(t *testing.T, w stored, was, now fixture.Answers) fixture.Answers 
 	}
 	// A program that reads an entry again calls its signer former if she has left the conversation since, as ann has this one.
 	if restricted, reads := was[path("restricted")+"?from=0"].(object); reads && w.Sealed {
-		if entry := page(now, "restricted")["entries"].([]any)[2].(object); entry["seal"] == "former" {
-			restricted["entries"].([]any)[2].(object)["seal"] = "former"
+		for i, entry := range page(now, "restricted")["entries"].([]any) {
+			if entry := entry.(object); entry["seal"] == "former" && entry["editor"] == "ann" {
+				restricted["entries"].([]any)[i].(object)["seal"] = "former"
+			}
 		}
 	}
 	if w.level >= 5 {
