@@ -8,6 +8,6 @@
 
 **Fix.** The writer outlasts a change of term. Health needs evidence that runs out. A desk tries its disk before it asks for admission, and one that keeps failing is admitted ever less often. See [the log's lag](../the-logs-lag.md).
 
-**Test.** `TestWithNoTroubleARestoreLosesAtMostTwoSeconds`, `TestAFollowerThatKeepsRestartingStopsNeitherTheLogNorABarrier` and `TestANodeThatKeepsFailingBeginsFewTerms`.
+**Test.** `TestWithNoTroubleARestoreLosesAtMostTwoSeconds`, `TestAFollowerThatKeepsRestartingStopsNeitherTheLogNorABarrier`, `TestADiskThatTakesNoWriteAsksForNoAdmission` and `TestANodeThatKeepsFailingBeginsFewTerms`.
 
 **Cost.** Health fails during a slow election. A desk that has stopped four times, each within ten seconds, waits for up to 30 s.

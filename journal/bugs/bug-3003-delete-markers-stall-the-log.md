@@ -10,4 +10,4 @@
 
 **Test.** `TestASlowSurveyHoldsUpNoSegment`, `TestADeletionLeavesNoMarker`, `TestOnlyMarkersThatHideNothingAreCleared`, and `make stores`.
 
-**Cost.** One more request for each deletion, in such a bucket.
+**Cost.** One more request for each deletion, in such a bucket. A busy MinIO clears some 1,500 old markers a second. Until its listing is quick again, segments are stored, but receipts wait.

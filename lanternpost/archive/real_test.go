@@ -170,6 +170,15 @@ func mendEachOther(t *testing.T, servers ...store) {
 		s.empty(t, "tips")
 		testnet.Eventually(t, "the alarm", func() bool { return strings.Contains(strings.Join(room.Archive().Troubles(), ""), "archive") })
 		download()
+		// A survey finds the log's loss within a minute, and that alarm then lasts for another.
+		logAlarm := func() bool { return strings.Contains(strings.Join(room.Troubles(), ""), "part of the cell's log") }
+		for _, want := range []bool{true, false} {
+			for began := time.Now(); logAlarm() != want; time.Sleep(time.Second) {
+				if time.Since(began) > 90*time.Second {
+					t.Fatalf("the log's alarm is not %v: %q", want, room.Troubles())
+				}
+			}
+		}
 	}
 	for _, s := range servers { // the disk and one archive are lost together
 		testnet.Eventually(t, "health", well)
