@@ -49,6 +49,8 @@ type Message struct {
 	State string
 	// Flaw is "missing", "moved" or "repeated" if the newsroom has tampered with the order here. Otherwise it is empty.
 	Flaw string
+	// Doubted is the text of a Withheld reply whose editor has left the conversation, or has a new key. Show it only on request, with a warning.
+	Doubted string
 }
 
 // A Conversation is a source's side of the tip line.
@@ -160,6 +162,7 @@ func messageOf(e lanternpost.Entry) Message {
 		m.Text = e.Document.Name
 	}
 	m.Text = strings.ToValidUTF8(m.Text, "\uFFFD") // Objective-C makes nil of any other string
+	m.Doubted = strings.ToValidUTF8(string(e.Doubted), "\uFFFD")
 	m.Flaw = e.Order.String()
 	switch {
 	case !e.Seal.Good() || !m.Mine && e.Kind != lanternpost.FromEditor:

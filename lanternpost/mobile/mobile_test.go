@@ -33,6 +33,9 @@ func (s *screen) OnMessage(m *mobile.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.messages[m.Position] = fmt.Sprintf("%s %s%s", m.State, m.Text, m.Flaw)
+	if m.Doubted != "" {
+		s.messages[m.Position] += "(" + m.Doubted + ")"
+	}
 }
 
 func (s *screen) OnState(state, _ string) {
