@@ -34,3 +34,13 @@ The model is `model/notesworld_test.go`. It has gained the operator, and a disk 
 - If only two desks of three return from a power cut, they wait for the third or for `proceed`. So the scenario `two-of-three-return` now gives the command, four seconds after the return, under the same limits. `two-snapshots-return` is its twin.
 - A cell with no leader waits while every archive is down, even if one of its desks has run all along.
 - No desk can be added or replaced while every archive is down.
+
+One run each, at full size on five threads of a busy machine. The outage is 120 s in the first, and 150 s in the second.
+
+| scenario | slowest reply, s | its limits |
+| --- | --- | --- |
+| `two-of-three-return`, before | 128 to 131 | at most 140 |
+| `two-of-three-return`, with the command | 132 | the same |
+| `two-snapshots-return` | 156 | 149 to 170 |
+
+The twin's snapshots were first taken a second before the cut. It passed, but the log had a later beat, and so the old rule would have passed too. At 200 ms the log showed nothing, and only the new rule held the two back.

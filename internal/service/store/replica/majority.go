@@ -86,7 +86,7 @@ func (s *Replica) weigh(ctx context.Context, q quorum, trusted bool) (why string
 	if trusted || why != "" {
 		// An operator is neither heeded nor asked if an archive shows his word to be false.
 		if err := s.checkHeadBriefly(ctx, q.copies, trusted); isOutdated(err) {
-			return "The disks that answer have gone back: " + oneLine(err)
+			return fmt.Sprintf("The disks that answer have gone back (%s)", oneLine(err))
 		}
 	}
 	if trusted {
