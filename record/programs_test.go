@@ -183,6 +183,9 @@ func (m *oneProcess) clusterStatus(ctx context.Context, c invocation) (unwell er
 	must(err)
 	defer admin.Close()
 	for _, n := range admin.Status(ctx) {
+		if slices.Contains(c.args, "--serving") {
+			n.Verdict = n.Verdict.AgainstServing()
+		}
 		fmt.Fprintf(c.out, "%s: up %t, %d of %d MiB, waiting for %q, troubles %v\n", n.Address, n.Up, n.Used>>20, n.Cap>>20, n.Waiting, n.Verdict)
 		if !n.Up || n.Waiting != "" || len(n.Verdict) > 0 {
 			unwell = errors.New("not every node is serving well")

@@ -377,11 +377,15 @@ func (w *world) signMasthead(lines string, nodes ...string) {
 
 // well reports whether the operator's status succeeds, and every desk says that it is healthy.
 func (w *world) well() bool {
-	if _, err := w.desks[0].operate(15, "wick", "cluster", "status", "intake.toml"); err != nil {
-		return false
-	}
-	return !slices.ContainsFunc(w.desks, func(n *node) bool {
+	status := []string{"wick", "cluster", "status", "intake.toml"}
+	for _, n := range w.desks {
 		e := health(n, false)
-		return e.Status != 200 && !(w.losesArchives && tellsOfAMend(e))
-	})
+		if w.losesArchives && tellsOfAMend(e) { // status then fails for the same alarm, and /healthz has shown that there is no other
+			status = []string{"wick", "cluster", "status", "--serving", "intake.toml"}
+		} else if e.Status != 200 {
+			return false
+		}
+	}
+	_, err := w.desks[0].operate(15, status...)
+	return err == nil
 }
