@@ -4,8 +4,8 @@
 
 **Cause.** Its old mark and signature stood for being filled.
 
-**Fix.** A desk strikes an archive that it lacks off the findings' list before it serves or puts. One that is not on the list fails health, and starts a pass at once. Only a cell that has never kept anything lists its archives without a pass.
+**Fix.** Before it serves or puts, a desk strikes off the findings' list any archive that it lacks, or did not have in its last run. A list that is too short fails health, and starts a pass at once. Only a cell that has never kept anything lists its archives without a pass.
 
 **Test.** `TestAnArchiveThatComesBackIsNotFilledUntilItHasCaughtUp`.
 
-**Cost.** Health fails for one pass after an upgrade, or after an archive's address changes. Every desk of a cell must spell the addresses alike.
+**Cost.** Health fails for one pass after an upgrade, or after an archive's address changes.

@@ -63,5 +63,8 @@ func (c *Client) Claim(ctx context.Context) error {
 		}
 		u.Signed = true
 	}
-	return errors.Join(saveUser(c.dir, u), saveKnown(ctx, c.store, c.dir))
+	if c.alarm.view().read { // until then the file has to show which archives are new
+		err = saveKnown(ctx, c.store, c.dir)
+	}
+	return errors.Join(err, saveUser(c.dir, u))
 }

@@ -3,11 +3,12 @@ package archive
 // An archive gets the newsroom's mark and a cell's signature only once it has all that the cell needs. So a desk that is
 // given none but a new, emptied or unmounted one refuses that, and calls nothing lost.
 //
-// A mark does not show what an archive missed while the desks went without it. So it also has to be in [findings.Filled].
+// A mark does not show what an archive missed while the desks went without it. So [findings.Filled] must count it too.
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -39,6 +40,20 @@ func names(copies []Archive) (names []string) {
 		names = append(names, a.String())
 	}
 	return names
+}
+
+// stillFilled returns what is left of [findings.Filled] once a node has started with its own archives. known has those of its last run, or is nil.
+// Another node may have made the list, and reach the same archives by other names. So one with none of this node's stands, unless those have changed.
+func stillFilled(filled, own []string, known map[string]string) []string {
+	isNew := func(name string) bool {
+		_, was := known[name]
+		return known != nil && !was
+	}
+	left := slices.DeleteFunc(slices.Clone(filled), func(name string) bool { return !slices.Contains(own, name) || isNew(name) })
+	if len(left) == 0 && !slices.ContainsFunc(own, isNew) {
+		return filled
+	}
+	return left
 }
 
 func (u user) hasFilled(ctx context.Context, a Archive) (bool, error) {

@@ -29,7 +29,7 @@ type findings struct {
 	Losses int `json:",omitempty"`
 	// LossAt is when the latest was.
 	LossAt time.Time `json:",omitzero"`
-	// Filled names the archives that had everything when the last pass ended, and that no node has gone without since.
+	// Filled names the archives that had everything when the last pass ended, and that no node has started without, or anew with, since.
 	Filled []string `json:",omitempty"`
 	// Mending is the parts that are being copied, and Hopeless some of those that no archive gives. Each pass begins with both.
 	// Any more of those than Lost counts are unreadable: an archive fails on them, and has not said that it lacks them.
@@ -68,9 +68,9 @@ type alarmView struct {
 	latest   findings
 	lasts    time.Duration // from a loss
 	stalled  bool          // this node's passes keep failing
-	read     bool          // the findings have been, and list no archive that this node lacks
+	read     bool          // the findings have been, since this node started
 	hasKept  bool          // the cell has had an archive, and so may have something to fill one with
-	behind   bool          // the findings do not call one of this node's archives filled
+	behind   bool          // the findings call fewer archives filled than this node has
 	unmarked bool          // one of them lacks its marks
 }
 

@@ -101,6 +101,28 @@ func TestAFolderWhoseDiskIsAwayIsNotFilledWhereItIs(t *testing.T) {
 	must.Succeed(t, running.Put(ctx, "part", 0, nil))
 }
 
+func TestWhichArchivesAreStillFilledAtAStart(t *testing.T) {
+	for _, c := range []struct{ when, filled, own, known, want string }{
+		{"nothing has changed", "a b", "a b", "a b", "a b"},
+		{"one is dropped", "a b", "a", "a b", "a"},
+		{"it comes back, and was never struck off", "a b", "a b", "a", "a"},
+		{"it replaces another, on an empty disk", "a c", "a b", "", "a"},
+		{"another node has other names for them", "x y", "a b", "a b", "x y"},
+		{"and one comes back", "x y", "a b", "a", ""},
+	} {
+		var known map[string]string
+		if c.known != "" {
+			known = map[string]string{}
+		}
+		for name := range strings.FieldsSeq(c.known) {
+			known[name] = ""
+		}
+		if got := strings.Join(stillFilled(strings.Fields(c.filled), strings.Fields(c.own), known), " "); got != c.want {
+			t.Errorf("when %s: %q", c.when, got)
+		}
+	}
+}
+
 // A failingFolder fails on every part but its marks, as cold storage does.
 type failingFolder struct{ Folder }
 

@@ -54,7 +54,7 @@ func (m *mending) begin(ctx context.Context) error {
 	for i, a := range m.copies {
 		lacksMark := slices.Contains(unmarked, i)
 		wasFilled := slices.Contains(m.wasFilled, a.String())
-		if lacksMark || !wasFilled {
+		if lacksMark || !wasFilled && len(m.wasFilled) < len(m.copies) { // the list may be in the names of another node
 			m.unfilled = append(m.unfilled, i)
 		}
 		if err == nil && lacksMark && wasFilled {

@@ -77,33 +77,40 @@ func (c *Client) Scrub(ctx context.Context, keeper Keeper, every time.Duration) 
 	}
 }
 
-// Begin has a node that starts learn what the scrub has found, before anybody asks for its health, and remember its archives.
+// Begin has a node that starts learn what the scrub has found, before anybody asks for its health.
 func (c *Client) Begin(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	c.readFindings(ctx, nil) // Scrub and Probe do both again
-	saveKnown(ctx, c.store, c.dir)
+	c.readFindings(ctx, nil) // Scrub does it again, and no part is put before it has succeeded
 }
 
-// readFindings also hands in some reports, and strikes off the archives that miss what this node puts.
+// readFindings also hands in some reports. The first time, it brings the filled archives and the known ones up to date with this node's.
 func (c *Client) readFindings(ctx context.Context, reported []Part) error {
 	own := names(Copies(c.store))
+	first := !c.alarm.view().read
 	note, err := c.node.Get(ctx, MarkedKey) // this is read first, since Claim writes it after the findings
 	if err != nil {
 		return err
 	}
 	err = c.updateFindings(ctx, func(f *findings) {
 		f.addReports(reported)
-		f.Filled = slices.DeleteFunc(f.Filled, func(name string) bool { return !slices.Contains(own, name) })
+		if first {
+			known, _ := loadKnown(c.dir) // Claim says what is wrong with that file
+			f.Filled = stillFilled(f.Filled, own, known)
+		}
 	})
-	if err == nil {
-		c.alarm.update(func() {
-			c.alarm.read = true
-			c.alarm.hasKept = note.Value != nil
-			c.alarm.behind = c.alarm.hasKept && len(c.alarm.latest.Filled) < len(own)
-		})
+	if err != nil {
+		return err
 	}
-	return err
+	if first {
+		saveKnown(ctx, c.store, c.dir)
+	}
+	c.alarm.update(func() {
+		c.alarm.read = true
+		c.alarm.hasKept = note.Value != nil
+		c.alarm.behind = c.alarm.hasKept && len(c.alarm.latest.Filled) < len(own)
+	})
+	return nil
 }
 
 // followFindings hands in what this node's readers have found, learns what the scrub has, and says when a pass should not wait.
