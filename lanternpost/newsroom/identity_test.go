@@ -27,9 +27,7 @@ func (s *scrubbed) alarmed(words string) func() bool {
 func TestAnArchiveThatComesBackIsNotFilledUntilItHasCaughtUp(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := startScrubbed(t, 1, 0)
-		s.await("the first pass", 3*scrubEvery, func() bool {
-			return strings.Contains(string(must.Get(s.Rooms[0].Node().Get(t.Context(), archive.FindingsKey))(t).Value), string(s.folders[1]))
-		})
+		must.Succeed(t, s.Rooms[0].Archive().Claim(t.Context()))
 		s.SetArchive(0, s.folders[0])
 		s.Restart(0) // for too short a time to scrub
 		s.keep()
