@@ -27,18 +27,19 @@ func (r Report) Gaps() error {
 	return errors.Join(gaps...)
 }
 
-// entryField is a line of conversation.json, which has one field to a line. An entry's kind comes before its seal.
-var entryField = regexp.MustCompile(`^ {6}"(kind|seal)": "(\w+)",?$`)
+// entryField is a line of conversation.json, which has one field to a line. An entry's position comes first, then its kind, and then its seal.
+var entryField = regexp.MustCompile(`^ {6}"(position|kind|seal)": "?(\w+)"?,?$`)
 
-// countGaps counts the entries whose text or document an export lacks. It reads by lines, and not as JSON, so that no file can take much memory.
-func (o *opener) countGaps(listing *zip.File) error {
+// readListing counts the entries whose text or document an export lacks, and notes which of its files are editors'.
+// It reads by lines, and not as JSON, so that no file can take much memory.
+func (o *opener) readListing(listing *zip.File) error {
 	r, err := listing.Open()
 	if err != nil {
 		return err
 	}
 	defer r.Close()
 	lines := bufio.NewReader(interruptible{o.ctx, r})
-	kind := ""
+	var kind, position string
 	for {
 		line, _, err := lines.ReadLine()
 		if err == io.EOF {
@@ -50,10 +51,15 @@ func (o *opener) countGaps(listing *zip.File) error {
 		field := entryField.FindStringSubmatch(string(line))
 		switch {
 		case field == nil:
+		case field[1] == "position":
+			position = field[2]
 		case field[1] == "kind" && field[2] == "lost":
 			o.Lost++
 		case field[1] == "kind":
 			kind = field[2]
+			if _, hasFile := o.fromEditor[position]; hasFile {
+				o.fromEditor[position] = kind == "editor"
+			}
 		case kind == "audience" || kind == "share": // they have only keys
 		case field[2] == "no_key":
 			o.Closed++

@@ -98,6 +98,8 @@ type opener struct {
 	keys    []age.Identity
 	room    int64 // for names: the bytes have theirs
 	cluster int64 // the least that a file takes of this disk
+	// fromEditor says of each position that has a file in an export whether an editor sent that.
+	fromEditor map[string]bool
 }
 
 const (
@@ -171,18 +173,29 @@ func listExport(r *io.SectionReader, name string) ([]*zip.File, error) {
 
 // export writes entries that may have so many bytes in all.
 func (o *opener) export(entries []*zip.File, left uint64) error {
+	o.fromEditor = map[string]bool{}
 	for _, f := range entries {
+		o.fromEditor[positionOf(f)] = false
 		if f.UncompressedSize64 > left || !f.Mode().IsRegular() || !filepath.IsLocal(f.Name) {
 			return fmt.Errorf("%w: %.100q is compressed, is a link, or leads out of the folder", ErrMalformed, f.Name)
 		}
 		left -= f.UncompressedSize64 // package zip gives no more than that
+	}
+	if err := o.readListing(entries[1]); err != nil {
+		return err
 	}
 	for _, f := range entries {
 		if err := o.exported(f); err != nil {
 			return err
 		}
 	}
-	return o.countGaps(entries[1])
+	return nil
+}
+
+// positionOf returns what the name of an export's document begins with.
+func positionOf(f *zip.File) string {
+	position, _, _ := strings.Cut(path.Base(f.Name), "-")
+	return position
 }
 
 // exported writes an entry of an export. A source's document that does not open must not keep the others back.
@@ -198,6 +211,9 @@ func (o *opener) exported(f *zip.File) error {
 		}
 		defer r.Close()
 		return how(name, r)
+	}
+	if o.fromEditor[positionOf(f)] { // it is as it was sent, whatever its name
+		return write(o.create)
 	}
 	opened := bundle.OpenedName(name)
 	if _, err := o.root.Lstat(opened); err == nil {

@@ -243,3 +243,19 @@ func TestASourcesDocumentIsNoExportWhateverItHolds(t *testing.T) {
 		t.Errorf("the folder has %v", made)
 	}
 }
+
+func TestAnEditorsFileStaysAsItWasSentWhateverItsName(t *testing.T) {
+	var b bytes.Buffer
+	z := zip.NewWriter(&b)
+	theirs := seal(t, must.Get(age.GenerateX25519Identity())(t), []byte("for the source"))
+	for _, file := range [][2]string{
+		{"conversation.txt", ""}, {"conversation.json", "      \"position\": 1,\n      \"kind\": \"editor\",\n"}, {"documents/1-answer.txt.age", string(theirs)},
+	} {
+		io.WriteString(must.Get(z.CreateHeader(&zip.FileHeader{Name: file[0]}))(t), file[1])
+	}
+	must.Succeed(t, z.Close())
+	made, report, err := try(t, seal(t, key, b.Bytes()))
+	if err != nil || report.Gaps() != nil || made["documents/1-answer.txt.age"] != string(theirs) {
+		t.Errorf("it gives %v, and %v", err, report.Gaps())
+	}
+}
