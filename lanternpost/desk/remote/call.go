@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,12 +24,13 @@ import (
 const slack = 2 * time.Second
 
 // A Client is the [screens.Accounts], [screens.Conversations] and [filing.Vault] of a newsroom's desks.
-// It keeps to one desk until that fails. Each of its errors is a [screens.Problem].
+// It keeps to one desk until that fails, or is not ready while another is. Each of its errors is a [screens.Problem].
 type Client struct {
 	http      *http.Client
 	downloads *http.Client
 	desks     []string
 	current   atomic.Int64 // among desks
+	checking  atomic.Bool  // see checkDesk
 }
 
 // NewClient returns a client of one desk or more, each such as "https://desk1.example.org:8443".
@@ -88,7 +90,7 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 		case answered && problem.Status != http.StatusServiceUnavailable && !otherRelease:
 			return value, nil, problem
 		case !answered:
-			problem = screens.Refusal(http.StatusServiceUnavailable, fmt.Sprintf("No desk answered (%v). It is safe to try again; if this goes on, tell your operator.", err))
+			problem = screens.Refusal(http.StatusServiceUnavailable, fmt.Sprintf("No desk answered (%v). It is safe to try again; if this goes on, tell your operator.", causeOf(err)))
 		}
 		if ctx.Err() != context.Canceled {
 			c.current.CompareAndSwap(desk, (desk+1)%count)
@@ -102,6 +104,17 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 		}
 	}
 	return value, nil, err
+}
+
+// causeOf leaves out the call's address, which tells an editor nothing.
+func causeOf(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the connection was closed")
+	}
+	if failure, is := errors.AsType[*url.Error](err); is {
+		return failure.Err
+	}
+	return err
 }
 
 func neverSent(err error) bool {
@@ -163,8 +176,8 @@ func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request i
 	return value, rest, err
 }
 
-func (c *Client) post(ctx context.Context, url string, body io.Reader) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+func (c *Client) post(ctx context.Context, address string, body io.Reader) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +187,7 @@ func (c *Client) post(ctx context.Context, url string, body io.Reader) (*http.Re
 	if ticket := screens.CallerOf(ctx).Ticket; ticket != "" {
 		r.Header.Set(ticketHeader, ticket)
 	}
-	if strings.HasSuffix(url, edition+document.name) || strings.HasSuffix(url, edition+attach.name) {
+	if strings.HasSuffix(address, edition+document.name) || strings.HasSuffix(address, edition+attach.name) {
 		return c.downloads.Do(r)
 	}
 	return c.http.Do(r)

@@ -19,6 +19,7 @@ var _ interface {
 } = (*Client)(nil)
 
 func (c *Client) Who(ctx context.Context) (screens.Person, error) {
+	c.checkDesk()
 	return who.call(ctx, c, none{})
 }
 
@@ -113,6 +114,7 @@ func (c *Client) AddToKeyStore(ctx context.Context, more filing.KeyStore) error 
 }
 
 func (c *Client) Changes(ctx context.Context, cursor string) (filing.Changes, error) {
+	c.checkDesk()
 	return changes.call(ctx, c, cursor)
 }
 
