@@ -48,6 +48,11 @@ func testAScriptVoidsOverNoHiddenReply(t *testing.T) {
 	if output, err := s.give("/show", "/void", "yes"); err != nil || strings.Count(output, "stay away") != 1 || !client.Voided() {
 		t.Errorf("both ended with %v, after:\n%s", err, output)
 	}
+	for _, e := range must.Get(r.Rooms[0].History(t.Context(), s.id))(t) {
+		if e.Unseen {
+			t.Error("editors are told that the reply which was shown was not seen")
+		}
+	}
 }
 
 func TestAnEndedSessionKeepsAChoiceOfNoHistoryAndNoScriptsVoiding(t *testing.T) {
