@@ -583,7 +583,7 @@ func (b *beat) act() {
 		e.Op = "shred"
 		e.Who = staff[0]
 		e.Toks = []string{d.Tok}
-		insist(r, desks, e, "DELETE", fmt.Sprintf("%s/documents/%d", api, d.Pos), nil)
+		insist(r, desks, e, "DELETE", strings.Replace(asSeen(e, desks), "?", fmt.Sprintf("/documents/%d?", d.Pos), 1), nil)
 	case dice < 68 && b.last != nil && len(b.last.Entries) > 0:
 		if tok := pick(r, b.last.Entries).Tok; strings.HasPrefix(tok, b.p.name) {
 			list(e, pick(r, desks), "", tok)

@@ -20,7 +20,11 @@ func (c *court) alerted(f *file, read, e *Event) (surely, maybe bool) {
 		if isNote && f.offers[s.Toks[0]] != nil {
 			span.T0 = f.offers[s.Toks[0]].T0 // an earlier try may have filed it
 		}
-		must, may := f.concerns(s, span, e.Who)
+		must := true // a note concerns everyone
+		may := true
+		if !isNote {
+			must, may = f.reassigns(s, span, e.Who)
+		}
 		byEarlierRelease := c.faulted("upgrade", span.T0, math.Inf(1))
 		surely = surely || must && s.good() && span.T0 > until(read) && s.T < e.T0 && !byEarlierRelease
 		hadNews := slices.ContainsFunc(e.Thread.Entries, func(entry Entry) bool {
@@ -37,9 +41,8 @@ func namesANote(token string) bool {
 	return kind == 'n'
 }
 
-// concerns reports whether a note or an assignment, made within a span, concerns an editor.
-// A note concerns the assignee, or everyone if there is none. An assignment does if it is a change.
-func (f *file) concerns(act, span *Event, editor string) (surely, maybe bool) {
+// reassigns reports whether an assignment to an editor, made within a span, is a change.
+func (f *file) reassigns(act, span *Event, editor string) (surely, maybe bool) {
 	var assignees []string
 	for _, set := range f.possible(span, func(s *Event) bool { return s.Op == "assignee" && s != act }) {
 		assignees = append(assignees, "")
@@ -52,10 +55,7 @@ func (f *file) concerns(act, span *Event, editor string) (surely, maybe bool) {
 	}
 	surely = true
 	for _, assignee := range assignees {
-		does := assignee == "" || assignee == editor
-		if act.Op == "assignee" {
-			does = assignee != editor
-		}
+		does := assignee != editor
 		surely = surely && does
 		maybe = maybe || does
 	}

@@ -192,7 +192,7 @@ func (s *storm) nameAgain(p *person) {
 		t := read(e, s.desks[0]).Thread
 		if t != nil && slices.ContainsFunc(t.Entries, func(e Entry) bool { return e.Kind == "audience" }) {
 			e.Arg = strings.Join(t.Editors, ",")
-			ask(&e, s.desks[0], "PATCH", "/api/conversations/"+id, map[string]any{"editors": t.Editors, "share_stored": true}, nil)
+			ask(&e, s.desks[0], "PATCH", asSeen(e, s.desks[:1]), map[string]any{"editors": t.Editors, "share_stored": true}, nil)
 			note(e)
 		}
 	}

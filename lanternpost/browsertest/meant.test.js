@@ -219,7 +219,7 @@ async function devicesAgreeOnDocuments(stage) {
   await press(first, "Cancel document-1");
   await see(first, "Cancelled");
   const { position } = await send(first, 21e6, 1);
-  await stage.editor.request(`conversations/${id}/documents/${position}`, undefined, "DELETE");
+  await stage.editor.deleteDocument(id, position);
   await see(first, "Not taken");
 
   const second = await stage.page();
@@ -263,7 +263,7 @@ async function aDeviceIsToldWhatOthersDid(stage) {
   };
   await send(first, "x".repeat(2e7));
   const { position } = await until("the document to begin", async () => (await stage.editor.entries(id)).find((entry) => entry.kind === "document"));
-  await stage.editor.request(`conversations/${id}/documents/${position}`, undefined, "DELETE");
+  await stage.editor.deleteDocument(id, position);
   await see(first, "Not taken");
 
   const second = await stage.page();

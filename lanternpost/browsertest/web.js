@@ -146,6 +146,11 @@ class Editor {
     return this.ask(`conversations/${id}/messages`, { id: randomUUID(), text });
   }
 
+  async deleteDocument(id, position) {
+    const { version } = await this.ask(`conversations/${id}`);
+    await this.request(`conversations/${id}/documents/${position}?version=${version}`, undefined, "DELETE");
+  }
+
   async download(id) {
     const { position } = (await this.entries(id)).find((entry) => entry.kind === "document");
     return Buffer.from(await (await this.request(`conversations/${id}/documents/${position}`)).arrayBuffer());

@@ -62,7 +62,7 @@ func TestAFileGoesOnlyAfterItsReviewAndIsExported(t *testing.T) {
 		if string(must.Get(fs.ReadFile(files, "documents/0-to sign.pdf"))(t)) != content || !strings.Contains(transcript, "ada, a document") {
 			t.Errorf("the export has another file, or says %s", transcript)
 		}
-		ada.want(200, "POST", page+"/documents/0/delete", url.Values{})
+		ada.want(200, "POST", page+"/documents/0/delete", url.Values{"version": {ada.find(page, `name="version" value="([^"]+)"`)}})
 		bo.lack(page, "to sign")
 		bo.await("/", "to sign", false)
 	})

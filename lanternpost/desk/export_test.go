@@ -90,8 +90,11 @@ func testAnExportIsSealedAndWhole(t *testing.T) {
 
 	bo.want(403, "DELETE", api+"/documents/2", nil)
 	bo.want(403, "POST", "/c/"+s.ID.String()+"/documents/2/delete", nil)
-	ada.want(404, "DELETE", api+"/documents/0", nil)
-	ada.want(204, "DELETE", api+"/documents/2", nil)
+	version := strings.TrimPrefix(ada.asSeen(api), api)
+	ada.want(404, "DELETE", api+"/documents/0"+version, nil)
+	ada.want(428, "DELETE", api+"/documents/2", nil)
+	ada.want(200, "GET", api, nil, "mistake")
+	ada.want(204, "DELETE", api+"/documents/2"+version, nil)
 	ada.want(404, "GET", api+"/documents/2", nil)
 	ada.lack(api, "mistake")
 

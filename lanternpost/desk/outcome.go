@@ -50,10 +50,17 @@ func partlyTaken(messages int) result {
 	return result{Outcome: screens.OutcomePartly, Reason: fmt.Sprintf("%d of them were taken", messages)}
 }
 
-// partlyTakenLine gives a batch's line that result, in the batch's own commit.
+// repeatWords are the detail of a line whose messages were filed already.
+const repeatWords = "tried again, and filed once"
+
+// partlyTakenLine gives a batch's line that result, in the batch's own commit. If no message was new, it says so.
 func partlyTakenLine(line []byte, messages int) []byte {
 	e := decoded[event](line)
-	e.result = partlyTaken(messages)
+	if messages > 0 {
+		e.result = partlyTaken(messages)
+	} else if e.Action == actionReply || e.Action == actionNote {
+		e.Detail = repeatWords
+	}
 	return encoded(e)
 }
 

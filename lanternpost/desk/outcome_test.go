@@ -101,7 +101,7 @@ func testEveryLineOfTheAuditLogHasItsOutcome(t *testing.T) {
 		clicks.Wait()
 		return strings.Join(slices.Sorted(strings.FieldsSeq(ada.outcomes("action=deleted"))), " ")
 	}
-	if got := doubleClick(page+"/documents/1/delete", url.Values{}); got != "done failed failed" {
+	if got := doubleClick(page+"/documents/1/delete", url.Values{"version": {ada.find(api, `"version":"([^"]+)"`)}}); got != "done failed failed" {
 		t.Errorf("after a double click on a document: %s", got)
 	}
 	ada.await("/", "1 document", false)

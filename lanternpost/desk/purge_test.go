@@ -219,7 +219,7 @@ func TestAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
 func testAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ada := c.program("ada", true)
-	bo := c.program("bo", false)
+	bo := c.program("bo", true)
 	c.seal(false, map[uint16][]string{0: {"ada", "bo"}, 1: {"bo"}})
 	purge := Purge{Window: Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}, Unread: true}
 	s := c.Begin()
@@ -229,13 +229,20 @@ func testAPurgeKeepsATeamsTipUntilAMemberCallsItSpam(t *testing.T) {
 	bo.await("/", "Inbox <span>1</span>", true)
 
 	ada.want(200, "POST", "/api/purge", purge, `"conversations":0`)
-	ada.want(200, "POST", "/api/survey", purge.Window, `"kept":1`)
+	counts := func(editor *client, part string) bool {
+		return strings.Contains(editor.want(200, "POST", "/api/survey", purge.Window), part)
+	}
+	if counts(ada, `"kept":1`) || !counts(bo, `"kept":1`) {
+		t.Error("a survey counts a team's conversation for an outsider, or not for a member")
+	}
+	bo.want(200, "POST", "/api/purge", purge, `"conversations":0`)
 	if err := c.Rooms[0].Discard(t.Context(), &empty.Summary, time.Time{}); err != newsroom.ErrChanged {
 		t.Errorf("a purge that looked before the tip came gives %v", err)
 	}
 	bo.want(204, "PATCH", api, map[string]any{"spam": true})
 	bo.await("/?view=spam", s.ID.String(), true)
-	ada.want(200, "POST", "/api/purge", purge, `"conversations":1`)
+	ada.want(200, "POST", "/api/purge", purge, `"conversations":0`)
+	bo.want(200, "POST", "/api/purge", purge, `"conversations":1`)
 }
 
 func TestAPurgeKeepsWhatWasSentAfterItsWindow(t *testing.T) {

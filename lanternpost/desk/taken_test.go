@@ -178,8 +178,9 @@ var takings = map[string]taking{
 		s := c.BeginIn(0)
 		must.Get(s.Upload(c.t.Context(), "", "ledger.txt", strings.NewReader("the figures")))(c.t)
 		must.Succeed(c.t, s.WaitSent(testservice.Context(c.t)))
-		document := "/api/conversations/" + s.ID.String() + "/documents/0"
-		return func() { ada.want(204, "DELETE", document, nil) },
+		api := "/api/conversations/" + s.ID.String()
+		document := api + "/documents/0"
+		return func() { ada.want(204, "DELETE", document+strings.TrimPrefix(ada.asSeen(api), api), nil) },
 			func() { ada.wantRefusal(404, document, "the deleted document can be read again") }
 	}},
 	"restricting": {true, func(c *campus, ada *client) (act, check func()) {
@@ -188,7 +189,7 @@ var takings = map[string]taking{
 		ada.want(204, "PATCH", api, map[string]any{"editors": []string{"ada"}})
 		act = func() {
 			ada.want(204, "PATCH", ada.asSeen(api), map[string]any{"editors": []string{"ada", "di"}})
-			di.want(204, "PATCH", api, map[string]any{"editors": []string{"di"}})
+			di.want(204, "PATCH", ada.asSeen(api), map[string]any{"editors": []string{"di"}})
 		}
 		return act, func() {
 			ada.wantRefusal(404, api, "the conversation that was handed over can be read again")

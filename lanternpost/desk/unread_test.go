@@ -38,8 +38,8 @@ func testAColleagueMakesARowUnreadForWhoeverItConcerns(t *testing.T) {
 		{"a reply", ada, another(false), ""},
 		{"an assignment", ada, map[string]any{"assignee": "bob"}, "bob"},
 		{"its repeat", ada, map[string]any{"assignee": "bob"}, ""},
-		{"a note for the assignee", cyd, another(true), "bob"},
-		{"the assignee's own", bob, another(true), ""},
+		{"a note while there is an assignee, who may have left", cyd, another(true), "ada bob"},
+		{"the assignee's own", bob, another(true), "ada cyd"},
 	} {
 		editors := []*client{ada, bob, cyd}
 		for _, editor := range editors {

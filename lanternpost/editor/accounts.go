@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +18,14 @@ import (
 // whoLasts is how long the program goes by a desk's word on whose a token is. A desk checks it again in every other call.
 const whoLasts = time.Second
 
+// ownerWait is how long a desk may keep an editor from stopping what this computer is sending.
+const ownerWait = 2 * time.Second
+
 type logins struct {
 	// latest is the last token that a desk has vouched for.
 	latest atomic.Pointer[login]
+	// vouched has each sign-in of the folder's editor until a desk says that it has ended: a screens.Person by its token.
+	vouched sync.Map
 	// displaced is set once this run has left its identity at the desks. It is the time of the request that it found there, or zero.
 	displaced atomic.Pointer[time.Time]
 }
@@ -40,6 +46,7 @@ func (p *Program) adopt(token string, editor screens.Person) error {
 	if err := p.checkOwner(editor.ID); err != nil {
 		return err
 	}
+	p.logins.vouched.Store(token, editor)
 	earlier := p.logins.latest.Swap(&login{token, editor, time.Now()})
 	if earlier == nil {
 		p.keysDue.raise()
@@ -67,6 +74,7 @@ func (p *Program) asEditor(ctx context.Context, fn func(context.Context) error) 
 	err := fn(screens.WithCaller(ctx, screens.Caller{Token: l.token}))
 	if err == screens.ErrSignedOut {
 		p.logins.latest.CompareAndSwap(l, nil)
+		p.logins.vouched.Delete(l.token)
 	}
 	return err
 }
@@ -84,10 +92,29 @@ func (p *Program) Who(ctx context.Context) (screens.Person, error) {
 	if err == nil {
 		err = p.adopt(token, editor)
 	}
+	if err == screens.ErrSignedOut {
+		p.logins.vouched.Delete(token)
+	}
 	if err != nil {
 		return screens.Person{}, err
 	}
 	return editor, nil
+}
+
+// Owner implements [screens.Private].
+func (p *Program) Owner(ctx context.Context) (screens.Person, error) {
+	last, vouched := p.logins.vouched.Load(screens.CallerOf(ctx).Token)
+	if !vouched {
+		return p.Who(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx) // a deadline would count against a desk on a slow link
+	defer cancel()
+	defer time.AfterFunc(ownerWait, cancel).Stop()
+	editor, err := p.Who(ctx)
+	if err != nil && screens.Explain(err, p.cfg.Log).Status == http.StatusServiceUnavailable {
+		return last.(screens.Person), nil
+	}
+	return editor, err
 }
 
 func (p *Program) signedIn(l screens.Login, err error) (screens.Login, error) {
@@ -134,6 +161,7 @@ var errSamePassphrase = screens.BadInput("That is the passphrase of this compute
 // SignOut implements [screens.Store].
 func (p *Program) SignOut(ctx context.Context) error {
 	defer p.logins.latest.Store(nil)
+	defer p.logins.vouched.Delete(screens.CallerOf(ctx).Token)
 	return p.desks.SignOut(ctx)
 }
 

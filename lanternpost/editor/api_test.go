@@ -50,9 +50,10 @@ PATCH C {"editors":["nobody"]}
 POST C/messages?version=V {"id":"g","text":"five"}
 GET C/documents/0
 GET C/documents/99
-DELETE C/documents/0
+DELETE C/documents/0?version=NOW
 DELETE C/documents/1
-DELETE C/documents/1
+DELETE C/documents/1?version=NOW
+DELETE C/documents/1?version=NOW
 GET C/documents/1
 PATCH C {"read":true}
 GET C

@@ -147,7 +147,7 @@ func TestAFileIsRefusedOrDeletedWithItsReason(t *testing.T) {
 		w.hears(s, "sign it")
 		w.say(s, "no")
 
-		mara.call(204, "DELETE", fmt.Sprint(path(s), "/documents/", position), nil)
+		mara.call(204, "DELETE", fmt.Sprint(path(s), "/documents/", position, "?version=", mara.version(s)), nil)
 		mara.reads(s, "hello", "document", "sign it", "no") // nothing is missing
 		mara.lists("q=form")
 		mara.call(404, "GET", fmt.Sprint(path(s), "/documents/", position), nil)

@@ -24,6 +24,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/sealing"
 )
 
 const (
@@ -47,7 +48,7 @@ const (
 	whyStopped = "You stopped the sending."
 )
 
-var errManyBulkReplies = conflict("This program keeps 50 replies to many, each for a day or until you have closed its report. Close the reports in your inbox, or wait.")
+var errManyBulkReplies = conflict("This program keeps 50 replies to many, each for a day, and for longer while your inbox links to its report. Wait until the oldest has gone, or answer these one by one.")
 
 type bulkReply struct {
 	ID, Text string
@@ -111,13 +112,16 @@ func (p *Program) Vet(ctx context.Context, ids []lanternpost.ID) ([]screens.Reci
 	for i, id := range ids {
 		r := &recipients[i]
 		r.ID = id
-		if visible.wordOn(id) == absent {
+		if visible.denies(id) {
 			r.Why = whyGone
 			continue
 		}
 		err := p.with(id, func(c *conversation) error {
 			r.Fingerprint = lanternpost.ID(c.fingerprint())
-			r.Why = p.whyNoCopy(k, c)
+			r.Why = p.whyNoCopy(k, c, visible.wordOn(id) != absent && p.backlog.vouchesFor(id))
+			if c.listed {
+				r.Seen = c.row.AllSeen()
+			}
 			return nil
 		})
 		if err != nil {
@@ -127,18 +131,21 @@ func (p *Program) Vet(ctx context.Context, ids []lanternpost.ID) ([]screens.Reci
 	return recipients, nil
 }
 
-// whyNoCopy returns nothing for a conversation that the index has yet to get. Sending fetches and checks that.
-func (p *Program) whyNoCopy(k *keyring, c *conversation) string {
+// whyNoCopy returns nothing for a conversation of which the index may lack some. Sending fetches and checks that.
+func (p *Program) whyNoCopy(k *keyring, c *conversation, upToDate bool) string {
 	switch {
-	case !c.listed:
-		return ""
-	case c.row.Void:
+	case c.listed && c.row.Void:
 		return whyVoid
+	case !c.listed || !upToDate:
+		return ""
 	case c.plain(k):
 		return whyPlain
 	}
 	if err := p.checkWriter(k, c); err != nil && p.isFinal(err) {
 		return err.Error()
+	}
+	if c.thread.Source == (sealing.Identity{}) {
+		return worded(http.StatusConflict, sealing.ErrNoSource).Error()
 	}
 	return ""
 }
@@ -321,16 +328,34 @@ func (r *round) try(ctx context.Context, some []int) error {
 		})
 	}
 	senders.Wait()
+	var ids []lanternpost.ID
+	for _, i := range some {
+		ids = append(ids, r.Copies[i].ID)
+	}
+	r.refresh(ctx, ids...) // a desk files a reply even for a source that has just voided its codename
+	voided := map[int]bool{}
+	for _, i := range some {
+		voided[i] = r.isVoid(i)
+	}
 	return r.editBulkReply(r.ID, func(b *bulkReply) {
 		for n, i := range some {
 			outcomes[n](&b.Copies[i])
+			if voided[i] {
+				b.Copies[i].Sent = false
+				b.Copies[i].Why = whyVoid
+			}
 		}
 	})
 }
 
+func (r *round) isVoid(i int) bool {
+	row := r.index.Row(r.Copies[i].ID)
+	return row != nil && row.Void
+}
+
 // sendCopy returns the edit that records its outcome.
 func (r *round) sendCopy(ctx context.Context, i int) func(*bulkCopy) {
-	if ctx.Err() != nil || r.passesOver(i) {
+	if ctx.Err() != nil || r.passesOver(i) || r.isVoid(i) {
 		return func(c *bulkCopy) { c.Tries-- }
 	}
 	ctx, cancel := context.WithTimeout(ctx, screens.Patience)

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -210,15 +209,9 @@ func testABulkReplySaysWhoIsLeftOut(t *testing.T) {
 	must.Succeed(t, void.Void(t.Context()))
 	mara.awaits("the voiding", func() bool { return strings.Contains(string(mara.call(200, "GET", path(void), nil)), `"void":true`) })
 	mara.lists("", "four", "one", "three", "two")
-	values := func(page, name string) (all []string) {
-		for _, match := range regexp.MustCompile(`name="`+name+`" value="([^"]*)"`).FindAllStringSubmatch(page, -1) {
-			all = append(all, match[1])
-		}
-		return all
-	}
 	inbox := mara.browse("/")
-	picks := slices.DeleteFunc(values(inbox, "id"), func(pick string) bool { return strings.HasPrefix(pick, unticked.ID.String()) })
-	_, page := mara.submit("POST", "/bulk", url.Values{"do": {"reply"}, "all": {"on"}, "id": picks, "shown": values(inbox, "shown"), "drawn": values(inbox, "drawn")})
+	picks := slices.DeleteFunc(valuesIn(inbox, "id"), func(pick string) bool { return strings.HasPrefix(pick, unticked.ID.String()) })
+	_, page := mara.submit("POST", "/bulk", url.Values{"do": {"reply"}, "all": {"on"}, "id": picks, "shown": valuesIn(inbox, "shown"), "drawn": valuesIn(inbox, "drawn")})
 	for _, want := range []string{"Reply to 2 sources", "voided", "no tick"} {
 		if !strings.Contains(page, want) {
 			t.Fatalf("no %q in %s", want, page)
@@ -226,7 +219,7 @@ func testABulkReplySaysWhoIsLeftOut(t *testing.T) {
 	}
 
 	mara.call(204, "DELETE", path(deleted)+"?version="+mara.version(deleted), nil)
-	form := url.Values{"id": values(page, "id"), "to": values(page, "to"), "text": {"<b>thanks</b>"}}
+	form := url.Values{"id": valuesIn(page, "id"), "to": valuesIn(page, "to"), "text": {"<b>thanks</b>"}}
 	location, _ := mara.submit("POST", "/replies", form)
 	if again, _ := mara.submit("POST", "/replies", form); again != location {
 		t.Errorf("a second press leads to %s, and the first to %s", again, location)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"net/http"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -50,16 +51,19 @@ func (p *Program) Document(ctx context.Context, part screens.Part) (lanternpost.
 		return lanternpost.Document{}, nil, err
 	}
 	it.describe(&doc, it.Text)
-	if it.attached() {
-		opened, err := openAttachment(sealing.ParseAttachment(*it.File, it.Text), content)
-		return doc, opened, err
+	if !it.attached() {
+		return doc, &checked{content, doc.Size, sha256.New(), doc.Hash}, nil
 	}
-	return doc, &checked{content, doc.Size, sha256.New(), doc.Hash}, nil
+	defer content.Close()
+	if part.Trial {
+		return doc, http.NoBody, nil
+	}
+	opened, err := openAttachment(sealing.ParseAttachment(*it.File, it.Text), screens.Moving(ctx, content))
+	return doc, opened, err
 }
 
 // openAttachment gives no byte until all have the right hash, since nothing else shows that a desk has changed one.
-func openAttachment(a sealing.Attachment, travelled io.ReadCloser) (io.ReadCloser, error) {
-	defer travelled.Close()
+func openAttachment(a sealing.Attachment, travelled io.Reader) (io.ReadCloser, error) {
 	content, err := io.ReadAll(io.LimitReader(a.Open(travelled), min(a.Size, lanternpost.MaxAttachment)))
 	switch {
 	case err != nil || int64(len(content)) < a.Size:

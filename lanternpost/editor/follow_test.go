@@ -157,7 +157,7 @@ func testADocumentComesBackWithEachRestore(t *testing.T) {
 	first()
 	w.startDesk()
 	mara.reads(s, "tip", "ledger.txt")
-	mara.call(204, "DELETE", path(s)+"/documents/1", nil)
+	mara.call(204, "DELETE", path(s)+"/documents/1?version="+mara.version(s), nil)
 	mara.lists("q=ledger")
 	second()
 	w.startDesk()

@@ -11,7 +11,6 @@ import (
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/editor/internal/folder"
 	"example.org/wick/lanternpost/filing"
-	"example.org/wick/lanternpost/search"
 )
 
 // searchTime is how long one page of a search takes up further conversations. The next page goes on from there.
@@ -68,7 +67,7 @@ func (p *Program) List(ctx context.Context, req screens.ListRequest) (screens.Pa
 		page.Labels = said.Labels
 	}
 	if req.Inbox {
-		page.Elsewhere = q.Elsewhere(len(rows), func(other screens.Query) bool {
+		page.Elsewhere = q.Elsewhere(func(other screens.Query) bool {
 			found, _, _ := l.find(other, top, 1) // it is only a hint
 			return len(found) > 0
 		})
@@ -148,7 +147,7 @@ func (l listing) mayMatchAbove(q screens.Query, cursor string) bool {
 			}
 		}
 	}
-	found, stopped, err := l.index.Find(above, searchOf(q), 0, time.Now().Add(searchTime))
+	found, stopped, err := l.index.Find(above, q.Parsed(), 0, time.Now().Add(searchTime))
 	return len(found) > 0 || stopped != nil || err != nil
 }
 
@@ -167,12 +166,6 @@ func (l listing) shown(q screens.Query, after filing.Place) iter.Seq[*folder.Row
 	}
 }
 
-func searchOf(q screens.Query) search.Search {
-	s := search.Parse(q.Search)
-	s.ByName = !q.Spare
-	return s
-}
-
 // find returns up to a number of rows, and a cursor if there may be more.
 func (l listing) find(q screens.Query, after filing.Place, limit int) (found []*folder.Row, next string, err error) {
 	var stopped *folder.Row
@@ -183,7 +176,7 @@ func (l listing) find(q screens.Query, after filing.Place, limit int) (found []*
 				break
 			}
 		}
-	} else if s := searchOf(q); len(s.Terms) > 0 { // a search for "$$$" must not find everything, to be marked as spam
+	} else if s := q.Parsed(); len(s.Terms) > 0 { // a search for "$$$" must not find everything, to be marked as spam
 		rows := l.shown(q, after)
 		if err := l.save(); err != nil { // so that the texts are no older than those rows
 			return nil, "", err

@@ -118,7 +118,7 @@ func (p *Program) reveal(k *keyring, c *conversation, shown *screens.Conversatio
 	shown.Fingerprint = lanternpost.ID(c.fingerprint())
 	shown.TeamNumber = c.likelyTeam()
 	shown.Team = k.teamName(shown.TeamNumber)
-	shown.Reading = screens.Reading{Audience: c.audience(k), Plain: c.plain(k), Warnings: p.warnings(k, c)}
+	shown.Reading = screens.Reading{Audience: c.audience(k), Plain: c.plain(k), Warnings: append(p.warnings(k, c), p.filesOnTheirWay(c.row.ID)...)}
 	a := c.arrange(k)
 	hidden := c.hiddenReplies(k)
 	moved := false

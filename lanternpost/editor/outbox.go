@@ -127,11 +127,12 @@ func (p *Program) willPass(err error) bool {
 
 // dropFile takes a file out of the outbox, and tells its editor some news of it, unless another try has done so.
 func (p *Program) dropFile(o outgoing, news string) error {
+	file := p.describeFile(o)
 	err := p.folder.update(func(s *secrets) {
 		others := slices.DeleteFunc(slices.Clone(s.Outgoing), func(other outgoing) bool { return other.Key == o.Key })
 		if len(others) < len(s.Outgoing) && news != "" {
 			s.News = slices.Clip(s.News)
-			s.tell(fmt.Sprintf("Your file %q %s", o.Name, news))
+			s.tell(file + " " + news)
 		}
 		s.Outgoing = others
 	})
@@ -192,12 +193,24 @@ func (p *Program) resumeFile(ctx context.Context, o outgoing) error {
 	return p.dropFile(o, "was held up, and has now reached the desks.")
 }
 
-// filesOnTheirWay says which files are in the outbox.
-func (p *Program) filesOnTheirWay() (notices []string) {
+// filesOnTheirWay says which files are in the outbox: all, or only those for some conversations.
+func (p *Program) filesOnTheirWay(only ...lanternpost.ID) (notices []string) {
 	for _, o := range p.folder.secrets().Outgoing {
-		notices = append(notices, fmt.Sprintf("Your file %q is still on its way to the desks. It goes by itself while this program runs, and you are signed in.", o.Name))
+		if only != nil && !slices.Contains(only, o.Conversation) {
+			continue
+		}
+		notices = append(notices, p.describeFile(o)+" is still on its way to the desks. It goes by itself while this program runs, and you are signed in.")
 	}
 	return notices
+}
+
+// describeFile begins a sentence.
+func (p *Program) describeFile(o outgoing) string {
+	source := screens.Recipient{ID: o.Conversation, Fingerprint: o.Fingerprint}
+	if row := p.index.Row(o.Conversation); row != nil {
+		source.Fingerprint = row.Anchor
+	}
+	return fmt.Sprintf("For %s, your file %q", source.Row().Nickname(), o.Name)
 }
 
 // sweepOutbox removes the copies that a crash has left with no key.

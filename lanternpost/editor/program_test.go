@@ -78,7 +78,7 @@ func testADaysWork(t *testing.T) {
 		t.Errorf("a swapped document came whole: %q", got)
 	}
 
-	mara.call(204, "DELETE", path(s)+"/documents/2", nil)
+	mara.call(204, "DELETE", path(s)+"/documents/2?version="+mara.version(s), nil)
 	mara.lists("q=ledger")
 	mara.call(204, "PATCH", path(s), object{"spam": true})
 	mara.lists("view=spam&q=harbour", "two")

@@ -2,6 +2,7 @@ package editor
 
 import (
 	"cmp"
+	"slices"
 
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/filing"
@@ -9,10 +10,11 @@ import (
 
 // checkSeen refuses to give a conversation to some accounts, if that would show anyone what the change's maker has not
 // seen. The program checks this, and not a desk, since it hands out the keys of just the entries that it has now.
+// With no version, a change may be older than the readers that stand, so it may not replace those.
 func (c *conversation) checkSeen(k *keyring, change screens.Change, accounts []string) error {
 	widens := filing.Widens(c.namedAccounts(k), accounts) || filing.Widens(c.row.Editors, accounts) // nobody may have signed the desk's
 	switch {
-	case change.Seen.IsZero() && widens:
+	case change.Seen.IsZero() && (widens || c.thread.Audience.Serial > 0 && !slices.Equal(accounts, sorted(c.audience(k)))):
 		return screens.ErrUnseen
 	case !change.Seen.IsZero() && widens && change.Seen != c.row.AllSeen():
 		return screens.ErrChanged

@@ -29,7 +29,7 @@ func testAnotherSourcesFingerprintStopsEveryAct(t *testing.T) {
 		query := "?fingerprint=" + fingerprint.String()
 		mara.call(status, "POST", path(s)+"/answering"+query, nil)
 		mara.call(status, "PATCH", path(s)+query, object{"spam": true})
-		mara.call(status, "DELETE", path(s)+"/documents/1"+query, nil)
+		mara.call(status, "DELETE", path(s)+"/documents/1"+query+"&version="+mara.version(s), nil)
 		mara.call(status, "DELETE", path(s)+query+"&version="+mara.version(s), nil)
 	}
 	act(409, lanternpost.ID{1})

@@ -28,11 +28,16 @@ func testEditorsAreToldOfAReplyThatTheSourceHides(t *testing.T) {
 		t.Error("a reply is called hidden while its writer has the conversation")
 	}
 	omar = mara.hire("omar", true)
-	if strings.Count(mara.browse(page), "Hidden from the source") != 1 {
+	if strings.Count(mara.browse(page), "idden from the source") != 1 {
 		t.Error("the reply that waits is not the only one that is called hidden")
 	}
 	s.Resume()
-	w.awaits("the source has saved it", func() bool { return strings.Contains(mara.browse(page), "Perhaps hidden from the source") })
+	w.awaits("the source has saved it", func() bool {
+		return strings.Count(string(mara.call(200, "GET", path(s), nil)), `"delivery":"saved"`) == 2
+	})
+	if !strings.Contains(mara.browse(page), "Perhaps hidden from the source") {
+		t.Error("the reply that was saved is not in doubt")
+	}
 	history := must.Get(s.History(t.Context()))(t)
 	if last := history[len(history)-1]; last.Seal.Good() {
 		t.Errorf("the source is shown %q", last.Text)

@@ -111,6 +111,11 @@ func (v *visibility) wordOn(id lanternpost.ID) int32 {
 	return absent
 }
 
+// denies reports that the desks have said that a conversation is gone. A cell that is silent, or behind, has said nothing.
+func (v *visibility) denies(id lanternpost.ID) bool {
+	return len(v.current) > 0 && len(v.silent) == 0 && !v.incomplete && v.wordOn(id) == absent
+}
+
 // allIn reports whether the index has every conversation that was named lately.
 func (v *visibility) allIn(index *folder.Index) bool {
 	for _, words := range v.recent {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -101,15 +102,21 @@ func (p *Program) write(ctx context.Context, t screens.Target, trusted bool, dra
 	}
 	held, release := p.hold(t.ID)
 	defer release()
-	if err := held.writing.take(ctx); err != nil {
-		return nil, err
-	}
-	defer held.writing.give()
+	endTurn := func() {}
+	defer func() { endTurn() }()
 	for range 4 {
+		endTurn()
+		if err := held.writing.take(ctx); err != nil {
+			return nil, err
+		}
+		endTurn = sync.OnceFunc(held.writing.give)
 		var b batch
 		b, err = p.prepare(ctx, t, trusted, draft)
 		if err != nil {
 			return nil, err
+		}
+		if b.Content != nil { // a file may take many minutes. What is written meanwhile stands to it as a colleague's reply would.
+			endTurn()
 		}
 		positions, err = p.send(ctx, b)
 		p.with(t.ID, func(c *conversation) error { // it is held, and so need not be read

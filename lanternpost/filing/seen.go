@@ -33,6 +33,12 @@ func (s *Summary) AllSeen() Seen {
 // IsZero reports that it names nothing.
 func (s Seen) IsZero() bool { return s.Mark == 0 }
 
+// IsAfter reports that the conversation has been filed, added to or restored since it was seen as it was earlier.
+func (s Seen) IsAfter(earlier Seen) bool {
+	addedTo := earlier.Entries != Uncounted && (s.Entries > earlier.Entries || s.Restore != earlier.Restore)
+	return !s.IsZero() && (s.Changed > earlier.Changed || addedTo)
+}
+
 const heldFormat = "%x-%x-%x-%x"
 
 func (s Seen) String() string {
@@ -69,9 +75,10 @@ func (c Change) NeedsAllSeen(editors []string) bool {
 	return c.Spam != nil && *c.Spam && !c.Unseen || c.Editors != nil && Widens(editors, *c.Editors)
 }
 
-// TakesOff reports whether a change asks that a label, an assignee or a mark be gone, even one that is not there.
+// TakesOff reports whether a change lifts a restriction, or asks that a label, an assignee or a mark be gone, even one that is not there.
 func (c Change) TakesOff(s *Summary) bool {
-	return c.replaces(s) || c.Unlabel != "" || c.Spam != nil && !*c.Spam || c.Assignee != nil && *c.Assignee == "" || c.Read != nil && *c.Read == 0
+	opens := c.Editors != nil && len(*c.Editors) == 0 && s.Restricted() && c.Signed == nil // an editors' program goes by the signed entries
+	return c.replaces(s) || opens || c.Unlabel != "" || c.Spam != nil && !*c.Spam || c.Assignee != nil && *c.Assignee == "" || c.Read != nil && *c.Read == 0
 }
 
 func (c Change) replaces(s *Summary) bool {
@@ -82,5 +89,6 @@ func (c Change) replaces(s *Summary) bool {
 func (c Change) MayUndo(s *Summary, editor string) bool {
 	adds := c.Label != "" && !slices.Contains(s.Labels, c.Label) || c.Spam != nil && *c.Spam && !s.Spam ||
 		c.Assignee != nil && *c.Assignee != s.Assignee || c.Read != nil && *c.Read != 0 && s.Unread(editor) > 0
-	return c.replaces(s) || adds && s.Refiled || c.Editors != nil && Widens(s.Editors, *c.Editors)
+	otherEditors := c.Editors != nil && (Widens(s.Editors, *c.Editors) || Widens(*c.Editors, s.Editors))
+	return c.replaces(s) || adds && s.Refiled || otherEditors && (s.Restricted() || s.Refiled)
 }

@@ -87,7 +87,7 @@ type Changed struct {
 	// Active is as in its [Place].
 	Active int64     `json:",omitempty"`
 	Cell   wick.Cell `json:",omitempty"`
-	// Shredded counts its deleted documents.
+	// Shredded rises whenever one of its documents is deleted.
 	Shredded int32 `json:",omitempty"`
 }
 

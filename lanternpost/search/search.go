@@ -17,9 +17,8 @@ type Search struct {
 	// Terms must all be found. A search with none, such as "$$$", finds nothing.
 	Terms []Term
 	named func(tipline.ID) bool
-	// ByName also finds terms in a conversation's labels and nickname. It is not for what is then marked or deleted
-	// unseen: a flood of "silver" would take real tips with it.
-	ByName bool
+	// byName also finds terms in a conversation's labels and nickname.
+	byName bool
 	// inNicknames says that some nickname has one of the terms. Mostly none does, and then none need be tried.
 	inNicknames bool
 }
@@ -37,6 +36,8 @@ type Wording struct {
 	text  string   // with which it begins
 	word  string   // if it is one word, whose plural or singular will do as well
 	Roots []string // that [EachRoot] gives of any text that has it
+	// asTyped says that no plural or singular will do.
+	asTyped bool
 }
 
 func exactWording(words ...string) (r Wording) {
@@ -106,7 +107,7 @@ var powers = regexp.MustCompile(`(^|\PL)\pL{1,2}[²³]`)
 // Parse reads what an editor typed.
 func Parse(typed string) Search {
 	typed = powers.ReplaceAllStringFunc(typed, norm.NFKC.String)
-	s := Search{named: namedBy(slices.Collect(Words(typed)))}
+	s := Search{named: namedBy(slices.Collect(Words(typed))), byName: true}
 	// Between plain quotes, any others are the phrase's own.
 	unquoted := s.takePhrases(typed)
 	for _, part := range unquoted {
@@ -115,6 +116,16 @@ func Parse(typed string) Search {
 	others := Strike(slices.Clone(s.Terms), strings.Join(slices.Concat(shades, birds), " "))
 	s.inNicknames = len(others) < len(s.Terms) || slices.ContainsFunc(others, Term.mayBeDigits)
 	return s
+}
+
+// Narrow is for what is then marked or deleted unseen. The search no longer finds a label, a nickname, or a word's plural or
+// singular: a flood of "silver" or of "planes" would take real tips with it.
+func (s *Search) Narrow() {
+	s.byName = false
+	for i := range s.Terms {
+		s.Terms[i].Wordings[0].asTyped = true
+		s.Terms[i].Wordings[1].asTyped = true
+	}
 }
 
 // mayBeDigits reports that the term could be found in the end of a nickname.
@@ -243,7 +254,7 @@ func (w Wording) in(flat string) bool {
 // endsRightly takes a text that begins as the wording does.
 func (w Wording) endsRightly(text string) bool {
 	found, _, _ := strings.Cut(text, " ")
-	return w.word == "" || found == w.word || isPlural(found, w.word) || isPlural(w.word, found)
+	return w.word == "" || found == w.word || !w.asTyped && (isPlural(found, w.word) || isPlural(w.word, found))
 }
 
 // Strike returns the terms that a text does not have, in their own memory.
@@ -286,7 +297,7 @@ func (s Search) BeyondName(named tipline.ID, labels filing.Names) []Term {
 	}
 	var loose, missing []Term
 	for _, t := range s.Terms {
-		if s.ByName && !t.quoted {
+		if s.byName && !t.quoted {
 			loose = append(loose, t)
 		} else {
 			missing = append(missing, t)

@@ -99,3 +99,43 @@ func TestAWordFindsItsPluralAndNoOtherEnding(t *testing.T) {
 		}
 	}
 }
+
+func wantMissed(t *testing.T, s Search, text string) {
+	t.Helper()
+	if len(Strike(s.Terms, text)) == 0 {
+		t.Errorf("%q is found", text)
+	}
+}
+
+func TestAnAmountFindsNoOtherAmount(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{"50,000.00", "50000.00", "50.000,00", "50 000,00"} {
+		wantMissed(t, Parse("5000000"), text)
+		wantFound(t, "50000", text)
+		wantFound(t, "50,000.00", text)
+	}
+	for _, typed := range []string{"1200", `"1,200"`, "1,200", "200000"} {
+		wantMissed(t, Parse(typed), "1,200,000")
+	}
+	wantMissed(t, Parse("50000.00"), "5000000")
+	wantFound(t, "0123456789", "01.23.45.67.89")
+	wantFound(t, "1234567", "12,34,567")
+}
+
+func TestASilentEIsNoSpanishPlural(t *testing.T) {
+	t.Parallel()
+	wantMissed(t, Parse("cares"), "car")
+	wantMissed(t, Parse("win"), "wines")
+	wantFound(t, "flores", "flor")
+	wantFound(t, "bien", "bienes")
+}
+
+func TestANarrowedSearchTakesNoOtherEnding(t *testing.T) {
+	t.Parallel()
+	s := Parse("planes")
+	s.Narrow()
+	wantMissed(t, s, "the plan")
+	if len(Strike(s.Terms, "Planes!")) > 0 {
+		t.Error("it misses its own word")
+	}
+}

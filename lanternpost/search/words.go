@@ -1,7 +1,7 @@
 package search
 
 // What counts as the same word. Case and accents never count, nor does a plain plural, nor the keyboard that a letter or a
-// digit came from. A compound, such as "e-mail" or "1,200", counts both as its parts and as one word. Nothing says
+// digit came from. A compound, such as "e-mail" or "1 200", counts both as its parts and as one word. Nothing says
 // what language a tip is in, so no rule here depends on that.
 
 import (
@@ -52,6 +52,8 @@ const (
 	joint = "-"
 	// joints are what may be written there, besides hyphens: apostrophes, a full stop, and the spaces that have no width.
 	joints = "'’‘`´ʼʻʹ׳״._·\u200b\u200c"
+	// cents begins the word that follows an amount's decimal mark, so that it is no further group of a long number.
+	cents = "."
 	// groupers stand between a number's groups of digits.
 	groupers = ",. \u00a0\u202f\u2009٬"
 	// signs follow a word with no space, and come apart into letters or digits that are no part of it.
@@ -82,7 +84,7 @@ func compounds(text string) iter.Seq[string] {
 		case (r == '²' || r == '³') && endsInUnit(folded.String()):
 			folded.WriteString(joint + strings.TrimSpace(table[r]))
 		case endsInDigit(folded.String()) && strings.ContainsRune(groupers, r):
-			folded.WriteString(afterDigits(text[at+utf8.RuneLen(r):]))
+			folded.WriteString(foldGrouper(folded.String(), text[:at], r, text[at+utf8.RuneLen(r):]))
 		case int(r) < len(table):
 			folded.WriteString(table[r])
 		default:
@@ -186,15 +188,28 @@ func endsInDigit(folded string) bool {
 	return folded != "" && '0' <= folded[len(folded)-1] && folded[len(folded)-1] <= '9'
 }
 
-// afterDigits returns what a grouper folds to, given what follows it. It is a joint only before a group: three digits, or
-// two and a comma, as in India. So 1.5 is not 15.
-func afterDigits(rest string) string {
+// foldGrouper returns what a grouper after a digit folds to, given the text before it, folded and as written, and the rest.
+// Thousands are one word, so 1,200,000 is not 1200. A plain space may stand between two numbers, and so is a joint, as is a
+// comma in India's groups of two. Any other parts two words, so 1.5 is not 15.
+func foldGrouper(folded, before string, grouper rune, rest string) string {
 	beyond := strings.TrimLeftFunc(rest, unicode.IsDigit)
 	digits := utf8.RuneCountInString(rest[:len(rest)-len(beyond)])
-	if digits == 3 || digits == 2 && strings.HasPrefix(beyond, ",") {
+	group := before[len(strings.TrimRightFunc(before, unicode.IsDigit)):]
+	switch {
+	case digits == 3 && grouper != ' ' && utf8.RuneCountInString(group) <= 3:
+		return ""
+	case digits == 3 || digits == 2 && strings.HasPrefix(beyond, ",") && grouper != '.':
 		return joint
+	case (digits == 1 || digits == 2) && (grouper == '.' || grouper == ',') && endsInAmount(folded):
+		return " " + cents
 	}
 	return " "
+}
+
+// endsInAmount reports that a text ends in so many digits that its cents would make a long number of them.
+func endsInAmount(folded string) bool {
+	amount := folded[len(strings.TrimRight(folded, "0123456789"+joint)):]
+	return len(joined(amount)) >= shortestNumber-2
 }
 
 // inFours returns the groups in which the number of an account or a card is printed, or nil for any other word.
@@ -299,6 +314,19 @@ func withoutArticle(word string) string {
 // beforeEs has the letters after which English or Spanish makes a plural with es. So "notes" is no plural of "not".
 const beforeEs = "bdhijlnorsuxyz"
 
+// shortSpanish are the words of one vowel whose plural in Spanish ends as an English word with a silent e does. So "cares" is no plural of "car".
+var shortSpanish = strings.Fields("bar can chal clan club col crin don dron fan fin flan flor gel gen gol lar lid mal mar mil pan par plan red rol ron sal ser sol son sur tal tren vid vil")
+
+// takesEs reports whether a word could make its plural with es.
+func takesEs(word string) bool {
+	last := word[len(word)-1:]
+	oneVowel := strings.IndexAny(word, "aeiouy") == strings.LastIndexAny(word, "aeiouy")
+	if oneVowel && strings.Contains("bdlnr", last) {
+		return slices.Contains(shortSpanish, word)
+	}
+	return strings.Contains(beforeEs, last)
+}
+
 // isPlural reports whether one word could be the plain plural of another, in English, Spanish or French.
 func isPlural(plural, singular string) bool {
 	if stem, found := strings.CutSuffix(plural, "ies"); found && len(singular) >= shortestRoot && singular == stem+"y" {
@@ -308,7 +336,7 @@ func isPlural(plural, singular string) bool {
 	case found && ending == "s":
 		return len(plural) >= shortestRoot && !strings.HasSuffix(singular, "s")
 	case found && ending == "es":
-		return len(singular) >= shortestRoot && strings.IndexByte(beforeEs, singular[len(singular)-1]) >= 0
+		return len(singular) >= shortestRoot && takesEs(singular)
 	}
 	return false
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/invisible"
 	"example.org/wick/lanternpost/metadata"
@@ -27,7 +28,10 @@ import (
 var (
 	errNoFile   = BadInput("Nothing was sent: the file is empty, or did not arrive whole. Choose it again.")
 	errFileName = BadInput("Give the file a name of 1 to 255 bytes, in UTF-8.")
-	errNoReview = Problem{http.StatusConflict, "That file no longer waits here. Look in the conversation, and if it is not there, choose it again."}
+	errNoReview = Problem{http.StatusConflict, "That file no longer waits here. Look in the conversation, and if it is neither there nor on its way, choose it again."}
+	errFileGone = Problem{http.StatusConflict, "It is too late to hold that file back: it has been offered to the source. An administrator can delete it from the conversation."}
+	errFileGoes = Problem{http.StatusConflict, "It is too late to hold that file back: it is on its way, and goes by itself. Once it is in the conversation, an administrator can delete it."}
+	errMayHave  = Problem{http.StatusConflict, "That file is not tried again, but an earlier try may have reached the source. Look in the conversation."}
 	errNoMemory = Problem{http.StatusServiceUnavailable, "Nothing was sent: other files are being checked just now. Try again in a few minutes."}
 )
 
@@ -43,7 +47,22 @@ type review struct {
 
 	content []byte
 	free    func() // gives its memory back
+
+	// One press decides at a time, and each later one is told what the earlier have done.
+	deciding when.Mutex
+	stage    reviewStage
 }
+
+// A reviewStage says what has become of a file. From inOutbox on, its review has no content.
+type reviewStage int
+
+const (
+	undecided reviewStage = iota
+	perhapsSent
+	inOutbox
+	sent
+	discarded
+)
 
 // search reads a file, given the most that it can hold, or -1.
 func (s *Screens) search(v *visit, r io.Reader, most int64) (*review, error) {
@@ -148,13 +167,24 @@ func (s *Screens) underReview(v *visit) (*review, error) {
 	return r, nil
 }
 
-func (s *Screens) reviewPage(v *visit) error { return s.showReview(v, Problem{}) }
-
-func (s *Screens) showReview(v *visit, problem Problem) error {
+func (s *Screens) reviewPage(v *visit) error {
 	r, err := s.underReview(v)
 	if err != nil {
 		return err
 	}
+	if !r.waits() {
+		return errNoReview
+	}
+	return s.showReview(v, r, Problem{})
+}
+
+func (r *review) waits() bool {
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	return r.stage < inOutbox
+}
+
+func (s *Screens) showReview(v *visit, r *review, problem Problem) error {
 	t, err := s.look(v, Looking{From: -1})
 	if err != nil {
 		return err
@@ -172,20 +202,54 @@ func (s *Screens) attachForm(v *visit) error {
 	if err != nil {
 		return err
 	}
-	if !v.r.PostForm.Has("discard") {
-		_, err = s.sendFile(v, r, r.ID, v.r.PostForm.Get("name"), v.r.PostForm.Has("plain"))
-	}
-	if err != nil && err != ErrFileKept {
+	discards := v.r.PostForm.Has("discard")
+	was, now, err := s.decide(v, r, discards)
+	switch {
+	case err != nil && now < inOutbox:
 		var cancel context.CancelFunc
 		v.ctx, cancel = context.WithTimeout(v.unhurried, Patience) // sending may have used up the first
 		defer cancel()
-		return s.showReview(v, s.explain(err))
-	}
-	s.dropReview(v.editor.ID, &r.ID) // one that is kept can no longer be discarded
-	if err != nil {
-		return err
+		return s.showReview(v, r, s.explain(err))
+	case discards && was == perhapsSent:
+		return errMayHave
+	case discards && now == inOutbox:
+		return errFileGoes
+	case discards && now == sent:
+		return errFileGone
+	case now == inOutbox:
+		return ErrFileKept
+	case !discards && now == discarded:
+		return errNoReview
 	}
 	return v.finish(nil, "#compose")
+}
+
+// decide sends or discards a file, unless an earlier press has done either. It returns the stage before and after.
+func (s *Screens) decide(v *visit, r *review, discards bool) (was, now reviewStage, err error) {
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	was = r.stage
+	if was >= inOutbox {
+		return was, was, nil
+	}
+	if !discards {
+		_, err = s.sendFile(v, r, r.ID, v.r.PostForm.Get("name"), v.r.PostForm.Has("plain"))
+	}
+	switch {
+	case discards:
+		r.stage = discarded
+	case err == nil:
+		r.stage = sent
+	case err == ErrFileKept:
+		r.stage = inOutbox
+	case Untold(err) || s.explain(err).Status >= http.StatusInternalServerError:
+		r.stage = perhapsSent
+	}
+	if r.stage >= inOutbox {
+		r.content = nil
+		r.free()
+	}
+	return was, r.stage, err
 }
 
 type findingJSON struct {

@@ -1,11 +1,13 @@
 package screens
 
 import (
+	"cmp"
 	"crypto/rand"
 	"net/http"
 	"slices"
 	"strings"
 
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/tipline"
 )
 
@@ -31,14 +33,38 @@ func (r Recipient) Row() *Row {
 }
 
 // Field returns the recipient as it is in a form.
-func (r Recipient) Field() string { return r.ID.String() + "." + r.Fingerprint.String() }
+func (r Recipient) Field() string {
+	return r.ID.String() + "." + r.Fingerprint.String() + "." + r.Seen.String()
+}
 
 func parseRecipient(field string) (r Recipient, err error) {
-	id, fingerprint, _ := strings.Cut(field, ".")
+	id, rest, _ := strings.Cut(field, ".")
+	fingerprint, seen, _ := strings.Cut(rest, ".")
+	r.Seen, _ = filing.ParseSeen(seen) // it was not known
 	if r.ID.UnmarshalText([]byte(id)) != nil || r.Fingerprint.UnmarshalText([]byte(fingerprint)) != nil {
 		return r, ErrNoPage
 	}
 	return r, nil
+}
+
+const whyChanged = "Its source or an editor has done something there since it was shown. Look at it again."
+
+// vet says why each of some chosen conversations gets no copy, if it does not. That holds them to what their editor was shown.
+func (s *Screens) vet(v *visit, chosen []Recipient) ([]Recipient, error) {
+	var ids []tipline.ID
+	for _, r := range chosen {
+		ids = append(ids, r.ID)
+	}
+	vetted, err := s.cfg.Private.Vet(v.ctx, ids)
+	for i := range vetted {
+		now := &vetted[i]
+		shown := chosen[i]
+		if now.Why == "" && !shown.Seen.IsZero() && now.Seen.IsAfter(shown.Seen) {
+			now.Why = whyChanged
+		}
+		now.Fingerprint = cmp.Or(shown.Fingerprint, now.Fingerprint)
+	}
+	return vetted, err
 }
 
 // byReason groups the recipients that get no copy.
@@ -61,11 +87,11 @@ func (s *Screens) bulkReplyPage(v *visit, q Query, chosen selection) error {
 	if s.cfg.Private == nil {
 		return errNotPrivate
 	}
-	var ids []tipline.ID
+	var picked []Recipient
 	for _, p := range chosen.Picks {
-		ids = append(ids, p.ID)
+		picked = append(picked, Recipient{ID: p.ID, Seen: p.Seen})
 	}
-	vetted, err := s.cfg.Private.Vet(v.ctx, ids)
+	vetted, err := s.vet(v, picked)
 	if err != nil {
 		return err
 	}
@@ -90,6 +116,10 @@ func (s *Screens) bulkReplyForm(v *visit) error {
 	}
 	text := string(v.typed("text"))
 	if err := checkBulkReply(form.Get("id"), text, len(to)); err != nil {
+		return err
+	}
+	to, err := s.vet(v, to)
+	if err != nil {
 		return err
 	}
 	begun, err := s.cfg.Private.BeginBulkReply(form.Get("id")+" "+text, text, to) // a form that was edited is another reply

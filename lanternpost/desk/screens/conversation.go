@@ -2,11 +2,13 @@ package screens
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,6 +91,8 @@ type conversationPage struct {
 	Resume int
 	// ShowsDoubted says that the editor has asked for the text of every former entry, and Unassigned that a restriction has just dropped the assignee.
 	ShowsDoubted, Unassigned bool
+	// Receipt, if set, is the address of an image. A browser fetches that once it has the page, which marks the conversation as read.
+	Receipt string
 }
 
 // Cursor is the conversation's place in the inbox, and Next the address of the next that is unread.
@@ -145,7 +149,11 @@ func (s *Screens) conversationPage(v *visit) error {
 	p.Skips = p.skipsUnread(v.editor.ID)
 	p.Resume = p.FirstUnread(v.editor.ID)
 	p.Staff = p.Roster.Editors()
-	err = s.markShown(v, p.thread)
+	if receipt, due := s.receipt(v, p.thread); due && v.fromBrowser() {
+		p.Receipt = fmt.Sprintf("/c/%s/shown?version=%s&read=%d", receipt.ID, receipt.Seen, receipt.Read)
+	} else if due {
+		err = s.store.Shown(v.ctx, receipt)
+	}
 	if errors.Is(err, ErrChanged) { // since it was read just now
 		return s.conversationPage(v)
 	}
@@ -170,22 +178,34 @@ func (t thread) lastShown() int {
 	return t.Later() - 1
 }
 
-// markShown marks a thread as read. If its news could not be shown that stays unread, and the conversation is only opened.
-func (s *Screens) markShown(v *visit, t thread) error {
+// receipt returns what marks a thread as read. If its news could not be shown that stays unread, and the conversation is only opened.
+func (s *Screens) receipt(v *visit, t thread) (_ Shown, due bool) {
 	unread := t.Unread(v.editor.ID)
 	last := t.lastShown()
 	// A live page reads only what is new to it, or it would undo its own "Mark unread".
 	if unread <= 0 || last < 0 || v.r.Form.Get("shown") == strconv.Itoa(last) {
-		return nil
+		return Shown{}, false
 	}
 	read := t.Later()
 	if t.skipsUnread(v.editor.ID) || t.lacksAnyOfLast(unread, s.withholds) {
-		if t.Seen {
-			return nil
-		}
 		read = filing.OnlyOpened
 	}
-	return s.store.Shown(v.ctx, Shown{Target{ID: t.ID, Seen: t.AllSeen()}, read})
+	return Shown{Target{ID: t.ID, Seen: t.AllSeen()}, read}, read != filing.OnlyOpened || !t.Seen
+}
+
+// takeReceipt goes on if the editor has left the page meanwhile, since that was shown all the same.
+func (s *Screens) takeReceipt(v *visit) error {
+	read, err := strconv.Atoi(v.r.Form.Get("read"))
+	if err != nil || v.Seen.IsZero() {
+		return errNoVersion
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(v.ctx), Patience)
+	defer cancel()
+	if err := s.store.Shown(ctx, Shown{v.Target, read}); err != nil {
+		return err
+	}
+	v.w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 func unavailable(e tipline.Entry) bool { return e.Kind == tipline.Unavailable }
@@ -259,9 +279,10 @@ func (s *Screens) noteForm(v *visit) error {
 }
 
 // typed returns the text in one of the form's boxes.
-func (v *visit) typed(field string) []byte {
-	text := strings.ReplaceAll(v.r.PostForm.Get(field), "\r\n", "\n")
-	return []byte(strings.TrimSpace(text))
+func (v *visit) typed(field string) []byte { return []byte(typedIn(v.r.PostForm, field)) }
+
+func typedIn(form url.Values, field string) string {
+	return strings.TrimSpace(strings.ReplaceAll(form.Get(field), "\r\n", "\n"))
 }
 
 // shortestFormID is that of [rand.Text].

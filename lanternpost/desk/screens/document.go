@@ -43,7 +43,21 @@ func (v *visit) attach(name string) {
 // The time that w itself takes does not count.
 func whileMoving(ctx context.Context, w io.Writer, limit time.Duration) (_ context.Context, _ io.Writer, stop func()) {
 	ctx, stop = context.WithCancel(ctx)
-	return ctx, watchedWriter{w, time.AfterFunc(limit, stop), limit}, stop
+	watched := watchedWriter{w, time.AfterFunc(limit, stop), limit}
+	return context.WithValue(ctx, stallKey{}, watched), watched, stop
+}
+
+type stallKey struct{}
+
+// Moving is for a [Store] that reads a whole document before it gives any. The reader that it returns keeps the
+// context's download or export from counting as stalled, for as long as bytes come.
+func Moving(ctx context.Context, r io.Reader) io.Reader {
+	watched, is := ctx.Value(stallKey{}).(watchedWriter)
+	if !is {
+		return r
+	}
+	watched.w = io.Discard
+	return io.TeeReader(r, watched)
 }
 
 type watchedWriter struct {

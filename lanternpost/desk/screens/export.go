@@ -27,7 +27,7 @@ var errNoExport = Problem{http.StatusConflict, "An export is always sealed, and 
 
 func (s *Screens) export(v *visit) error {
 	err := s.store.Export(v.unhurried, v.Target, func(ctx context.Context) error { return s.sendExport(ctx, v) })
-	if errors.Is(err, ErrStoppedShort) {
+	if err != nil && v.w.Header().Get("Content-Disposition") != "" {
 		panic(http.ErrAbortHandler) // with no length given, only a broken connection tells the client
 	}
 	return err
@@ -122,7 +122,7 @@ func (s *Screens) tryReading(ctx context.Context, t Target) (*Conversation, erro
 	}
 	for e, err := range s.entries(ctx, first) {
 		if err == nil && e.Document != nil && s.entryOf(e).downloadable() {
-			err = s.withDocument(ctx, Part{first.target(), e.Position}, func(io.Reader) error { return nil })
+			err = s.withDocument(ctx, Part{Target: first.target(), Position: e.Position, Trial: true}, func(io.Reader) error { return nil })
 		}
 		if err != nil || time.Now().After(deadline) {
 			return first, err
@@ -205,7 +205,7 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	maps.DeleteFunc(documents, func(_ int, e entryJSON) bool { return !e.downloadable() })
 	for _, position := range slices.Sorted(maps.Keys(documents)) {
 		e := documents[position]
-		err := s.withDocument(ctx, Part{view.target(), e.Position}, func(content io.Reader) error { return add(e.path(), content) })
+		err := s.withDocument(ctx, Part{Target: view.target(), Position: e.Position}, func(content io.Reader) error { return add(e.path(), content) })
 		if err != nil {
 			return err
 		}
@@ -259,7 +259,7 @@ func (e entryJSON) transcribed() string {
 	switch {
 	case e.downloadable():
 		text = e.path()
-		if opened := bundle.OpenedName(text); opened != text {
+		if opened := bundle.OpenedName(text); opened != text && e.Kind != tipline.FromEditor.String() {
 			text = opened + ", or until this export is opened, " + text
 		}
 	case e.Document != nil && e.Document.Verdict == tipline.Verified.String() && !e.Document.Deleted:
@@ -270,13 +270,18 @@ func (e entryJSON) transcribed() string {
 	return fmt.Sprintf("\n%s, %s\n    %s\n", e.when(), who+e.doubts(), indent.Replace(text))
 }
 
-// doubts returns what a transcript adds to the heading of an entry that is not verified, or not in order.
+// doubts returns what a transcript adds to the heading of an entry that is not verified, not in order, or not known to be delivered.
 func (e entryJSON) doubts() (words string) {
 	if e.Seal != "" && e.Seal != sealing.Verified.String() {
 		words = " (not verified: " + e.Seal + ")"
 	}
 	if e.Order != "" {
 		words += " (order: " + e.Order + ")"
+	}
+	if e.Unseen {
+		words += " (the source voided the codename before seeing it)"
+	} else if e.Delivery != "" && e.Delivery != "saved" && e.Delivery != "handed" {
+		words += " (not known to have reached the source: " + e.Delivery + ")"
 	}
 	return words
 }

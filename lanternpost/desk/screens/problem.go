@@ -59,7 +59,7 @@ var (
 	ErrNotAdmin     = Problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
 	ErrChanged      = Problem{http.StatusConflict, "An editor has changed this conversation since you were shown it, or it is gone and its source has begun another. Look at it again."}
 	ErrIDTaken      = Problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
-	ErrUnseen       = Problem{http.StatusPreconditionRequired, "Nothing was done. To delete a conversation, to let more editors read it, or to undo how it was filed, read it first, and name its version: ?version=V."}
+	ErrUnseen       = Problem{http.StatusPreconditionRequired, "Nothing was done. To delete a conversation or a document, to change who may read it, or to undo how it was filed, read it first, and name its version: ?version=V."}
 	ErrSignedOut    = Problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
 	ErrSealed       = Problem{http.StatusConflict, "This newsroom seals its messages, so its desk cannot write, search, restrict or export them. Do that through lanternpost-editor, on your own computer."}
 	ErrTooSoon      = Problem{http.StatusConflict, "This source has yet to write, and its first message says which team reads. Add notes and restrictions after that."}

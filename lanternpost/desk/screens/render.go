@@ -43,7 +43,7 @@ var templates = func() map[string]*template.Template {
 	layout := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		"clean": func(b []byte) string { return clean(string(b)) }, "marked": marked,
 		"gist": func(b []byte) string { return invisible.Remove(preview(b)) }, "fileName": fileName, "ownName": ownName, "isBundle": isBundle, "exportName": exportName,
-		"pick": PickOf, "byReason": byReason, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
+		"savedReply": savedReplyIn, "pick": PickOf, "byReason": byReason, "outcomes": func() []state { return outcomes }, "outcome": outcome, "name": NameOf, "names": NamesOf,
 		"verdict": verdict, "unshown": unshown, "unopened": unopened, "size": theme.Size, "count": Count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
 		"largestFile": func() int { return tipline.MaxAttachment }, "fileRefusal": ErrFileSize.Error,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },

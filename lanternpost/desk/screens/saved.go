@@ -1,6 +1,7 @@
 package screens
 
 import (
+	"net/url"
 	"strings"
 	"unicode/utf8"
 )
@@ -22,7 +23,7 @@ func (s *Screens) savedForm(v *visit) (err error) {
 	form := v.r.PostForm
 	var reply SavedReply
 	if !form.Has("delete") {
-		reply = SavedReply{Name: strings.Join(strings.Fields(form.Get("name")), " "), Text: string(v.typed("words"))}
+		reply = savedReplyIn(form)
 		err = reply.check()
 	}
 	if err == nil {
@@ -32,6 +33,10 @@ func (s *Screens) savedForm(v *visit) (err error) {
 		return s.render(v, "saved", page{Title: "Saved replies", Problem: s.explain(err), Data: savedPage{reply, form.Get("was")}})
 	}
 	return v.redirect("/saved")
+}
+
+func savedReplyIn(form url.Values) SavedReply {
+	return SavedReply{Name: strings.Join(strings.Fields(form.Get("name")), " "), Text: typedIn(form, "words")}
 }
 
 func (r SavedReply) check() error {

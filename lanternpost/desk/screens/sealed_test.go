@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/sealing"
@@ -172,5 +173,15 @@ func BenchmarkReply(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestOnlyAReplyThatNeverLeftIsSurelyHidden(t *testing.T) {
+	for d, want := range map[wick.Delivery]string{wick.DeliveryQueued: ">Hidden", wick.DeliverySent: ">Perhaps hidden", wick.DeliveryHandedOver: ">Perhaps hidden"} {
+		reply := lanternpost.Entry{Kind: lanternpost.FromEditor, Seal: sealing.Former, Hidden: true, Delivery: d}
+		store := &shelf{only: Conversation{Row: Row{Summary: filing.Summary{ID: lanternpost.ID{1}, Entries: 1}}, Items: []lanternpost.Entry{reply}}}
+		if page := ask(New(store, Options{Program: true}), "GET", "/c/"+store.only.ID.String(), "").Body.String(); !strings.Contains(page, want) {
+			t.Errorf("a reply that is %v is not called %s", d, want)
+		}
 	}
 }

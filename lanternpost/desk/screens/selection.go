@@ -1,14 +1,18 @@
 package screens
 
 import (
+	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/tipline"
 )
+
+var errMoreMatch = Problem{http.StatusConflict, "Nothing was done, because more conversations match than the page had counted. Look at the list again."}
 
 // A selection is the conversations that a form has chosen.
 type selection struct {
@@ -46,6 +50,10 @@ func (s *Screens) allThatMatch(v *visit, q Query) (chosen selection, err error) 
 	chosen.Spared, err = s.spared(v, q, all)
 	if err != nil {
 		return chosen, err
+	}
+	matching := len(all.Rows) + chosen.Spared[sparedWorkedOn] + chosen.Spared[sparedByName]
+	if counted, err := strconv.Atoi(form.Get("counted")); err == nil && matching > counted {
+		return chosen, errMoreMatch
 	}
 	drawn, _ := ParseCursor(q.After) // List has refused one that is not sound
 	for _, r := range all.Rows {

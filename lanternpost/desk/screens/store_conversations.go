@@ -72,6 +72,8 @@ type Target struct {
 type Part struct {
 	Target
 	Position int
+	// Trial asks of a document only whether its start can be had. Its reader may then give nothing.
+	Trial bool `json:"-"`
 }
 
 // Looking asks for a [Conversation].

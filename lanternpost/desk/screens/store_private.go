@@ -3,11 +3,15 @@ package screens
 import (
 	"context"
 
+	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/tipline"
 )
 
 // Private is what the editors' program keeps for its editor on that computer. A desk has none.
 type Private interface {
+	// Owner is [Accounts.Who]. If no desk answers soon, it goes by a desk's last word on the caller's sign-in.
+	Owner(context.Context) (Person, error)
+
 	// Vet says of each conversation whether it can be sent a copy of a bulk reply.
 	Vet(context.Context, []tipline.ID) ([]Recipient, error)
 	// BeginBulkReply returns once the sending would outlast a crash. Given the same name again, it begins nothing.
@@ -31,6 +35,8 @@ type Recipient struct {
 	// Why, if set, is a sentence that says why it gets no copy. Perhaps says that an earlier try may have given it one.
 	Why     string `json:"why,omitempty"`
 	Perhaps bool   `json:"perhaps,omitempty"`
+	// Seen is how the conversation stood when it was chosen, or zero if that is not known.
+	Seen filing.Seen `json:"-"`
 }
 
 // A BulkReply says how far one text for many sources has got.

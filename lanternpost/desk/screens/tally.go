@@ -27,7 +27,7 @@ var missWords = map[Miss]string{
 	MissUnknown:    "no answer came, so that may or may not be done",
 	sparedUnticked: "spared, for having no tick",
 	sparedWorkedOn: "spared, because an editor has written there, or has assigned or restricted that",
-	sparedByName:   "spared, because only a label or a nickname has those words",
+	sparedByName:   "spared, because only a label or a nickname has those words, or they are there only with another ending",
 }
 
 const partialWords = "The list was incomplete or has changed, so more may match than this has reached"

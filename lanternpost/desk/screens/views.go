@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/search"
 )
 
 // A View is a way to look at the inbox.
@@ -48,6 +49,15 @@ type Query struct {
 	Spare bool `json:",omitempty"`
 }
 
+// Parsed returns the query's search.
+func (q Query) Parsed() search.Search {
+	s := search.Parse(q.Search)
+	if q.Spare {
+		s.Narrow()
+	}
+	return s
+}
+
 // Shows reports whether an editor's query takes in the conversations of a filing, whatever their words.
 func (q Query) Shows(editor string, f filing.Filing) bool {
 	if q.Label != "" && q.View.Key == ViewInbox {
@@ -56,9 +66,9 @@ func (q Query) Shows(editor string, f filing.Filing) bool {
 	return q.View.Has(editor, f) && (q.Label == "" || hasLabel(f, q.Label)) && !(q.Spare && f.WorkedOn())
 }
 
-// Elsewhere returns the views outside the inbox in which a search finds something, if its first page has no rows.
-func (q Query) Elsewhere(rows int, finds func(Query) bool) (views []View) {
-	if q.Search == "" || q.After != "" || rows > 0 {
+// Elsewhere returns the views outside the inbox in which a search finds something, for its first page.
+func (q Query) Elsewhere(finds func(Query) bool) (views []View) {
+	if q.Search == "" || q.After != "" {
 		return nil
 	}
 	for _, v := range Views {

@@ -22,6 +22,7 @@ type access int
 
 const (
 	anyone access = iota
+	owner         // editors, for what is on this computer alone: it is served while no desk answers
 	editors
 	admins
 	operators // administrators, and whoever has the desk's key
@@ -82,6 +83,9 @@ func (v *visit) api() bool { return strings.HasPrefix(v.r.URL.Path, "/api/") }
 
 // live reports that desk.js made the request, for a page that is already shown.
 func (v *visit) live() bool { return v.r.Header.Get("Live") != "" }
+
+// fromBrowser reports that a browser made the request. It may abandon a page unshown, and it fetches the images of a page that it has.
+func (v *visit) fromBrowser() bool { return v.r.Header.Get("Sec-Fetch-Dest") != "" }
 
 // conversationPath returns the address of the page of the visit's conversation, if it has one.
 func (v *visit) conversationPath() string {
@@ -148,8 +152,12 @@ func (s *Screens) serve(who access, fn func(*visit) error) http.Handler {
 	})
 }
 
-func (s *Screens) who(v *visit) (*Person, error) {
-	editor, err := s.store.Who(v.ctx)
+func (s *Screens) who(v *visit, who access) (*Person, error) {
+	ask := s.store.Who
+	if who == owner && s.cfg.Private != nil {
+		ask = s.cfg.Private.Owner
+	}
+	editor, err := ask(v.ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +167,11 @@ func (s *Screens) who(v *visit) (*Person, error) {
 // greet finds out who made the request, and sets what they may send.
 func (s *Screens) greet(v *visit, who access) (err error) {
 	if who != anyone {
-		v.editor, err = s.who(v)
+		v.editor, err = s.who(v, who)
+	}
+	if v.editor == nil && s.cfg.Program { // its port is no stranger's, and a form that is refused must come back whole
+		v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxBody)
+		return err
 	}
 	if v.editor == nil {
 		v.r.Body = http.MaxBytesReader(v.w, v.r.Body, StrangersBody)

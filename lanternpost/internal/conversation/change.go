@@ -50,7 +50,7 @@ func (s *Step) isMade(c filing.Change, editor string) bool {
 }
 
 // undoes reports that a change could undo one that was made since its editor was shown the conversation. A mark
-// as read can undo only that editor's own "Mark unread".
+// as read can undo only that editor's own "Mark unread", or the news of an assignment to them.
 func (s *Step) undoes(a Asker, c filing.Change) bool {
 	if onlyReads(c) {
 		return a.Shown.Mark != 0 && a.Shown.Changed < int64(s.Unmarked[a.Editor])
@@ -85,10 +85,12 @@ func (s *Step) change(a Asker, c filing.Change, later int) error {
 	}
 	s.Refiled = refiled
 	s.Labels = slices.DeleteFunc(s.Labels, func(l string) bool { return l == c.Unlabel })
+	var unmarked []string // the editors for whom this is news
 	if c.Assignee != nil && *c.Assignee != s.Assignee {
 		s.Assignee = *c.Assignee
-		if s.Assignee != "" {
-			s.alert(a.Editor)
+		if s.Assignee != "" && a.Editor != "" && s.Assignee != a.Editor {
+			s.alert(s.Assignee)
+			unmarked = append(unmarked, s.Assignee)
 		}
 	}
 	if c.Spam != nil {
@@ -108,8 +110,12 @@ func (s *Step) change(a Asker, c filing.Change, later int) error {
 		s.outdate()
 	}
 	if c.Read != nil && *c.Read == 0 {
-		s.Unmarked = withCount(s.Unmarked, a.Editor, int(s.Changed.UnixNano()))
+		unmarked = append(unmarked, a.Editor)
 	}
+	for _, editor := range unmarked {
+		s.Unmarked = withCount(s.Unmarked, editor, int(s.Changed.UnixNano()))
+	}
+	s.recountShredded()
 	s.dirty = true
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 	legacySearched = 256
 	// controlCost is what a frame that files nothing counts for towards twice maxStored.
 	controlCost = 64 << 10
+	// shreddedFile is more than the documents that a conversation can ever have had, each of which counts for minStored.
+	shreddedFile = 1 << 16
 )
 
 // ErrNoDocument is filing.ErrNotFound to an editor.
@@ -175,6 +177,20 @@ func (s *Step) discard(d *Document, counted int64, verdict tipline.Verdict) {
 	s.saveDocument(d)
 }
 
+// recountShredded mends a head from an earlier release, which counted an editor's file as one of the source's documents.
+func (s *Step) recountShredded() {
+	if s.Shredded%shreddedFile == 0 || s.Count[tipline.FromEditor] == 0 {
+		return
+	}
+	miscounted := -s.Shredded / shreddedFile
+	for _, key := range s.tx.Keys(DocumentTable) {
+		if d, err := DecodeDocument(s.tx.Get(key)); err == nil && d.Kind == tipline.FromEditor && d.Document.Deleted {
+			miscounted++
+		}
+	}
+	s.Shredded += min(max(miscounted, 0), s.Shredded%shreddedFile) * (shreddedFile - 1)
+}
+
 // shred takes out of a document's record all that tells of it, its key included, and leaves a chore
 // to remove its parts. The conversation's total would tell its size, so that keeps only a round figure for
 // the bytes that are still to count.
@@ -185,7 +201,11 @@ func (s *Step) shred(d *Document, counted int64) {
 	if s.Last == d.Kind && strings.HasPrefix(d.Document.Name, string(s.Preview)) {
 		s.Preview = nil
 	}
-	s.Shredded++
+	if d.Kind == tipline.FromEditor {
+		s.Shredded += shreddedFile
+	} else {
+		s.Shredded++
+	}
 	d.Header.Entry = d.id()
 	d.Original = tipline.Hash{}
 	d.Parts = nil

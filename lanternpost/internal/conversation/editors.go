@@ -49,7 +49,7 @@ func (s *Step) Check(a Asker) error {
 // Shown returns the summary as editors are shown it, which counts only the documents that have not been deleted.
 func (h *Head) Shown() Summary {
 	s := h.Summary
-	s.Count[tipline.Upload] = max(s.Count[tipline.Upload]-h.Shredded, 0)
+	s.Count[tipline.Upload] = max(s.Count[tipline.Upload]-h.Shredded%shreddedFile, 0)
 	return s
 }
 
@@ -82,11 +82,18 @@ func (s *Step) markRead(editor string, entries, later int) {
 	}
 }
 
-// alert marks the conversation unread for whoever a colleague's note or assignment concerns: its assignee, or with none all who have read it.
-func (s *Step) alert(colleague string) {
+// alert marks the conversation unread for an editor who has read it.
+func (s *Step) alert(editor string) {
+	if _, hasRead := s.Read[editor]; hasRead {
+		s.markRead(editor, 0, 0)
+	}
+}
+
+// alertColleagues alerts all but the author of a note. The assignee may have left, which no head can tell.
+func (s *Step) alertColleagues(author string) {
 	for _, editor := range slices.Sorted(maps.Keys(s.Read)) {
-		if colleague != "" && editor != colleague && (s.Assignee == "" || s.Assignee == editor) {
-			s.markRead(editor, 0, 0)
+		if author != "" && editor != author {
+			s.alert(editor)
 		}
 	}
 }

@@ -106,7 +106,8 @@ type Head struct {
 	// Weight is the size of each side's messages, as their limit counts it, and Stored that of the documents.
 	Weight [tipline.Upload]int64
 	Stored int64 `json:",omitempty"`
-	// Shredded counts the documents that have been deleted or cancelled.
+	// Shredded rises with each deletion, so that indexes drop a name. It counts one for each of the source's documents
+	// that has been deleted or cancelled, and [shreddedFile] for each of the editors' files.
 	Shredded int `json:",omitempty"`
 
 	// Sent has the IDs of the source's latest messages. SentMoved more spans are in their own record.
@@ -120,7 +121,7 @@ type Head struct {
 	Handed Handed `json:",omitzero"`
 	// Unseen is set by a voiding.
 	Unseen *Unseen `json:",omitempty"`
-	// Unmarked has the Changed of each editor's last "Mark unread", in nanoseconds.
+	// Unmarked has the Changed of each editor's last "Mark unread", or assignment by a colleague, in nanoseconds.
 	Unmarked map[string]int `json:",omitempty"`
 	// Returned is when the source last came back.
 	Returned time.Time `json:",omitzero"`

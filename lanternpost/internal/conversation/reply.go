@@ -52,7 +52,7 @@ func (s *Step) Accept(m Message) (position int, err error) {
 		s.noteAudience(position, m.Editors)
 	}
 	if r.Kind == tipline.Note {
-		s.alert(s.asker.Editor)
+		s.alertColleagues(s.asker.Editor)
 	}
 	s.noteShare(m)
 	return position, nil

@@ -1,6 +1,9 @@
 package conversation
 
-import "example.org/wick/lanternpost/filing"
+import (
+	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/tipline"
+)
 
 // ChangeSeen is [Step.Change], held to what its maker saw, if it names that.
 func (s *Step) ChangeSeen(a Asker, c filing.Change, seen filing.Seen) error {
@@ -18,9 +21,26 @@ func (s *Step) ChangeSeen(a Asker, c filing.Change, seen filing.Seen) error {
 		if seen.Restore != now.Restore {
 			return filing.ErrChanged
 		}
-		return s.change(a, c, now.Arrived-seen.Arrived)
+		later := now.Arrived - seen.Arrived
+		if later == 0 && s.mayHaveNoteFor(a.Editor, seen.Entries) {
+			later = 1
+		}
+		return s.change(a, c, later)
 	}
 	return s.Change(a, c)
+}
+
+// mayHaveNoteFor reports that a colleague of an editor's has added a note at or after a position, or that the spool cannot tell.
+func (s *Step) mayHaveNoteFor(editor string, position int) bool {
+	if position >= s.Entries || s.Count[tipline.Note] == 0 {
+		return false
+	}
+	for _, r := range s.unfoldedFrom(position) {
+		if r.Kind == tipline.Note && r.Author != editor && r.Author != ownAuthor {
+			return true
+		}
+	}
+	return position < s.Folded()
 }
 
 // DeleteSeen is [Step.Delete], if the conversation is just as the deletion's maker saw it.

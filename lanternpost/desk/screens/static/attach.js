@@ -7,3 +7,9 @@ document.addEventListener("change", ({ target }) => {
   target.setCustomValidity(fits ? "" : (target.dataset.refusal ?? ""));
   target.reportValidity();
 });
+
+// The page stays until a desk has the whole file, which may take minutes.
+document.addEventListener("submit", ({ submitter }) => {
+  const going = document.querySelector("#going");
+  if (going && submitter?.getAttribute("name") !== "discard") going.textContent = "It is on its way, and can no longer be held back…";
+});

@@ -25,7 +25,7 @@ let isDeparting = false;
 const isSending = () => sending.size > 0 || Boolean(outbox?.length);
 window.addEventListener("beforeunload", (event) => {
   const hasDraft = boxes.some((hasDraft) => hasDraft()) || [...document.querySelectorAll("form:not([data-draft]) textarea")].some((box) => box.value !== box.defaultValue);
-  if (unfiled || !mayLeave && (hasDraft || isSending() && !isGoingBack)) event.preventDefault();
+  if (unfiled || hasStranded || !mayLeave && (hasDraft || isSending() && !isGoingBack)) event.preventDefault();
   mayLeave = isGoingBack = false;
   isDeparting = true;
 });
@@ -51,11 +51,30 @@ let isHandedOver = false;
 window.addEventListener("pagehide", () => (isHandedOver = isSending()));
 document.addEventListener("click", (event) => (mayLeave = Boolean(event.target.closest("a")) && !(event.ctrlKey || event.metaKey || event.shiftKey)));
 
+// The program's pages have a new address at each start, to which a browser gives no draft. So once it is gone, this page shows them all.
+const isProgram = "program" in document.body.dataset;
+let hasStranded = false;
+function strandDrafts(isGone) {
+  const keys = isGone && isProgram ? Object.keys(sessionStorage).filter((key) => key.startsWith("draft ")) : [];
+  const drafts = keys.map((key) => JSON.parse(sessionStorage.getItem(key))).filter(({ text }) => text.trim());
+  const paragraph = (textContent, className = "") => Object.assign(document.createElement("p"), { textContent, className, dir: "auto" });
+  const fresh = $("#stranded-drafts").cloneNode();
+  hasStranded = drafts.length > 0;
+  fresh.hidden = !hasStranded;
+  if (hasStranded) fresh.append(paragraph("If lanternpost-editor has stopped, its new pages will not have these drafts. Copy them before you leave this tab."));
+  for (const { what = "A draft", text } of drafts) fresh.append(paragraph(`${what}:`), paragraph(text, "unsent"));
+  patch($("#stranded-drafts"), fresh);
+}
+
 // ask resolves to the response's text, or rejects with words for the editor.
 async function ask(address, options) {
-  const unreached = () => { throw new Error("The desk cannot be reached. Nothing that you typed is lost."); };
+  const unreached = () => {
+    strandDrafts(true);
+    throw new Error(isProgram ? "lanternpost-editor does not answer. What you typed is only in this tab." : "The desk cannot be reached. Nothing that you typed is lost.");
+  };
   const response = await fetch(address, { ...options, headers: { Live: "1", As: editor }, signal: AbortSignal.timeout(30000) }).catch(unreached);
   const text = await response.text().catch(unreached);
+  strandDrafts(response.status === 421); // the program has started again, under another name
   if (response.status === 412) { // another editor has signed in, in another tab
     mayLeave = true;
     location.reload();
@@ -117,7 +136,6 @@ async function refresh() {
   const frozen = $("#restricting:not([data-live]) [name=version]");
   if (frozen) frozen.value = frozen.value.replace(/_.*/, fresh.getElementById(frozen.id).value.match(/_.*/)[0]);
   if ($("#paused")) $("#paused").hidden = !choosing || rowsOf(document) === rowsOf(fresh);
-  if (!choosing && $("#drawn")) $("#drawn").value = fresh.getElementById("drawn").value;
 }
 
 async function stayLive(every) {
@@ -148,12 +166,12 @@ function compose(form) {
   let onItsWay; // the request that waits for an answer, as outbox.js would take it over
   let followingID = crypto.randomUUID(); // of what waits behind that, in a duplicate of this tab too
   let goesOn = false; // to the next unread conversation, once all is saved
+  const describe = () => `Your ${text.name === "note" ? "note on" : "reply to"} ${$("h1").textContent}`;
   function outgoing(words, messageID) {
     const body = new URLSearchParams(new FormData(form));
     body.set(text.name, words);
     body.set("id", messageID);
-    const what = `Your ${text.name === "note" ? "note on" : "reply to"} ${$("h1").textContent}`;
-    return { action: form.action, body: String(body), what, page: location.pathname + location.search };
+    return { action: form.action, body: String(body), what: describe(), page: location.pathname + location.search };
   }
   function rest() {
     const after = text.value.slice(leaving.length);
@@ -161,7 +179,7 @@ function compose(form) {
   }
   function keep() {
     const going = onItsWay && [onItsWay, ...(given.trim() ? [outgoing(given, followingID)] : [])];
-    sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value, unanswered, typedOn, going, rest: going && rest() }));
+    sessionStorage.setItem(key, JSON.stringify({ what: describe(), text: text.value, id: id.value, unanswered, typedOn, going, rest: going && rest() }));
   }
   boxes.push(() => Boolean(rest().trim()));
   function showSending(is) {
@@ -360,19 +378,29 @@ document.addEventListener("input", ({ target }) => {
 });
 if ($("#page")) {
   $("#page").hidden = false;
-  const tickAll = (ticked) => document.querySelectorAll("#page, #rows input").forEach((box) => (box.checked = ticked));
-  $("#page").addEventListener("change", ({ target }) => {
-    tickAll(target.checked);
-    if ($("#all") && !target.checked) $("#all").checked = false;
-  });
+  const unticked = new Set(); // the rows that the editor has taken out, which "All that match" spares
+  function tickRows(ticked) {
+    for (const row of document.querySelectorAll("#rows > li:has(input)")) row.querySelector("input").checked = ticked && !unticked.has(row.id);
+    $("#page").checked = ticked;
+  }
   // Under a search only a list can count the matches, so that is made once it is wanted.
+  let countedAfter;
   async function countMatches() {
     const query = new URLSearchParams(location.search);
-    query.set("after", $("#drawn").value);
+    countedAfter = $("#drawn").value;
+    query.set("after", countedAfter);
     const { count, more } = JSON.parse(await ask("/matches?" + query));
+    if (query.get("after") !== $("#drawn").value) return;
     $("#matches").textContent = `: ${count.toLocaleString("en")}${more ? ", and there may be more than this reaches" : ""}`;
+    $("#counted").value = count;
   }
-  if ($("#matches")) $(".list").addEventListener("change", () => countMatches().catch(() => {}), { once: true }); // the label stays true without
-  // "All that match" spares a row that has no tick.
-  $("#all")?.addEventListener("change", ({ target }) => target.checked && tickAll(true));
+  $(".list").addEventListener("change", ({ target }) => {
+    const row = target.closest("#rows > li");
+    if (row && target.checked) unticked.delete(row.id);
+    else if (row) unticked.add(row.id);
+    if (target.id === "page") unticked.clear();
+    if (target.id === "page" || target.id === "all" && target.checked) tickRows(target.checked);
+    if (target.id === "page" && !target.checked && $("#all")) $("#all").checked = false;
+    if ($("#matches") && countedAfter !== $("#drawn").value) countMatches().catch(() => {}); // the label stays true without
+  });
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // wordsKey is there once all texts are flattened by the present rules of package search. Change it when those change.
-var wordsKey = []byte("words 4")
+var wordsKey = []byte("words 5")
 
 // pagesPerMigration bounds the memory of one transaction.
 const pagesPerMigration = 1000
