@@ -244,3 +244,22 @@ func testANodeThatIsBehindVotesAgainAfterLosingItsLeader(t *testing.T) {
 		}
 	}
 }
+
+// The leader admits the node, and sends it nothing for the rest of that term.
+func TestANodeThatIsSentNothingAsksAgain(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		nodes := startFaulty(t, create(t, 3))
+		new(wiredCell).giveLead(t, nodes[0].testNode)
+		leader := nodes[0]
+		nodes[2].halt()
+		saveTip(t, leader.testNode)
+		admittedIn := leader.voter.Status().GetTerm() + 2
+		leader.starved.Store(nodes[2].testNode)
+		go func() {
+			for leader.voter.Status().GetTerm() <= admittedIn && leader.sleep(t.Context(), pollEvery) == nil {
+			}
+			leader.starved.Store(nil)
+		}()
+		expectPromptReturn(t, nodes[2].testNode)
+	})
+}

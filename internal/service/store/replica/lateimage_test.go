@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -104,4 +108,66 @@ func TestAConvertedDiskIsGivenUpOnlyIfNothingCommittedGoesWithIt(t *testing.T) {
 			t.Errorf("with %s it is given up, though it has served", name)
 		}
 	}
+}
+
+// A logHook calls a function, which may block, whenever a node logs some words.
+type logHook struct {
+	words string
+	call  func()
+}
+
+func (h logHook) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(h.words)) {
+		h.call()
+	}
+	return len(line), nil
+}
+
+// Two nodes have decided to start, and are slow to open. The third finds no leader, and takes its own disk for the best.
+// Raft can send that disk nothing, since it stands beyond the place from which the others go on.
+func TestAConvertedDiskThatJustMissedTheFirstElectionCatchesUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		configs := create(t, 3)
+		nodes := start(t, configs...)
+		must.Succeed(t, nodes[0].write(patient(t), levelOp(nodes[0].aead, earlierLevel)))
+		halt(nodes...)
+		for _, cfg := range configs {
+			fileLevel(t, cfg, earlierLevel)
+		}
+		convertDisks(t, configs...)
+		slices.SortFunc(configs, func(a, b Config) int {
+			return cmp.Compare(must.Get(readDisk(a))(t).Last.Index, must.Get(readDisk(b))(t).Last.Index)
+		})
+
+		var decided sync.WaitGroup
+		decided.Add(2)
+		opened := make(chan struct{})
+		slow := logHook{"starting with a majority", func() {
+			decided.Done()
+			<-opened
+		}}
+		var early []func() *testNode
+		for _, cfg := range configs[:2] {
+			cfg.Log = slog.New(slog.NewMultiHandler(cfg.Log.Handler(), slog.NewTextHandler(slow, nil)))
+			early = append(early, launch(t, cfg))
+		}
+		admin := adminOf(t, configs[0])
+		time.Sleep(5 * time.Second)
+		go admin.Proceed(t.Context())
+		decided.Wait()
+
+		var link cutter
+		link.hook(&configs[2])
+		late := launch(t, configs[2])
+		eventually(t, "the third to start", func() bool { return admin.survey(t.Context())[configs[2].Address].Running })
+		link.Cut.Store(true)
+		close(opened)
+		saveTip(t, early[0]())
+		link.Cut.Store(false)
+		began := time.Now()
+		expectTip(t, late())
+		if took := time.Since(began); took >= unfedFor {
+			t.Error("it served after", took)
+		}
+	})
 }

@@ -49,6 +49,10 @@ func (k *gatekeeper) Step(ctx context.Context, m *raftpb.Message) error {
 		k.s.stopAtFork(twoHistories(k.s.addressOf(m.GetFrom()), k.s.cfg.Address))
 		return ErrStopped
 	}
+	if k.s.standing.Load().passedOverIn(m) {
+		k.s.startAgain()
+		return ErrStopped
+	}
 	if m.GetType() != raftpb.MsgAppResp && m.GetType() != raftpb.MsgHeartbeatResp {
 		return k.Node.Step(ctx, m)
 	}
@@ -193,6 +197,7 @@ func (s *Replica) entriesAfter(index uint64) ([]*raftpb.Entry, error) {
 func (k *gatekeeper) keepNoting() {
 	s := k.s
 	for s.sleep(s.ctx, signEvery) == nil {
+		s.standstill.observe(time.Now(), s.etcd.CommittedIndex(), s.voter.last().Index)
 		g, err := k.refresh()
 		var lagging []absence
 		if err == nil {
@@ -212,7 +217,7 @@ func (k *gatekeeper) keepNoting() {
 
 // tick returns the notes that are due.
 func (k *gatekeeper) tick(g *gate) (lagging []absence) {
-	followers := slices.DeleteFunc(votersOf(k.s.members()), func(m member) bool { return m.ID == g.self })
+	followers := k.s.followersOf(g)
 	slack := max(min(leastSlack+int(2*k.s.SyncTime()/signEvery), mostSlack), int(2*k.s.MajoritySync()/signEvery))
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -223,6 +228,10 @@ func (k *gatekeeper) tick(g *gate) (lagging []absence) {
 		}
 	}
 	return lagging
+}
+
+func (s *Replica) followersOf(g *gate) []member {
+	return slices.DeleteFunc(votersOf(s.members()), func(m member) bool { return m.ID == g.self })
 }
 
 // leaveOut makes one try at a note.

@@ -144,8 +144,7 @@ func (s *Replica) jump(ctx context.Context, j jump) (report, error) {
 			return s.ownReport()
 		}
 		if !r.Opening {
-			// With a later term, any message has raft take that up, and this one does nothing more.
-			s.voter.Step(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &r.ID, To: &r.ID, Term: new(uint64(j.To))})
+			s.enterTerm(ctx, uint64(j.To))
 		}
 		if err := s.sleep(ctx, retryEvery); err != nil {
 			return report{}, err

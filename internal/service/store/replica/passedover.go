@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/wick/internal/base/durable"
 )
@@ -28,6 +29,13 @@ func (r report) passedOverBy(other report) bool {
 	maps.DeleteFunc(committed.Marks, func(_ string, revision int64) bool { return revision > own.Committed })
 	forked := own.Committed > base.Revision || committed.lacksMarkOf(other.history) || other.lacksMarkOf(committed)
 	return !forked && (own.Index > base.Index || own.Revision > base.Revision)
+}
+
+// passedOverIn reports whether a leader's message shows the same of the disk that a node has started on. The others may have been
+// about to elect that leader when its guard looked. Raft would acknowledge what this disk lacks, and then never send it anything.
+func (r *report) passedOverIn(m *raftpb.Message) bool {
+	converted := savedState{committed: position{1, r.Conversion.Index}}
+	return r.Last == converted.committed && converted.contradicts(m)
 }
 
 // emptyPassedOver counts each such disk as empty, so that its node sets it aside, and joins anew.

@@ -40,7 +40,7 @@ func (s *Replica) divide(voters []member, test func(member) bool) (pass, fail []
 	return pass, fail
 }
 
-// awaitedMajority says what a node with no leader waits for.
+// awaitedMajority says what a node waits for that has no leader, or leads and commits nothing.
 func (s *Replica) awaitedMajority() (waiting string) {
 	waiting = "a majority of the nodes to run and reach each other"
 	_, absent := s.divide(votersOf(s.members()), s.isPresent)

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/limits"
+	"example.org/wick/internal/service/store/storetest"
+)
+
+// confirmsWithin is the bound from when a cell has the disks that it needs.
+const confirmsWithin = 30 * time.Second
+
+// expectPromptReturn is expectReturn within that bound.
+func expectPromptReturn(t *testing.T, n *testNode) {
+	t.Helper()
+	began := time.Now()
+	expectReturn(t, n)
+	if took := time.Since(began); took > confirmsWithin {
+		t.Error("it served after", took)
+	}
+}
+
+func TestANodeThatWasLostWithTheArchivesIsLetBackIn(t *testing.T) {
+	t.Parallel()
+	for lost, role := range []string{"leader", "follower", "emptied"} {
+		virtual.Run(t, role, func(t *testing.T) {
+			c, archive := startInSync(t)
+			archive.Hung.Store(true)
+			crash(c.nodes[lost])
+			time.Sleep(5 * time.Second)
+			if role == "emptied" {
+				c.nodes[lost].cfg.Dir = t.TempDir()
+			}
+			expectPromptReturn(t, c.nodes[lost])
+		})
+	}
+}
+
+func TestTwoOfFiveThatWereLostWithTheArchivesAreLetBackIn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		nodes := startWired(t, 5).nodes
+		nodes[0].cfg.Archives[0].(*storetest.Archive).Down.Store(true)
+		crash(nodes[3])
+		crash(nodes[4])
+		first := launch(t, nodes[3].cfg)
+		time.Sleep(10 * time.Second)
+		expectPromptReturn(t, nodes[4])
+		expectTip(t, first())
+	})
+}
+
+// withOneCramped returns two nodes, the leader first, beside a third that answers, and has no room for the spool that it needs.
+func withOneCramped(t *testing.T) (up []*testNode, room *atomic.Int64) {
+	nodes := startWired(t, 3).nodes
+	up = nodes[:2]
+	nodes[2].halt()
+	outrun(t, up...)
+	room = new(atomic.Int64)
+	room.Store(limits.DiskReserve / 4)
+	cramped := nodes[2].cfg
+	cramped.diskFree = func(string) int64 { return room.Load() }
+	openAside(t, cramped)
+	eventually(t, "it to lack room", func() bool { return strings.Contains(reportOf(t, up[0], cramped.Address).Waiting, "make room") })
+	if up[1].leading() {
+		slices.Reverse(up)
+	}
+	return up, room
+}
+
+func TestANodeRestartsBesideOneThatAnswersAndTakesNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		up, _ := withOneCramped(t)
+		up[1].halt()
+		term := up[0].voter.Status().GetTerm()
+		up[0].testWrite(t.Context(), 4*stuckAfter)
+		if up[0].voter.Status().GetTerm() != term {
+			t.Error("it held an election, though no node waited to start")
+		}
+		if waiting := must.Get(up[0].ownReport())(t).Waiting; !strings.Contains(waiting, "start "+up[1].cfg.Address) {
+			t.Errorf("a leader that saves nothing waits for %q", waiting)
+		}
+		expectPromptReturn(t, up[1])
+	})
+}
+
+func TestALeaderExcusesOnlyANodeThatWasStoppedAtItsElection(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, archive := startInSync(t)
+		leader := c.nodes[0]
+		archive.Hung.Store(true)
+		crash(c.nodes[2])
+		term := leader.voter.Status().GetTerm()
+		who := applicant{Address: c.nodes[2].cfg.Address, Cluster: leader.Era()}
+		// The first call is from an earlier term, and has come late.
+		for _, call := range []stoppedNode{{who, term - 2, term - 1}, {who, term, term}} {
+			leader.testWrite(t.Context(), 2*stuckAfter)
+			must.Get(leader.giveWayTo(t.Context(), call))(t)
+			if leader.testWrite(t.Context(), stuckAfter) == nil {
+				t.Fatalf("a write was committed in term %d, on the call %+v", term, call)
+			}
+		}
+	})
+}
