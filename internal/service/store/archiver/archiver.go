@@ -35,6 +35,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/replica"
@@ -170,12 +171,22 @@ func (a *Archiver) awaitFirstConfirmation(ctx context.Context) error {
 		}
 		if !warned && time.Since(began) > checkPatience {
 			warned = true
+			a.replica.Describe(func() int { return 0 }, a.awaitingArchive)
 			a.cfg.Log.Warn("not serving yet", "waiting_for", "an archive to take the recovered spool", "trouble", a.Trouble())
 		}
 		if !sleep(ctx, pollEvery) || a.ctx.Err() != nil {
 			return errors.Join(context.Cause(ctx), a.Refusal(), a.replica.Ended(context.Background()))
 		}
 	}
+}
+
+// awaitingArchive is the verdict of a node that waits in awaitFirstConfirmation.
+func (a *Archiver) awaitingArchive() health.Verdict {
+	why := "no archive has taken the restored spool yet: see that one takes writes"
+	if trouble := a.Trouble(); trouble != "" {
+		why += " (" + trouble + ")"
+	}
+	return health.Verdict{{Kind: health.Starting, Why: why}}
 }
 
 // keepLeading makes a run whenever this node leads.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -311,4 +312,28 @@ func testTheLogOutlivesARevocation(t *testing.T) {
 	if !origin.Current || stolen.Current {
 		t.Errorf("the present keys' log gives %+v, and one that a thief could have written %+v", origin, stolen)
 	}
+}
+
+// An overQuota archive can be read, and takes no write.
+type overQuota struct{ *storetest.Archive }
+
+func (overQuota) Put(context.Context, string, []byte) error { return errors.New("over its quota") }
+
+func TestARestoredCellThatWaitsForAnArchiveSaysSo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 1, twoArchives())
+		next := c.successor(1, c.archives...)
+		must.Get(next.recover(archiver.Order{Mode: archivelog.Restore, Died: c.runFor(3 * time.Second)}))(t)
+		next.nodes[0].cfg.Archives = []archivelog.Archive{overQuota{c.archives[0]}, overQuota{c.archives[1]}}
+		next.nodes[0].launch()
+		admin := must.Get(replica.NewAdmin(next.nodes[0].cfg))(t)
+		defer admin.Close()
+		storetest.Eventually(t, "it to name the archives", func() bool {
+			n := admin.Status(t.Context())[0]
+			if n.Up && n.Waiting == "" && len(n.Verdict.AgainstServing()) == 0 {
+				t.Fatal("it passes for a node that serves")
+			}
+			return strings.Contains(fmt.Sprint(n.Waiting, n.Verdict), "no archive has taken the restored spool")
+		})
+	})
 }

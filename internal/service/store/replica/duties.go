@@ -20,12 +20,15 @@ func (s *Replica) Describe(shards func() int, verdict func() health.Verdict) {
 	s.shards.Store(&shards)
 }
 
-// verdictOf asks a node that serves for its verdict, and reports whether it answered. One that has yet to be described has none.
+// verdictOf asks a node that serves for its verdict, and reports whether it answered.
 func (a *Admin) verdictOf(ctx context.Context, address string) (verdict health.Verdict, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
 	defer cancel()
 	verdict, err := verdictMethod.Ask(ctx, a.peers.Apart(address), peer.None{})
-	return verdict, err == nil || errors.Is(err, &peer.Error{Code: peer.NoMethod})
+	if errors.Is(err, &peer.Error{Code: peer.NoMethod}) { // it has yet to be described
+		return health.Verdict{{Kind: health.Starting, Why: "it has yet to check its spool against the archives: see its log"}}, true
+	}
+	return verdict, err == nil
 }
 
 // silenceOf returns nil if the node does not say.
