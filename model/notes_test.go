@@ -19,6 +19,7 @@ var (
 	oneEmpty        = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 1, emptyDisks: 1, crashes: 1}
 	proceeding      = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 1, crashes: 2, proceeds: true}
 	proceedingEmpty = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, emptyDisks: 1, crashes: 2, proceeds: true}
+	excused         = notesRules{desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, crashes: 1}
 	oldArchive      = notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, archiveGoesBack: true}
 	witnessed       = notesRules{desks: 3, voters: 3, entries: 2, claims: 2, oldDisks: 2, archiveGoesBack: true, witnesses: true}
 )
@@ -28,6 +29,9 @@ var (
 	threeToFour = notesRules{desks: 4, voters: 3, entries: 3, claims: 1, oldDisks: 1, changes: 1, opening: []string{
 		"desk 2's disk is copied", "desk 0 proposes to promote desk 3", "desk 3 acknowledges up to entry 1",
 		"desk 2 is elected in term 2",
+	}}
+	unmounted = notesRules{desks: 3, voters: 3, entries: 3, oldDisks: 2, emptyDisks: 1, opening: []string{
+		"desk 0's disk is copied", "desk 2 is elected in term 2", "desk 2's disk is copied",
 	}}
 	threeOfFive = notesRules{desks: 5, voters: 5, entries: 2, claims: 2, oldDisks: 2, opening: []string{
 		"desk 0's disk is copied", "desk 1's disk is copied", "desk 0 appends entry 1", "desk 1 acknowledges up to entry 1",
@@ -57,6 +61,7 @@ func TestNotesLoseNoWrite(t *testing.T) {
 		"three":                     threeDesks,
 		"restarting":                restarting,
 		"five":                      fiveDesks,
+		"excusing":                  excused.with(func(m *notesRules) { m.claims = 1 }),
 		"one to two":                oneToTwo,
 		"two to three":              twoToThree,
 		"three to two":              threeToTwo,
@@ -85,17 +90,20 @@ func TestNotesLoseNoWrite(t *testing.T) {
 			"large/replacing": {desks: 4, voters: 3, entries: 4, claims: 1, oldDisks: 1, changes: 2, opening: []string{
 				"desk 1's disk is copied", "desk 0 proposes to remove desk 2", "desk 1 acknowledges up to entry 1",
 			}},
-			"large/proceeding":           {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, crashes: 2, proceeds: true},
-			"large/two old and an empty": {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, emptyDisks: 1, crashes: 1},
-			"large/witnessed":            {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, witnesses: true},
+			"large/proceeding":          {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, crashes: 2, proceeds: true},
+			"large/an old and an empty": {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, emptyDisks: 1, crashes: 1},
+			"large/witnessed":           {desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, witnesses: true},
 		})
 	}
 	expectOfEach(t, "", cells)
 }
 
-// This is a limit of the fault model. A start that waits for every desk does not have it.
+// The first is a limit of the fault model, which a start that waits for every desk does not have. The second is bug 3321.
 func TestWhatNotesCanLose(t *testing.T) {
-	expectOfEach(t, confirmedLost, map[string]notesRules{"an old disk and old archive": oldArchive})
+	expectOfEach(t, confirmedLost, map[string]notesRules{
+		"an old disk and old archive": oldArchive,
+		"an old and an unmounted":     unmounted,
+	})
 }
 
 func TestNotesLetAMajorityServe(t *testing.T) {
@@ -132,6 +140,7 @@ func TestNotesPlantedBugsAreCaught(t *testing.T) {
 		{"the word outlasts a desk's return", "", proceeding.with(func(m *notesRules) { m.entries = 3 })},
 		{"an empty disk runs under its old ID", "", proceedingEmpty},
 		{"a desk vouches before it has caught up", "", threeOfFive},
+		{"an applicant is excused with no election", "", excused},
 		{"a start does not jump", "", threeDesks},
 		{"a running desk answers without jumping", "", threeOfFive},
 		{"two claims share a block", "", restarting},

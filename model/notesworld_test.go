@@ -77,6 +77,7 @@ type notesDesk struct {
 	copy               raftDisk
 	copied             bool
 	old                bool // its disk has gone back, and no leader has admitted it since
+	gone               bool // for good; only in the calm of waits_test.go
 }
 
 type notesState struct {
@@ -107,6 +108,10 @@ type notesRules struct {
 	emptyDisks        uint8
 	changes, flips    uint8 // of members, and of the in-sync set
 	unlisted          bool  // the set is empty at the founding
+	noNotes           bool  // the rules are those of listworld_test.go
+	risingBlocks      bool  // with those, a later start draws a higher block
+	calm              bool  // there is no fault, and no proposal
+	judgesWaits       bool  // so forget nothing that a later start reads
 	archiveGoesBack   bool
 	proceeds          bool // an operator gives his word whenever it is true
 	witnesses         bool // promise only what they showed
@@ -219,7 +224,7 @@ func (m *notesRules) forget(s *notesState) {
 			}
 		}
 		// A start does harm only through a later election, which makes an entry.
-		if s.entries == m.entries {
+		if s.entries == m.entries && !m.judgesWaits {
 			*d = notesDesk{raftDisk: d.raftDisk, leads: d.leads, stopped: d.stopped, old: d.old, votes: d.votes, listed: d.listed, acked: d.acked, excused: d.excused, sawStopped: d.sawStopped}
 			s.copies = 0
 			s.claims = 0
@@ -233,7 +238,7 @@ func (m *notesRules) steps(s *notesState, to func(*notesState, step, string)) {
 	m.emit = to
 	m.faults(s)
 	for n := range m.desks {
-		if s.desks[n].empty() {
+		if s.desks[n].empty() || s.desks[n].gone {
 			continue
 		}
 		m.claiming(s, n)
@@ -246,6 +251,7 @@ func (m *notesRules) steps(s *notesState, to func(*notesState, step, string)) {
 			m.proposals(s, n)
 			m.replication(s, n)
 			m.noting(s, n)
+			m.excusing(s, n)
 			m.proceeding(s, n)
 		}
 	}
@@ -256,7 +262,7 @@ func (m *notesRules) steps(s *notesState, to func(*notesState, step, string)) {
 }
 
 func (m *notesRules) faults(s *notesState) {
-	if s.entries == m.entries {
+	if s.entries == m.entries || m.calm {
 		return
 	}
 	for n := range m.desks {
@@ -411,7 +417,7 @@ func (m *notesRules) elections(s *notesState, n int) {
 func (s *notesState) settled(n int) bool { return s.terms[s.desks[n].commit.last()] == s.desks[n].term }
 
 func (m *notesRules) proposals(s *notesState, n int) {
-	if s.entries == m.entries {
+	if s.entries == m.entries || m.calm {
 		return
 	}
 	m.try(s).write(n)
@@ -455,6 +461,10 @@ func (m *notesRules) sets(s *notesState, n int) {
 		return t
 	}
 	voters := s.voters(n)
+	if m.noNotes {
+		m.lists(s, n, propose)
+		return
+	}
 	t := propose(voters)
 	t.books[t.entries] = t.entries
 	t.claim[t.entries] = s.desks[n].term / termsABlock
@@ -476,7 +486,7 @@ func (m *notesRules) replication(s *notesState, n int) {
 	leader := d.leads - 1
 	for f := range m.desks {
 		follower := &s.desks[f]
-		if follower.stopped && !follower.empty() && follower.sawStopped>>leader&1 == 1 && s.settled(n) {
+		if follower.stopped && !follower.empty() && !follower.gone && follower.sawStopped>>leader&1 == 1 && s.settled(n) {
 			t := m.try(s)
 			admitted := &t.desks[f]
 			admitted.raftDisk = d.raftDisk
@@ -586,6 +596,9 @@ func (m *notesRules) awaitedIn(s *notesState, n, f int) (books raftLog) {
 
 // noting leaves out a note that its writer finds fenced, since that can only hold up starts.
 func (m *notesRules) noting(s *notesState, n int) {
+	if m.noNotes {
+		return
+	}
 	d := &s.desks[n]
 	for f := range m.desks {
 		for books := m.awaitedIn(s, n, f); f != n && books != 0; books &= books - 1 {
@@ -609,6 +622,27 @@ func (m *notesRules) proceeding(s *notesState, n int) {
 		if f != n && books != 0 && m.wordHolds(s, others) {
 			m.try(s).desks[f].excused[s.desks[n].leads-1] |= books
 			m.done("the operator has desk %[1]d proceed without desk %[2]d", n, f)
+		}
+	}
+}
+
+// excusing has a leader go on, for its term, without a desk that has been stopped since before the election, and asks to be admitted.
+func (m *notesRules) excusing(s *notesState, n int) {
+	leader := s.desks[n].leads - 1
+	for f := range m.desks {
+		d := &s.desks[f]
+		asks := d.stopped && !d.gone && d.sawStopped>>leader&1 == 1
+		switch m.bug {
+		case "an applicant is waited for":
+			asks = false
+		case "a silent desk is excused":
+			asks = true
+		case "an applicant is excused with no election":
+			asks = d.stopped
+		}
+		if books := m.awaitedIn(s, n, f); f != n && books != 0 && asks {
+			m.try(s).desks[f].excused[leader] |= books
+			m.done("desk %[1]d goes on without desk %[2]d", n, f)
 		}
 	}
 }
@@ -705,6 +739,9 @@ func (m *notesRules) mayStart(s *notesState, heard deskSet, best int) bool {
 	if m.bug == "desks that have all restarted vouch for themselves" && complete.majorityOf(voters) {
 		vouchers = complete
 	}
+	if m.noNotes && m.lacksListed(s, heard, best) {
+		vouchers = 0
+	}
 	return sound.majorityOf(voters) && (vouchers != 0 || m.wordHolds(s, heard))
 }
 
@@ -712,7 +749,7 @@ func (m *notesRules) starts(s *notesState, n int) {
 	everyone := deskSet(1<<m.desks - 1)
 	mayClaim := s.desks[n].claim != 0 || !m.looseClaims && s.claims < m.claims
 	for heard := everyone; s.entries < m.entries && heard != 0 && (heard == everyone || mayClaim); heard-- {
-		if !heard.has(n) {
+		if !heard.has(n) || heard&s.goneDesks() != 0 {
 			continue
 		}
 		best := n
@@ -732,11 +769,17 @@ func (m *notesRules) starts(s *notesState, n int) {
 		if heard != everyone && !(claimed && m.mayStart(s, heard, best)) {
 			continue
 		}
+		jumps := heard != everyone || m.noNotes && m.hearsAnEmptyDisk(s)
+		if jumps && !mayClaim {
+			continue
+		}
 		t := m.try(s)
 		var jump uint8
-		if heard != everyone {
-			t.startedByFew = m.wantServing
-			if !m.looseClaims {
+		if jumps {
+			t.startedByFew = m.wantServing && heard != everyone
+			if m.noNotes {
+				m.draw(t, n, term)
+			} else if !m.looseClaims {
 				m.claim(t, n, s.book(best))
 			}
 			if m.bug != "a start does not jump" {
@@ -745,7 +788,7 @@ func (m *notesRules) starts(s *notesState, n int) {
 		}
 		for f := range m.desks {
 			switch {
-			case heard == everyone:
+			case !jumps:
 				t.stepDown(f) // or it would admit the desk
 			case heard.has(f) && !s.desks[f].stopped && m.bug != "a running desk answers without jumping":
 				t.raiseTerm(f, jump)
