@@ -25,7 +25,7 @@ test("what an editor was shown", { timeout }, async (t) => {
     t.after(() => server.closeAllConnections());
     return `http://127.0.0.1:${server.address().port}`;
   }
-  const { robin } = await openSealed(stage, { via });
+  const { robin, ines } = await openSealed(stage, { via });
   await stage.launch();
   const page = await stage.page();
   page.on("dialog", (question) => question.accept());
@@ -58,6 +58,9 @@ test("what an editor was shown", { timeout }, async (t) => {
     assert.equal(new URL(page.url()).pathname, `/c/${first.id}`);
     await until("what was shown to be read", async () => (await robin(`conversations/${first.id}`)).unread === 0);
     assert.equal((await robin(`conversations/${second.id}`)).unread, 1);
+    await ines(`conversations/${first.id}/messages`, { id: "1", text: "A colleague's note", note: true });
+    await see("A colleague's note");
+    await until("what came live to be read", async () => (await robin(`conversations/${first.id}`)).unread === 0);
   });
 
   await t.test("“All that match” comes with its count, and spares a row that was unticked", async () => {

@@ -112,7 +112,7 @@ func testEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation(t *testing.T
 		}
 	}
 	const wrote = "ada wrote to the source ()"
-	want := []string{wrote, wrote, wrote, "ada added a note ()", "ada wrote to the source (2 messages)", wrote}
+	want := []string{wrote, "ada wrote to the source (" + repeatWords + ")", wrote, "ada added a note ()", "ada wrote to the source (2 messages)", wrote}
 	if !slices.Equal(got, want) {
 		t.Errorf("the log has %q, want %q", got, want)
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
 	"strings"
 	"testing"
@@ -42,10 +43,10 @@ func TestNothingIsMarkedAsReadBeforeItWasShown(t *testing.T) {
 			news := 1    // how much there has been for Ada
 			covered := 0 // the most of that which a served mark had shown
 			var marks []func()
-			mark := func(method, path string, body any) {
+			mark := func(method, address string, body any) {
 				shown := news
 				marks = append(marks, func() {
-					ada.do(method, path, body)
+					ada.do(method, address, body)
 					covered = max(covered, shown)
 				})
 			}
@@ -79,6 +80,51 @@ func TestNothingIsMarkedAsReadBeforeItWasShown(t *testing.T) {
 		}
 	})
 }
+
+// Ada labels all that match from pages of any age, while tips come and a colleague moves others in and out of the inbox.
+func TestAllThatMatchReachesNothingThatItsPageLacked(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := openCells(t, 1, 1)
+		ada := c.program("ada", true)
+		bo := c.program("bo", false)
+		dice := rand.New(rand.NewPCG(1, 0))
+		var tips, pages []string
+		reached := 0
+		for step := range 50 {
+			switch roll := dice.IntN(4); {
+			case roll == 0 || len(tips) == 0:
+				_, api := c.tip(c.Begin(), "a tip")
+				tips = append(tips, api)
+			case roll == 1:
+				bo.want(204, "PATCH", bo.asSeen(tips[dice.IntN(len(tips))]), map[string]any{"spam": dice.IntN(2) == 0})
+			case roll == 2 || len(pages) == 0:
+				pages = append(pages, ada.want(200, "GET", "/", nil))
+			default:
+				page := pages[len(pages)-1-dice.IntN(min(len(pages), 3))]
+				label := fmt.Sprint("flood-", step)
+				form := url.Values{"all": {"on"}, "do": {"label"}, "argument": {label}}
+				for _, field := range reachFields.FindAllStringSubmatch(page, -1) {
+					form.Add(field[1], field[2])
+				}
+				ada.do("POST", "/bulk", form)
+				for _, api := range tips {
+					if !strings.Contains(ada.want(200, "GET", api, nil), label+`"`) {
+						continue
+					}
+					reached++
+					if !strings.Contains(page, path.Base(api)) {
+						t.Fatalf("step %d reaches %s, which its page did not have", step, api)
+					}
+				}
+			}
+		}
+		if reached == 0 {
+			t.Error("no label has reached anything")
+		}
+	})
+}
+
+var reachFields = regexp.MustCompile(`name="(drawn|counted|shown|id)" value="([^"]*)"`)
 
 func TestAllThatMatchTakesNoMoreThanItsPageCounted(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {

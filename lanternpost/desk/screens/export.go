@@ -182,6 +182,10 @@ func (s *Screens) Pack(ctx context.Context, w io.Writer, view *Conversation, edi
 	if view.Guessed {
 		heading += "Some dates may be wrong: the newsroom could not check its clock when they were saved.\n"
 	}
+	if !view.Restored.IsZero() {
+		heading += fmt.Sprintf("The newsroom was restored on %s. Anything that was added after the first %d entries, and before the restore, is lost.\n",
+			view.Restored.UTC().Format(time.DateOnly), view.RestoredAt)
+	}
 	err := addChat("conversation.txt", heading, "", "", func(e entryJSON) string {
 		if e.Document != nil {
 			documents[e.Position] = e

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -183,5 +184,13 @@ func TestOnlyAReplyThatNeverLeftIsSurelyHidden(t *testing.T) {
 		if page := ask(New(store, Options{Program: true}), "GET", "/c/"+store.only.ID.String(), "").Body.String(); !strings.Contains(page, want) {
 			t.Errorf("a reply that is %v is not called %s", d, want)
 		}
+	}
+}
+
+func TestAnExportsTranscriptTellsOfARestore(t *testing.T) {
+	store := &shelf{only: Conversation{Row: Row{Summary: filing.Summary{Restored: time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)}}}}
+	var export strings.Builder // it is not compressed
+	if err := New(store, Options{}).Pack(t.Context(), &export, &store.only, "ada"); err != nil || !strings.Contains(export.String(), "was restored on 2027-01-05") {
+		t.Errorf("it gives %v, and %q", err, export.String())
 	}
 }

@@ -51,6 +51,11 @@ func (s *Screens) allThatMatch(v *visit, q Query) (chosen selection, err error) 
 	if err != nil {
 		return chosen, err
 	}
+	listed := len(all.Rows)
+	all.Rows = withoutUnshown(form, all.Rows)
+	if unshown := listed - len(all.Rows); unshown > 0 {
+		chosen.Spared[sparedUnshown] = unshown
+	}
 	matching := len(all.Rows) + chosen.Spared[sparedWorkedOn] + chosen.Spared[sparedByName]
 	if counted, err := strconv.Atoi(form.Get("counted")); err == nil && matching > counted {
 		return chosen, errMoreMatch
@@ -99,6 +104,22 @@ func (s *Screens) spared(v *visit, q Query, listed Page) (map[Miss]int, error) {
 		}
 	}
 	return counts, err
+}
+
+// withoutUnshown takes out the rows that belong on a form's page, and were not there. Lists are a moment behind, so
+// a tip may be dated before a page that lacks it. Only a first page can tell, since any other has rows above it.
+func withoutUnshown(form url.Values, rows []Row) []Row {
+	if !form.Has("shown") || !form.Has("drawn") || form.Get("after") != "" {
+		return rows
+	}
+	shown := strings.Fields(form.Get("shown"))
+	isUnshown := func(r Row) bool { return !slices.Contains(shown, r.ID.String()) }
+	end := len(rows) // of the page
+	mayGoOn := len(shown) >= PageSize || form.Get("q") != ""
+	for mayGoOn && end > 0 && isUnshown(rows[end-1]) {
+		end--
+	}
+	return append(slices.DeleteFunc(slices.Clone(rows[:end]), isUnshown), rows[end:]...)
 }
 
 // unticked reports that a conversation's row was on the page, with no tick.

@@ -11,6 +11,7 @@ import (
 // Why "all that match" has left a conversation out.
 const (
 	sparedUnticked Miss = "unticked"
+	sparedUnshown  Miss = "unshown"
 	sparedWorkedOn Miss = "worked"
 	sparedByName   Miss = "named"
 )
@@ -18,7 +19,7 @@ const (
 // SetAside says what became of a conversation that a deletion chose unseen.
 const SetAside = "set aside"
 
-var misses = []Miss{MissChanged, MissGone, MissFull, MissUnknown, sparedUnticked, sparedWorkedOn, sparedByName}
+var misses = []Miss{MissChanged, MissGone, MissFull, MissUnknown, sparedUnticked, sparedUnshown, sparedWorkedOn, sparedByName}
 
 var missWords = map[Miss]string{
 	MissChanged:    "kept, because a source or an editor has done something there since it was shown",
@@ -26,6 +27,7 @@ var missWords = map[Miss]string{
 	MissFull:       "no room for another label",
 	MissUnknown:    "no answer came, so that may or may not be done",
 	sparedUnticked: "spared, for having no tick",
+	sparedUnshown:  "spared, for having come too late for the page",
 	sparedWorkedOn: "spared, because an editor has written there, or has assigned or restricted that",
 	sparedByName:   "spared, because only a label or a nickname has those words, or they are there only with another ending",
 }
