@@ -5,19 +5,24 @@ import (
 	"testing"
 )
 
-// listing is three desks that keep the in-sync set, and have no notes. The other searches change it.
-var listing = notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 1, unlisted: true, noNotes: true}
+// withoutNotes gives a search the rules that keep the in-sync set, and have no notes.
+func withoutNotes(m notesRules) notesRules {
+	m.noNotes = true
+	m.unlisted = true
+	return m
+}
 
 var (
-	listRestarting = listing.with(func(m *notesRules) { m.crashes, m.claims = 1, 2 })
-	listEmptied    = listing.with(func(m *notesRules) { m.oldDisks, m.emptyDisks, m.crashes, m.claims = 0, 1, 1, 2 })
-	listOfFive     = listing.with(func(m *notesRules) { m.desks, m.voters, m.entries, m.emptyDisks = 5, 5, 2, 1 })
-	listUnmounted  = listing.with(func(m *notesRules) { m.oldDisks, m.emptyDisks, m.opening = 2, 1, unmounted.opening })
+	listing        = withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, flips: 1})
+	listRestarting = withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, crashes: 1, flips: 1})
+	listEmptied    = withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 2, emptyDisks: 1, crashes: 1, flips: 1})
+	listOfFive     = withoutNotes(notesRules{desks: 5, voters: 5, entries: 2, claims: 1, oldDisks: 1, emptyDisks: 1, flips: 1})
+	listUnmounted  = withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 2, emptyDisks: 1, flips: 1, opening: unmounted.opening})
 
 	// These are for waits, whose calm adds an entry.
-	listWaiting       = listing.with(func(m *notesRules) { m.entries, m.emptyDisks, m.crashes = 2, 1, 1 })
-	listProceeding    = listWaiting.with(func(m *notesRules) { m.oldDisks, m.crashes, m.proceeds = 0, 2, true })
-	listWaitingOfFive = listOfFive.with(func(m *notesRules) { m.oldDisks, m.crashes = 0, 1 })
+	listWaiting       = withoutNotes(notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, emptyDisks: 1, crashes: 1, flips: 1})
+	listProceeding    = withoutNotes(notesRules{desks: 3, voters: 3, entries: 2, claims: 1, emptyDisks: 1, crashes: 2, flips: 1, proceeds: true})
+	listWaitingOfFive = withoutNotes(notesRules{desks: 5, voters: 5, entries: 2, claims: 1, emptyDisks: 1, crashes: 1, flips: 1})
 )
 
 func TestTheListLosesNoWrite(t *testing.T) {
@@ -26,21 +31,21 @@ func TestTheListLosesNoWrite(t *testing.T) {
 		"emptied":    listEmptied,
 		"five":       listOfFive,
 		"unmounted":  listUnmounted,
-		"a removal":  listing.with(func(m *notesRules) { m.changes = 1 }),
+		"a removal":  withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, changes: 1, flips: 1}),
 		"proceeding": listProceeding,
 	}
 	if *large {
 		maps.Copy(cells, map[string]notesRules{
-			"large/two old and an empty": listRestarting.with(func(m *notesRules) { m.oldDisks, m.emptyDisks = 2, 1 }),
-			"large/rising blocks":        listRestarting.with(func(m *notesRules) { m.oldDisks, m.emptyDisks, m.risingBlocks = 2, 1, true }),
-			"large/three starts":         listing.with(func(m *notesRules) { m.oldDisks, m.crashes, m.claims = 2, 2, 3 }),
-			"large/two lists":            listRestarting.with(func(m *notesRules) { m.entries, m.flips = 4, 2 }),
-			"large/two lists, emptied":   listEmptied.with(func(m *notesRules) { m.entries, m.flips = 4, 2 }),
-			"large/proceeding":           listRestarting.with(func(m *notesRules) { m.emptyDisks, m.crashes, m.proceeds = 1, 2, true }),
-			"large/three to two":         listing.with(func(m *notesRules) { m.entries, m.changes, m.emptyDisks = 4, 1, 1 }),
-			"large/three to four":        listing.with(func(m *notesRules) { m.desks, m.changes, m.emptyDisks = 4, 1, 1 }),
-			"large/five":                 listOfFive.with(func(m *notesRules) { m.entries = 3 }),
-			"large/two old of five":      listOfFive.with(func(m *notesRules) { m.entries, m.oldDisks, m.emptyDisks, m.claims = 3, 2, 0, 2 }),
+			"large/two old and an empty": withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, emptyDisks: 1, crashes: 1, flips: 1}),
+			"large/rising blocks":        withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 2, emptyDisks: 1, crashes: 1, flips: 1, risingBlocks: true}),
+			"large/three starts":         withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 3, oldDisks: 2, crashes: 2, flips: 1}),
+			"large/two lists":            withoutNotes(notesRules{desks: 3, voters: 3, entries: 4, claims: 2, oldDisks: 1, crashes: 1, flips: 2}),
+			"large/two lists, emptied":   withoutNotes(notesRules{desks: 3, voters: 3, entries: 4, claims: 2, emptyDisks: 1, crashes: 1, flips: 2}),
+			"large/proceeding":           withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 2, oldDisks: 1, emptyDisks: 1, crashes: 2, flips: 1, proceeds: true}),
+			"large/three to two":         withoutNotes(notesRules{desks: 3, voters: 3, entries: 4, claims: 1, oldDisks: 1, emptyDisks: 1, changes: 1, flips: 1}),
+			"large/three to four":        withoutNotes(notesRules{desks: 4, voters: 3, entries: 3, claims: 1, oldDisks: 1, emptyDisks: 1, changes: 1, flips: 1}),
+			"large/five":                 withoutNotes(notesRules{desks: 5, voters: 5, entries: 3, claims: 1, oldDisks: 1, emptyDisks: 1, flips: 1}),
+			"large/two old of five":      withoutNotes(notesRules{desks: 5, voters: 5, entries: 3, claims: 2, oldDisks: 2, flips: 1}),
 		})
 	}
 	expectOfEach(t, "", cells)
@@ -85,10 +90,10 @@ func TestWhichWaitsEnd(t *testing.T) {
 	}
 	if *large {
 		maps.Copy(searches, map[string]search{
-			"large/the list":    {listWaiting.with(func(m *notesRules) { m.entries, m.flips = 3, 2 }), theListsPromise, ""},
-			"large/five":        {listWaitingOfFive.with(func(m *notesRules) { m.oldDisks = 1 }), theListsPromise, ""},
-			"large/an operator": {listProceeding.with(func(m *notesRules) { m.entries, m.flips = 3, 2 }), aSoundMajority, ""},
-			"large/notes":       {restarting.with(func(m *notesRules) { m.claims, m.emptyDisks = 1, 1 }), aMajorityRuns, ""},
+			"large/the list":    {withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 1, oldDisks: 1, emptyDisks: 1, crashes: 1, flips: 2}), theListsPromise, ""},
+			"large/five":        {withoutNotes(notesRules{desks: 5, voters: 5, entries: 2, claims: 1, oldDisks: 1, emptyDisks: 1, crashes: 1, flips: 1}), theListsPromise, ""},
+			"large/an operator": {withoutNotes(notesRules{desks: 3, voters: 3, entries: 3, claims: 1, emptyDisks: 1, crashes: 2, flips: 2, proceeds: true}), aSoundMajority, ""},
+			"large/notes":       {notesRules{desks: 3, voters: 3, entries: 2, claims: 1, oldDisks: 1, emptyDisks: 1, crashes: 1, looseClaims: true}, aMajorityRuns, ""},
 		})
 	}
 	for name, s := range searches {

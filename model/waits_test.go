@@ -34,11 +34,17 @@ func (j *waitsJudge) steps(s *notesState, to func(*notesState, step, string)) {
 // calmAfter also drops what the calm does not read, so that it is judged once.
 func (j *waitsJudge) calmAfter(s *notesState, gone deskSet) notesState {
 	t := *s
-	t.claims, t.crashes, t.copies, t.flips, t.emptied = 0, 0, 0, 0, 0
+	t.claims = 0
+	t.crashes = 0
+	t.copies = 0
+	t.flips = 0
+	t.emptied = 0
 	for n := range j.desks {
 		d := &t.desks[n]
 		t.stepDown(n)
-		d.copy, d.copied, d.gone = raftDisk{}, false, gone.has(n)
+		d.copy = raftDisk{}
+		d.copied = false
+		d.gone = gone.has(n)
 		if d.gone || d.bar != (logEnd{}) { // one that cannot catch up goes back to its guard
 			t.stop(n)
 		}
@@ -53,7 +59,9 @@ func (j *waitsJudge) ends(first *notesState) bool {
 		return ended
 	}
 	m := j.notesRules
-	m.calm, m.entries, m.claims = true, first.entries+1, uint8(m.desks)
+	m.calm = true
+	m.entries = first.entries + 1
+	m.claims = uint8(m.desks)
 	seen := map[uint64]bool{}
 	served := false
 	for waiting := []notesState{*first}; len(waiting) > 0 && !served; {

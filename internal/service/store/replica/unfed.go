@@ -35,7 +35,8 @@ func (s *Replica) watchFeeding(ctx context.Context) {
 	var offers int64
 	for fed := time.Now(); s.sleep(ctx, pollTimeout) == nil; {
 		moved := s.voter.last() != last || s.offers.begun.Load() != offers || s.timed.busyFor() > 0
-		last, offers = s.voter.last(), s.offers.ended.Load()
+		last = s.voter.last()
+		offers = s.offers.ended.Load()
 		if moved || !last.before(leaderOf(s.Era(), s.survey(ctx, pollTimeout)).Last) {
 			fed = time.Now()
 		}
