@@ -6,7 +6,7 @@
 
 **The cause.** The stream held six times its new share, so nothing was read from its socket until it was within that. Linux gives up a closed socket whose window stays shut for some minutes.
 
-**The fix.** A stream that is over its share takes one byte for every two that leave. That alone would not do for many uploads, or on constant pacing: a wide window opens again only after some 400 KB have been read. So clients' sockets get the small buffers that servers' had.
+**The fix.** A stream that is over its share takes one byte for every two that leave. That alone would not do for many uploads, or on constant pacing: a wide window opens again only after some 400 KB have been read. So clients' sockets get small segments, and a buffer that does not grow. The first try gave them the servers' 16 KiB. `TestWhatIsSaidBeforeAResetArrivesBeforeIt` then lost the end of 30,000 bytes, so it is 128 KiB.
 
 **The test.** `TestAnUploadThatIsOverItsShareDoesNotStandStill`. `TestUploadsThatAreNotReadShareOneWindow` now writes half a share, since four bytes rightly pass.
 

@@ -23,6 +23,7 @@ func printTo(t *testing.T, file *os.File) {
 // A node may have other such folders, with older data, and their names give only the day.
 func TestTheFolderOfTheOriginalIsNamed(t *testing.T) {
 	w := fixture.Open(t, fixture.Level6)
+	w.StartBucket()
 	output := filepath.Join(t.TempDir(), "output")
 	printTo(t, must.Get(os.Create(output))(t))
 	must.Succeed(t, (&spoolCmd{deskOf(w, 0)}).Run(t.Context()))
@@ -35,6 +36,7 @@ func TestTheFolderOfTheOriginalIsNamed(t *testing.T) {
 
 func TestNothingIsConvertedIfItsFindingsCannotBePrinted(t *testing.T) {
 	w := fixture.Open(t, fixture.Level5)
+	w.StartBucket()
 	printTo(t, must.Get(os.Open(os.DevNull))(t)) // which is not open for writing
 	c := &backupCmd{deskOf(w, 0), w.Path("backup"), w.Path("copy")}
 	expectRefusal(t, c.Run(t.Context()), "printing")

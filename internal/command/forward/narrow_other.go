@@ -5,4 +5,4 @@ package forward
 import "syscall"
 
 // narrow leaves the buffers as they are here.
-func narrow(syscall.RawConn) error { return nil }
+func narrow(syscall.RawConn, int) error { return nil }

@@ -142,7 +142,7 @@ func (s *Servers) Dial(ctx context.Context, port uint16) (tcpConn, error) {
 		if to, err := netip.ParseAddrPort(address); !s.localIsUntrusted && (err != nil || leadsToLoopback(to.Addr())) {
 			return errLocal(server)
 		}
-		return setOptions(raw)
+		return setOptions(raw, serverBuffer)
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", server)
 	if err != nil {
