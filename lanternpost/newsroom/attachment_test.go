@@ -126,3 +126,16 @@ func TestADownloadIsFastAfterItsFolderIsOpenedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileComesThroughASmallSpool(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{SpoolMiB: 16}})
+		s := r.Begin()
+		for position, size := range []int64{99, 2*format.PartSize + 3} {
+			must.Succeed(t, attach(t.Context(), r.Rooms[0], s, io.LimitReader(rand.Reader, size)))
+			awaitFile(t, s, position, "it is offered", offered)
+			must.Succeed(t, s.Accept(t.Context(), position))
+			awaitFile(t, s, position, "it has come", func(d *lanternpost.Document) bool { return d.Fetched })
+		}
+	})
+}

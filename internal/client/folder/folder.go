@@ -70,7 +70,7 @@ func Open(dir string, key [32]byte) (*Folder, error) {
 	if _, err := os.Stat(filepath.Join(dir, logName)); dir == "" || errors.Is(err, fs.ErrNotExist) {
 		return f, nil
 	}
-	unlock, err := lock(dir)
+	unlock, err := Lock(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (f *Folder) write(changes []Change) error {
 			return err
 		}
 	}
-	unlock, err := lock(f.dir)
+	unlock, err := Lock(f.dir)
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (f *Folder) rewrite(values map[string][]byte) error {
 
 // Erase destroys what the folder at dir holds, and removes dir unless it has other files in it.
 func Erase(dir string) error {
-	unlock, err := lock(dir)
+	unlock, err := Lock(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -245,8 +245,8 @@ func shred(path string) error {
 	return errors.Join(err, file.Close(), durable.Remove(path))
 }
 
-// lock keeps other processes out of dir for the length of one operation.
-func lock(dir string) (unlock func(), err error) {
+// Lock keeps other processes out of dir for the length of one operation.
+func Lock(dir string) (unlock func(), err error) {
 	busy <- struct{}{}
 	file, err := openLocked(filepath.Join(dir, lockName))
 	if err != nil {

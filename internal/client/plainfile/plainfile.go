@@ -13,9 +13,10 @@ import (
 	"sync"
 
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/client/folder"
 )
 
-// mu guards every File, so that a process's first sessions agree on one secret.
+// mu guards every File.
 var mu sync.Mutex
 
 // A File is safe for concurrent use.
@@ -32,11 +33,7 @@ func Open(path string) (*File, error) {
 	f := &File{path: path, Secret: make([]byte, 32), Values: map[string]json.RawMessage{}}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		rand.Read(f.Secret)
-		if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return nil, err
-		}
-		return f, f.write()
+		text, err = f.create()
 	}
 	if err != nil {
 		return nil, err
@@ -46,6 +43,26 @@ func Open(path string) (*File, error) {
 		return nil, fmt.Errorf("%s is damaged: remove it to start afresh", path)
 	}
 	return f, nil
+}
+
+// create returns the text of a new file. Processes that start together take turns, so that all have the first one's secret.
+func (f *File) create() ([]byte, error) {
+	dir := filepath.Dir(f.path)
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	unlock, err := folder.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if _, err := os.Stat(f.path); errors.Is(err, fs.ErrNotExist) {
+		rand.Read(f.Secret)
+		if err := f.write(); err != nil {
+			return nil, err
+		}
+	}
+	return os.ReadFile(f.path)
 }
 
 // Get returns a value's JSON, or nil.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,6 +157,7 @@ func TestTheProxyKeepsASessionWhileItIsUsed(t *testing.T) {
 	must.Succeed(t, <-ended)
 
 	files := must.Get(filepath.Glob(filepath.Join(command.Dir, "*")))(t)
+	files = slices.DeleteFunc(files, func(path string) bool { return must.Get(os.Stat(path))(t).Size() == 0 }) // the lock
 	if len(files) != 1 || bytes.Contains(must.Get(os.ReadFile(files[0]))(t), []byte("wick1")) {
 		t.Errorf("it has left %v", files)
 	}

@@ -87,18 +87,20 @@ type Download struct {
 	Stream   wick.StreamID
 	Written  int64
 	Offset   int64
+	Room     int64 // for its next bytes
 	Document Document
 }
 
 // takeDownload has a stream fed once less than a load of it waits to leave, so that the spool holds little more than is in flight.
-// A source can have no bytes but those of an editor's file.
+// In a spool that has no room for a whole load, it is fed once half of its room is free. A source can have no bytes but those of an editor's file.
 func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int) error {
 	if st.Received > int64(size) {
 		return format.ErrMalformed
 	}
 	done := st.WriteClosed && st.Saved == st.Written
-	hungry := !st.WriteClosed && st.Room >= maxLoad // a fast source makes blocks only for what is written
-	if !done && !hungry && !s.dirty {               // as at most acknowledgements
+	wanted := min(maxLoad, max(st.Written-st.Saved, minCut))
+	hungry := !st.WriteClosed && int64(st.Room) >= wanted // a fast source makes blocks only for what is written
+	if !done && !hungry && !s.dirty {                     // as at most acknowledgements
 		return nil
 	}
 	d, found := s.findDocument(request.Span.First)
@@ -113,7 +115,7 @@ func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int
 		s.saveDocument(&d)
 		return s.tx.Release(st.ID, size)
 	case hungry:
-		s.Download = &Download{st.ID, st.Written, offset, d}
+		s.Download = &Download{st.ID, st.Written, offset, int64(st.Room), d}
 	}
 	return nil
 }
@@ -127,13 +129,13 @@ func (s *Step) NextDownload() *Download {
 // Starts returns where the parts begin that have the download's next load.
 func (dl *Download) Starts() (starts []int64) {
 	first := dl.Offset - dl.Offset%format.PartSize
-	for from := first; from < min(first+maxLoad, dl.Document.Document.Size); from += format.PartSize {
+	for from := first; from < min(first+maxLoad, dl.Offset+dl.Room, dl.Document.Document.Size); from += format.PartSize {
 		starts = append(starts, from)
 	}
 	return starts
 }
 
-// Feed writes those parts, unless the stream has changed since. With none, the archive has lost them, and the stream is reset.
+// Feed writes what there is room for of those parts, unless the stream has changed since. With none, the archive has lost them, and the stream is reset.
 func (s *Step) Feed(dl Download, parts []byte) error {
 	s.Stored += int64(len(parts)) // or a source could ask and reset for ever, at a packet for each load
 	s.dirty = true
@@ -146,6 +148,7 @@ func (s *Step) Feed(dl Download, parts []byte) error {
 		return s.tx.Reset(dl.Stream)
 	}
 	parts = parts[dl.Offset%format.PartSize:]
+	parts = parts[:min(len(parts), st.Room)]
 	_, err := s.tx.Write(dl.Stream, parts)
 	if err == nil && dl.Offset+int64(len(parts)) == dl.Document.Document.Size {
 		err = s.tx.CloseWrite(dl.Stream)
