@@ -9,4 +9,7 @@ But the editors' last readings list all 3,051 entries that sources were shown as
 
 **Cause.** Not known. A guess: two voters must both be up and past their waits before they can admit the third, and each fault starts a wait again. It was not tried on 34c37f7a.
 
-**Fix.** None was tried. **Test.** None but that run.
+**Fix.** None of its own. Since then [a leader gives way](../a-leader-that-gives-way.md) to a desk that its commits wait for, and a desk that is sent nothing asks again. Either may have been the cause.
+The same seed was then run once. It passed, with 58 faults, and the longest stillness was 5 s. A seed does not settle the scheduling, so that is no proof.
+
+**Test.** That seed. `TestACellConfirmsSoonAfterItsFaultsEnd` has short faults and a removal, and no replacement.

@@ -9,6 +9,6 @@
 **Fix.** Such a node counts as starting. One that waits for an archive to take the restored spool says so.
 `whole` still succeeds, since a restart makes this no worse, and may be meant to mend it.
 
-**Test.** `TestARestoredCellThatWaitsForAnArchiveSaysSo`.
+**Test.** `TestARestoredCellThatWaitsForAnArchiveSaysSo`, whose archives can be read and take no write. If they are down altogether, the guard already waits for one, and says so.
 
 **Cost.** None.

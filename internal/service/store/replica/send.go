@@ -45,7 +45,12 @@ func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
 		}
 		return err
 	})}
-	return s.peers.Spools.RoundTrip(req)
+	resp, err := s.peers.Spools.RoundTrip(req)
+	if err == nil && resp.StatusCode == http.StatusNoContent {
+		// Until it has applied an entry, the receiver's etcd takes itself to be far behind, and refuses its writes.
+		s.testWrite(s.ctx, tryFor)
+	}
+	return resp, err
 }
 
 // untilOvertaken ends once the log that follows the spool as it is now has been dropped. To send that is then of
