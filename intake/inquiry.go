@@ -41,3 +41,5 @@ func (a *authorities) RanOn(end time.Time) time.Time {
 	}
 	return a.inquirer.RanOn(end)
 }
+
+func (a *authorities) EndedAt(end time.Time) bool { return a.unknown == nil && a.inquirer.EndedAt(end) }

@@ -49,6 +49,9 @@ type Recovery struct {
 	Copy io.Reader
 	// GoBack accepts a Copy that lacks writes which the log has.
 	GoBack bool
+	// Amend, in place of Copy, goes back to a copy with the log's help. It is given the log's spool as a stream, perhaps
+	// more than once. Once the earlier cluster is stopped, the function that it last returned writes the copy to restore.
+	Amend func(log io.Reader) (write func(copy io.Writer, logIsWhole bool) error, err error)
 	// Whole vouches that Copy lacks nothing, so that the result is not stale. It is refused if an archive has a log of the cell.
 	Whole bool
 	// Remote sends the spool to the cell's nodes, which must all be running with empty folders. Otherwise it is made in [Config.Dir].
@@ -93,6 +96,7 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 		}
 	}
 	order.Stopped = r.Stopped
+	order.Amend = r.Amend
 	order.Authorities = cfg.authorities(spool.Service, r.Waiting)
 	order.Restore = func(ctx context.Context, stream io.Reader) error { return r.restore(ctx, spool, stream) }
 	origin, err := archiver.Recover(ctx, spool, order)

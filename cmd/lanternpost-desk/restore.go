@@ -5,6 +5,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ const withoutHint = "To go on without an archive that is down or at fault, switc
 // staleHint is for a log that ends too soon.
 const staleHint = "find a later copy of one, or add --stale, which suspends every account and withholds every history"
 
+const staleOutcome = "It is stale, so every account is suspended, and no codename brings back its history: docs/restore.md says what to do."
+
 type restoreCmd struct {
 	configArg
 	Folder string    `arg:"" optional:"" help:"A backup. It supplies what the archives have lost, and the spool if they have no log as late."`
@@ -45,10 +48,11 @@ type restoreCmd struct {
 	Died   time.Time `placeholder:"TIME" xor:"end" help:"When the cell stopped, such as 2027-01-31T23:59:00Z. It is your word that an archive worked until then, and has not been put back. Without it, you are asked."`
 	Stale  bool      `xor:"end" help:"The log may end too soon, so suspend every account and withhold every history."`
 	// Each of these is off because it gives something up; there is no gain to measure. See journal/switching-to-the-log.md.
-	GoBack      bool   `xor:"end" help:"Take the spool from the backup, and give up all that the log has had since."`
-	Force       bool   `help:"Replace the cell even though it still runs."`
-	Without     string `placeholder:"NAME" help:"Leave out the archive that has this in its name, since it is down or damaged. It needs --desks-are-off."`
-	DesksAreOff bool   `help:"Your word that the cell's old desks are switched off, and will stay off, where the restore cannot prove it."`
+	GoBack      bool     `help:"Take the spool from the backup, and give up all that has arrived since. What was voided, withheld, deleted or restricted since stays so."`
+	Undo        []string `placeholder:"ID" help:"With --go-back: the conversations that are to come back as the backup has them, though deleted or restricted since. With 'all' the log is not read, and every history is withheld."`
+	Force       bool     `help:"Replace the cell even though it still runs."`
+	Without     string   `placeholder:"NAME" help:"Leave out the archive that has this in its name, since it is down or damaged. It needs --desks-are-off."`
+	DesksAreOff bool     `help:"Your word that the cell's old desks are switched off, and will stay off, where the restore cannot prove it."`
 	// Mends the archive with no stop, and no going back in time; the gain was not measured. Off because a restore is usually for a lost
 	// spool. Use it when the spool is sound and no archive is. See journal/bugs/bug-106-rotten-parts.md.
 	ArchiveOnly bool `help:"Only give the archives what they have lost, from the backup. The desks may be running." xor:"purpose"`
@@ -73,6 +77,8 @@ func (c restoreCmd) run(ctx context.Context) error {
 		return err
 	case c.Folder == "" && (c.GoBack || c.ArchiveOnly):
 		return errors.New("name the backup's folder")
+	case len(c.Undo) > 0 && !c.GoBack:
+		return errors.New("--undo needs --go-back")
 	case c.Folder != "" && !exists(c.spool()):
 		return fmt.Errorf("%s is not a backup: it has no %s", c.Folder, spoolBackup)
 	}
@@ -153,13 +159,13 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	if err != nil {
 		return err
 	}
-	got, err := c.recoverSpool(ctx, cfg, store, r)
+	got, outcome, err := c.goBackOrRecover(ctx, cfg, store, r)
 	if err != nil {
 		return explainRefusal(err)
 	}
 	fmt.Printf("Cell %d: restored%s.\n", cfg.node.Cell, asOf(got))
 	if got.Stale {
-		fmt.Println("It is stale, so every account is suspended, and no codename brings back its history: docs/restore.md says what to do.")
+		fmt.Println(cmp.Or(outcome, staleOutcome))
 	}
 	var needed []archive.Part
 	fills := exists(string(c.kept())) && c.Folder != ""
@@ -274,7 +280,7 @@ func recoverShowing(ctx context.Context, cfg config, r intake.Recovery) (intake.
 func (c restoreCmd) confirmEnd(head time.Time) (died time.Time, err error) {
 	end := head.UTC().Format(time.RFC3339)
 	switch {
-	case c.Force && c.Died.IsZero() && time.Since(head).Truncate(time.Second) <= mostLag: // it still runs
+	case c.Died.IsZero() && c.stillRuns(head):
 		return head, nil
 	case c.Died.IsZero() && agrees(fmt.Sprintf("The log ends at %s, %v ago. Did an archive work until the cell stopped, and has it never been put back?", end, time.Since(head).Round(time.Second))):
 		return head, nil
@@ -283,6 +289,10 @@ func (c restoreCmd) confirmEnd(head time.Time) (died time.Time, err error) {
 	}
 	return died, fmt.Errorf("the log ends at %s. Was every archive down when the cell stopped, or put back since? If so, or if you cannot tell, %s. "+
 		"If not, add --died %[1]s. The authorities are then asked when they last heard the cell", end, staleHint)
+}
+
+func (c restoreCmd) stillRuns(head time.Time) bool {
+	return c.Force && time.Since(head).Truncate(time.Second) <= mostLag
 }
 
 // agrees asks a question, if there is anybody to ask.

@@ -2,7 +2,7 @@ package newsroom
 
 // A restore begins a new era. Each conversation learns of that in its next step, and tells both of its ends.
 // One that is stale may lack what was confirmed, and so takes the safe side: the desk suspends every account, and no
-// codename brings back the history of a conversation that was restored.
+// codename brings back the history of a conversation that was restored, unless package goback has kept every choice.
 
 import (
 	"context"
@@ -64,8 +64,12 @@ func (n *Newsroom) nextEra(last conversation.Restores) conversation.Restores {
 	// A cluster that never saved its era may itself have been stale.
 	if from := n.node.Recovered(); from.Stale || from.From != 0 && from.From != last.Era && !slices.Contains(from.Earlier, last.Era) {
 		next.Stale = next.Time
-		next.Withheld = next.Time
 		next.Suspended = next.Time
+		if !last.Amended.IsZero() && last.Amended.Equal(from.Time) && from.From == last.Era {
+			return next
+		}
+		next.Amended = time.Time{}
+		next.Withheld = next.Time
 		n.cfg.Log.Warn("this cell was restored from a stale copy, so every account is suspended, and no codename brings back what it had: docs/restore.md says what to do")
 	}
 	return next

@@ -1,7 +1,8 @@
-// Package rewrite converts a whole cell from an earlier level of the spool. Only the converter links it. It works on a
+// Package rewrite converts a whole cell from an earlier level of the spool. A restore that goes back uses it too. It works on a
 // copy in memory, of which nothing is saved until all is done, so a step need not allow for a crash.
 //
 //	files.go       a node's disk, or a backup, read and written again
+//	amend.go       a backup that is changed by what the log has had since
 //	conversion.go  the order of the steps
 //	level7.go      the transport's own steps to level 7
 //	rewrite.go     what a step can read and change

@@ -77,3 +77,14 @@ func RanOn(answers []Answer, majority int, end time.Time) time.Time {
 	slices.SortFunc(later, time.Time.Compare)
 	return later[len(later)-majority]
 }
+
+// EndedAt reports that most authorities last heard the cell at about the end of its log. One that has restarted cannot say.
+func EndedAt(answers []Answer, majority int, end time.Time) bool {
+	agreed := 0
+	for _, a := range answers {
+		if a.LastBeat.Sub(end).Abs() <= ranOnAfter {
+			agreed++
+		}
+	}
+	return agreed >= majority
+}

@@ -40,3 +40,13 @@ func TestOneAuthorityCannotMakeALogStale(t *testing.T) {
 		t.Errorf("two make it %v", got)
 	}
 }
+
+func TestOnlyAuthoritiesThatHeardTheCellVouchForItsEnd(t *testing.T) {
+	end := time.Unix(1_800_000_000, 0)
+	heard := Answer{LastBeat: end.Add(time.Second)}
+	for _, other := range []Answer{{}, {LastBeat: end.Add(time.Minute)}, {LastBeat: end.Add(-time.Minute)}} {
+		if EndedAt([]Answer{heard, other, other}, 2, end) || !EndedAt([]Answer{heard, heard, other}, 2, end) {
+			t.Errorf("%+v counts wrongly", other)
+		}
+	}
+}

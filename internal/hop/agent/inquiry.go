@@ -94,6 +94,11 @@ func (q *Inquirer) RanOn(end time.Time) time.Time {
 	return RanOn(q.answers[:], q.Network.Majority(), end)
 }
 
+// EndedAt is that of the answers so far: see [EndedAt].
+func (q *Inquirer) EndedAt(end time.Time) bool {
+	return EndedAt(q.answers[:], q.Network.Majority(), end)
+}
+
 // A verdict is what one answer shows of the cell.
 type verdict int
 

@@ -18,6 +18,7 @@ import (
 	"example.org/wick/lanternpost/archive"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/offline"
 )
 
 // The shared entries by which levels 3 to 6 followed restores.
@@ -190,7 +191,7 @@ func (m *Memos) open(ctx context.Context, key conversation.Key) (plain [][]byte,
 func dropMemoRecords(w *rewrite.Rewrite) error {
 	return w.EachSession(func(s *rewrite.Stored) error {
 		h, _ := conversation.DecodeHead(s.Get(conversation.HeadKey)) // one that cannot be read has no choices
-		for _, option := range options {
+		for _, option := range offline.Options {
 			if s.Get(conversation.ChoreTable+memoName(memoKey(h.Key, actChoose(option)))) != nil {
 				s.Put(conversation.ChoreTable+conversation.ChoiceName(option), []byte(conversation.ChoreConfirm))
 			}

@@ -22,6 +22,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/offline"
 )
 
 const (
@@ -69,7 +70,7 @@ func mendBox(w *rewrite.Rewrite, stored *rewrite.Stored) bool {
 	if h.Stage != conversation.Live {
 		return false
 	}
-	s := reopen(w, stored, h)
+	s := offline.Reopen(w, stored, h)
 	sound := mendLog(s, stored)
 	sound = mendDocuments(s, stored) && sound
 	if s.Entries > h.Entries || note == noteRebuilt { // one entry shows as lost, and stands for however many came last
@@ -218,7 +219,7 @@ func mendPointers(w *rewrite.Rewrite) error {
 	for _, box := range beaten {
 		err = errors.Join(err, w.Session(box, func(stored *rewrite.Stored) error {
 			h, err := conversation.DecodeHead(stored.Get(conversation.HeadKey))
-			s := reopen(w, stored, h)
+			s := offline.Reopen(w, stored, h)
 			s.Displace(h.Lookup)
 			s.Over = true
 			s.Save()

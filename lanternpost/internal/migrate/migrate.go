@@ -16,7 +16,7 @@
 //	salvage.go  what a salvage with losses needs before that
 //	archive.go  the parts of level 1
 //	mend.go     what a salvage has left out or put back
-//	memos.go    what was taken away since a backup: redo.go, redostaff.go and decision.go, on the records of step.go
+//	memos.go    what was taken away since a backup: redo.go, redostaff.go and decision.go
 //	narrow.go   conversations whose readers are in doubt
 //	holders.go  names that have changed hands, by auditlog.go
 package migrate

@@ -12,6 +12,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/keystore"
+	"example.org/wick/lanternpost/internal/offline"
 	"example.org/wick/lanternpost/internal/readers"
 	keylist "example.org/wick/lanternpost/sealing"
 )
@@ -61,7 +62,7 @@ func narrowReaders(w *rewrite.Rewrite, successors map[string]time.Time) error {
 		if h.Stage != conversation.Live {
 			return nil
 		}
-		n := &narrowing{Step: reopen(w, s, h), stored: s, successors: successors, keys: keys}
+		n := &narrowing{Step: offline.Reopen(w, s, h), stored: s, successors: successors, keys: keys}
 		for i, rule := range narrowings {
 			if rule.narrow(n) {
 				n.Restrict(n.Editors) // which gives it a new version

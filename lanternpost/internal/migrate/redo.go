@@ -16,6 +16,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/offline"
 )
 
 const (
@@ -30,9 +31,6 @@ const (
 	NoteSpared = "An editor deleted this conversation, or a document in it, before the newsroom was restored. " +
 		"It is kept, since it may hold what they never saw. Read it, and delete it again if that is still right."
 )
-
-// options are in the order in which they are chosen again.
-var options = []format.Option{format.NoHistory, format.Void}
 
 func actChoose(option format.Option) string { return fmt.Sprintf("choice %d", option) }
 
@@ -59,7 +57,7 @@ func (r *redoing) conversation(ctx context.Context, w *rewrite.Rewrite, s *rewri
 		return nil
 	}
 	r.stored = s
-	r.Step = reopen(w, s, h)
+	r.Step = offline.Reopen(w, s, h)
 	r.findKeys()
 	err := errors.Join(r.restrict(ctx), r.shred(ctx), r.delete(ctx))
 	r.choose()
@@ -94,7 +92,7 @@ func (r *redoing) read(ctx context.Context, act string) (parts [][]byte, err err
 }
 
 func (r *redoing) choose() {
-	for _, option := range options {
+	for _, option := range offline.Options {
 		chosen := slices.ContainsFunc(r.keys, func(k conversation.Key) bool { return r.has(memoKey(k, actChoose(option))) })
 		decided := slices.ContainsFunc(r.decisions[r.Lookup], func(d decision) bool {
 			return d.Option == option && r.Leads(d.Lookup) && !r.Opened.After(d.Time) // one that began later is a fresh start
@@ -102,13 +100,8 @@ func (r *redoing) choose() {
 		if r.Stage != conversation.Live || r.HasChosen(option) || !chosen && !decided {
 			continue
 		}
-		entries := r.Entries
-		r.Choose(option)
+		offline.Choose(r.Step, option)
 		r.changed = true
-		if option == format.Void { // its session may not be its source's, which has erased its folder
-			r.Over = true
-			r.Unseen = &conversation.Unseen{Position: entries, Seq: r.Out.Saved} // nothing says which replies were shown
-		}
 	}
 }
 
@@ -214,17 +207,8 @@ func (r *redoing) taken(ctx context.Context, act string, held extent) (bool, err
 	return false, err
 }
 
-func (r *redoing) documents() (all []conversation.Document) {
-	for _, key := range r.stored.Keys(conversation.DocumentTable) {
-		if d, err := conversation.DecodeDocument(r.stored.Get(key)); err == nil { // one that cannot be read has nothing to lose
-			all = append(all, d)
-		}
-	}
-	return all
-}
-
 func (r *redoing) shred(ctx context.Context) error {
-	for _, d := range r.documents() {
+	for _, d := range offline.Documents(r.stored) {
 		if d.Parts == nil {
 			continue
 		}
@@ -232,9 +216,7 @@ func (r *redoing) shred(ctx context.Context) error {
 		held.add(&d)
 		deleted, err := r.taken(ctx, fmt.Sprintf("document %d", d.EntryID()), held)
 		if deleted {
-			arriving := len(r.Uploads)
-			err = r.DeleteDocument(conversation.Asker{ID: r.ID}, d.Position)
-			r.Over = r.Over || len(r.Uploads) < arriving
+			err = offline.DeleteDocument(r.Step, d.Position)
 			r.changed = true
 		}
 		if err != nil {
@@ -247,7 +229,7 @@ func (r *redoing) shred(ctx context.Context) error {
 func (r *redoing) delete(ctx context.Context) error {
 	held := extent{Sent: r.SentSpans()}
 	copy(held.Count[:], r.Count[:])
-	for _, d := range r.documents() {
+	for _, d := range offline.Documents(r.stored) {
 		held.add(&d)
 	}
 	deleted, err := r.taken(ctx, actDelete, held)

@@ -13,9 +13,12 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/store/archiver"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost/archive"
+	"example.org/wick/lanternpost/goback"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // Recover restores a cell from its log.
@@ -39,6 +42,19 @@ func (r *Rig) Replace(node int) {
 func (r *Rig) BackUp(node int) (restore func()) {
 	backup := r.copySpool(node)
 	return func() { r.restore(node, intake.Recovery{Copy: bytes.NewReader(backup), GoBack: true}) }
+}
+
+// BackUpToGoBack makes a backup. goBack goes back to that with the log's help, but for the conversations that it names.
+func (r *Rig) BackUpToGoBack(node int) (goBack func(undo ...tipline.ID) goback.Report) {
+	backup := r.copySpool(node)
+	return func(undo ...tipline.ID) (report goback.Report) {
+		r.Stop(node)
+		plan := goback.Plan{Node: r.logged(node), Undo: undo}
+		plan.Made = must.Get(archiver.TimeOfCopy(must.Get(spoolconfig.Of(plan.Node))(r.t), bytes.NewReader(backup)))(r.t)
+		plan.LogEnd = must.Get(intake.LogHead(r.t.Context(), plan.Node))(r.t)
+		r.restore(node, intake.Recovery{Died: plan.LogEnd, Amend: must.Get(plan.Amend(bytes.NewReader(backup), &report))(r.t)})
+		return report
+	}
 }
 
 // EndLog returns a restore that loses all that the cell saves from now on, as if that had been its last second.

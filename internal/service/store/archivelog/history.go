@@ -39,7 +39,7 @@ var (
 // An Era is the life of one cluster. The zero Era is that of a cell's founding, and has no claim.
 type Era struct {
 	Number uint64
-	Draw   uint64 // random, to order two restores that take the same number
+	Draw   uint64 // the time and a random number, to order two restores that take the same number
 }
 
 func (e Era) compare(f Era) int {

@@ -45,7 +45,7 @@ type Recovery struct {
 	lacking bool // that copy lacks the head
 }
 
-// NewRecovery takes a random number, for its era.
+// NewRecovery takes the Draw of its era.
 func NewRecovery(mode Mode, draw uint64) Recovery { return Recovery{mode: mode, draw: draw} }
 
 // A Step is what to do before the archives are listed again. If it has nothing, the recovery is done.

@@ -36,6 +36,7 @@ type Order struct {
 	AsBackup bool // of a rehearsal: its stream is a backup of the cluster, and no recovery's spool
 	Progress func(done, total int)
 	Stopped  bool
+	Amend    Amender
 	// Authorities, if set, are asked before the first claim, and again after it.
 	Authorities Authorities
 	// Restore makes a spool from a stream, as [replica.Restore] does. It is called again if the log is pruned under the recovery.
@@ -62,7 +63,7 @@ type recovery struct {
 // Recover rebuilds a spool from cfg's archives. The spool takes the whole log before any archive is claimed,
 // and is installed only after that. So whatever fails before the claim has changed nothing.
 func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, err error) {
-	r := &recovery{Order: o, cfg: cfg, rules: archivelog.NewRecovery(o.Mode, rand.Uint64())}
+	r := &recovery{Order: o, cfg: cfg, rules: archivelog.NewRecovery(o.Mode, drawAt(time.Now()))}
 	r.keys, err = cfg.LogKeys()
 	if err != nil {
 		return origin, err
@@ -72,6 +73,9 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 		return origin, err
 	}
 	defer func() { r.spool.abandon() }()
+	if o.Amend != nil {
+		return r.goBack(ctx)
+	}
 	if err := r.run(ctx); err != nil {
 		return origin, err
 	}
@@ -79,19 +83,12 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	if err != nil {
 		return origin, err
 	}
-	if o.Mode == archivelog.Force && !o.Died.IsZero() && r.rules.Time().After(o.Died) { // it ran on until the claim
-		o.Died = r.rules.Time()
-	}
-	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || r.endsAt(o.Died) && r.checkEnd() == nil}
+	origin = Origin{From: was.Cluster, Rehearsal: o.Mode == archivelog.Rehearse, Current: o.Whole || r.isCurrent()}
 	origin.Earlier = was.Origin.lineage()
 	if o.Copy == nil || !was.Time.IsZero() {
 		origin.Time = r.rules.Time()
 	}
-	first := record{Origin: origin}
-	if r.claimed != (archivelog.Era{}) {
-		first.History = r.rules.History()
-		first.Claim = r.claimName
-	}
+	first := r.firstRecord(origin)
 	if o.AsBackup {
 		first = was
 	}
@@ -100,6 +97,31 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	}
 	r.advance(r.total - r.done + 1)
 	return origin, nil
+}
+
+// drawAt puts a later recovery's era after an earlier one's of the same number. That one may have failed, and left its
+// claim only in an archive that is now out of reach.
+func drawAt(now time.Time) uint64 {
+	const randomBits = 20 // which leaves room for five centuries of milliseconds
+	return uint64(now.UnixMilli())<<randomBits | rand.Uint64N(1<<randomBits)
+}
+
+// isCurrent reports that the log ends when the operator says that the cell died, and that the authorities know no better.
+func (r *recovery) isCurrent() bool {
+	died := r.Died
+	if r.Mode == archivelog.Force && !died.IsZero() && r.rules.Time().After(died) { // it ran on until the claim
+		died = r.rules.Time()
+	}
+	return r.endsAt(died) && r.checkEnd() == nil
+}
+
+func (r *recovery) firstRecord(origin Origin) record {
+	first := record{Origin: origin}
+	if r.claimed != (archivelog.Era{}) {
+		first.History = r.rules.History()
+		first.Claim = r.claimName
+	}
+	return first
 }
 
 // Head returns the time of the latest beat in cfg's archives, or [archivelog.ErrEmpty].

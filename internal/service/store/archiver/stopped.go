@@ -19,6 +19,8 @@ type Authorities interface {
 	AwaitQuiet(context.Context) error
 	// RanOn returns when they last heard the cell, if their answers put that well after an instant, and otherwise zero.
 	RanOn(end time.Time) time.Time
+	// EndedAt reports that they had heard the cell, and did not hear it well after an instant.
+	EndedAt(end time.Time) bool
 }
 
 // checkStopped comes before the first claim, so that a refusal changes nothing.

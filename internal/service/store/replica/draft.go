@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"io"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -75,4 +76,19 @@ func (d *Draft) End(record []byte, from uint64) error {
 		d.b.push(sealedOp(d.b.values, ancestorSpace+clusterName(from), ""))
 	}
 	return d.b.end()
+}
+
+// ReadDraft reads a Draft's stream to its end, and tells of each change to the callers' entries, in order.
+func ReadDraft(cfg Config, stream io.Reader, put func(Entry), remove func(key string)) error {
+	im := newImage(cfg)
+	return readBackup(newAEAD(cfg, "backups"), stream, func(ops []*pb.RequestOp) (err error) {
+		for _, op := range ops {
+			if set := op.GetRequestPut(); set != nil {
+				err = cmp.Or(err, im.take(set.Key, set.Value, 0, put))
+			} else if key, isData := strings.CutPrefix(string(op.GetRequestDeleteRange().GetKey()), dataSpace); isData {
+				remove(key)
+			}
+		}
+		return err
+	})
 }

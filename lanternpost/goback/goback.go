@@ -1,0 +1,129 @@
+// Package goback takes a newsroom's cell back to a backup, and keeps what its log shows to have been taken away since.
+//
+// It promises that a source's choice is never undone, and a deletion or a restriction only where the operator says so.
+// It compares two states, so it needs no record of the acts. Where the log cannot tell, it takes the safe side.
+package goback
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/command/rewrite"
+	"example.org/wick/lanternpost/internal/conversation"
+	"example.org/wick/lanternpost/internal/keystore"
+	"example.org/wick/lanternpost/tipline"
+)
+
+// A Plan says what to go back to.
+type Plan struct {
+	Node intake.Config
+	// Made is when the backup was, in whole seconds, or zero if it does not say. LogEnd is [intake.LogHead].
+	Made, LogEnd time.Time
+	// Undo names the conversations whose deletions and restrictions are to be undone.
+	Undo []tipline.ID
+	// Stale is the operator's word that the log may end too soon.
+	Stale bool
+}
+
+// A Report says what was kept as the log has it.
+type Report struct {
+	// Deleted are deleted again, Shredded have lost a document again, and Restricted have the log's readers.
+	Deleted, Shredded, Restricted []tipline.ID
+	// Hidden are in doubt, since the log is not known to follow from the backup, and lacks them or has other readers. They are kept to the name "salvaged".
+	Hidden []tipline.ID
+	// Undeleted are back by [Plan.Undo]. The log has lost their choices and restrictions, so their histories are withheld.
+	Undeleted []tipline.ID
+	// Whole says that the log showed everything, so that no other history is withheld.
+	Whole bool
+}
+
+// Amend reads the backup, and returns an [intake.Recovery.Amend]. The report is complete once the recovery has succeeded.
+func (p Plan) Amend(backup io.Reader, report *Report) (amend func(io.Reader) (func(io.Writer, bool) error, error), _ error) {
+	spool, write, err := rewrite.ReadCopy(p.Node, backup)
+	if err != nil {
+		return nil, err
+	}
+	spool.PackTables = conversation.PackTables
+	if err := p.checkUndo(spool); err != nil {
+		return nil, err
+	}
+	return func(log io.Reader) (func(io.Writer, bool) error, error) {
+		later, err := rewrite.ReadLog(p.Node, log)
+		return func(out io.Writer, logIsWhole bool) error {
+			if err := p.keep(spool, later, logIsWhole, report); err != nil {
+				return err
+			}
+			return write(out)
+		}, err
+	}, nil
+}
+
+func (p Plan) checkUndo(spool *rewrite.Rewrite) error {
+	missing := slices.Clone(p.Undo)
+	for r, err := range spool.Table(headTable) {
+		if err != nil {
+			return err
+		}
+		if h, _ := conversation.DecodeHead(r.Value); h.Stage == conversation.Live { // one that cannot be read is shown to nobody
+			missing = slices.DeleteFunc(missing, func(id tipline.ID) bool { return id == h.ID })
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("this cell's backup has no conversation %v", missing[0])
+	}
+	return nil
+}
+
+func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Report) error {
+	was := restoresOf(spool)
+	now := restoresOf(later)
+	sameCell := bytes.Equal(spool.Entry(conversation.SaltKey), later.Entry(conversation.SaltKey))
+	follows := sameCell && p.logFollows(was, now)
+	report.Whole = follows && logIsWhole && !p.Stale
+	was.Amended = time.Time{}
+	if report.Whole {
+		was.Amended = p.Made
+	}
+	value, _ := json.Marshal(was) // it always encodes
+	spool.PutEntry(conversation.RestoresKey, value)
+	if follows {
+		keepStaff(spool, later)
+	}
+	if !sameCell || p.Made.After(p.LogEnd) { // the log has nothing that came after the backup
+		return nil
+	}
+	k := keeper{spool: spool, undo: p.Undo, follows: follows, report: report}
+	if err := k.read(later); err != nil {
+		return err
+	}
+	return spool.EachSession(k.conversation)
+}
+
+// logFollows reports that the log's spool comes from the backup's, so that whatever it lacks was deleted.
+// A stale restore between the two may have lost anything, unless it went back to this very backup.
+func (p Plan) logFollows(was, now conversation.Restores) bool {
+	if p.Made.IsZero() || p.Made.After(p.LogEnd) {
+		return false
+	}
+	return now.Stale.Equal(was.Stale) || now.Amended.Equal(p.Made)
+}
+
+func restoresOf(w *rewrite.Rewrite) (r conversation.Restores) {
+	json.Unmarshal(w.Entry(conversation.RestoresKey), &r) // a newsroom that never ran has none
+	return r
+}
+
+// keepStaff keeps who has been removed, and the latest keys. The restore suspends the other accounts.
+func keepStaff(spool, later *rewrite.Rewrite) {
+	for key, value := range later.Entries("account/") {
+		spool.PutEntry(key, value)
+	}
+	for key, value := range later.Entries(keystore.Prefix) {
+		spool.PutEntry(key, keystore.Merged(key, spool.Entry(key), value))
+	}
+}
