@@ -365,6 +365,24 @@ func testARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	}
 }
 
+func TestABackupKeepsTheDocumentsOfACellThatIsLostForGood(t *testing.T) {
+	virtual.Test(t, testABackupKeepsTheDocumentsOfACellThatIsLostForGood)
+}
+
+func testABackupKeepsTheDocumentsOfACellThatIsLostForGood(t *testing.T) {
+	service := backUpTwoCells(t)
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(service.Configs[0]))(t)))(t)
+	defer admin.Close()
+	var survivor bytes.Buffer
+	lost := bundle(1, 1).Name()
+	must.Succeed(t, errors.Join(admin.Backup(t.Context(), &survivor), newsroom.Folder("old").Delete(t.Context(), lost)))
+	if backUp(t, survivor.Bytes(), "") == nil {
+		t.Fatal("the lost cell's only copy is replaced")
+	}
+	must.Succeed(t, errors.Join(os.Rename("backup/spool.backup", "cell1.backup"), backUp(t, survivor.Bytes(), "")))
+	must.Get(newsroom.Folder("backup/archive").Get(t.Context(), lost, 0))(t)
+}
+
 func TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds(t *testing.T) {
 	for name, c := range map[string]struct {
 		gone, needed, otherSpool, kept bool
