@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/base/durable"
@@ -21,7 +22,7 @@ const (
 
 // Write stores a file somewhere under top. Until it is whole it is at the top, where Remove looks.
 func Write(top, path string, body []byte) error {
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := makeDirs(filepath.Dir(path)); err != nil {
 		return err
 	}
 	draft, err := os.CreateTemp(top, fmt.Sprintf(draftLayout, time.Now().Unix()))
@@ -29,7 +30,27 @@ func Write(top, path string, body []byte) error {
 		return err
 	}
 	_, err = draft.Write(body)
-	return durable.Replace(path, draft, err)
+	return durable.Replace(path, draft, errors.Join(err, inherit(draft.Name())))
+}
+
+// makeDirs is [durable.MkdirAll], with the owner that inherit gives.
+func makeDirs(dir string) error {
+	var missing []string
+	for at := dir; os.Geteuid() == 0 && at != filepath.Dir(at); at = filepath.Dir(at) {
+		if _, err := os.Lstat(at); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		missing = append(missing, at)
+	}
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for _, made := range slices.Backward(missing) {
+		if err := inherit(made); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Remove removes what a program was writing when it was killed. To remove one that is in use only fails that write.

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package drafts
+
+func inherit(string) error { return nil }
