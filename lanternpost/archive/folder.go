@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,21 @@ type Folder string
 // dir spreads the names, since a full line makes a million a day, and a directory holds only a few million.
 func (f Folder) dir(name string) string {
 	return filepath.Join(string(f), name[:min(len(name), 2)], name)
+}
+
+// dirs is dir, and the place of a name that has been on a disk which ignores case, if any part is there. Such a disk
+// files names that begin with MA and with ma together, and a copy of it keeps them so.
+func (f Folder) dirs(name string) []string {
+	spread := name[:min(len(name), 2)]
+	other := strings.ToLower(spread)
+	if other == spread {
+		other = strings.ToUpper(spread)
+	}
+	misfiled := filepath.Join(string(f), other, name)
+	if _, err := os.Lstat(misfiled); err != nil || other == spread {
+		return []string{f.dir(name)}
+	}
+	return []string{f.dir(name), misfiled}
 }
 
 // String implements Archive.
@@ -43,23 +59,36 @@ func (f Folder) Logs() []intake.Archive { return []intake.Archive{intake.FolderA
 
 // Get implements Archive.
 func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
-	return checkSum(os.ReadFile(filepath.Join(f.dir(name), strconv.Itoa(n))))
+	part, err := os.ReadFile(filepath.Join(f.dir(name), strconv.Itoa(n)))
+	if errors.Is(err, fs.ErrNotExist) {
+		for _, dir := range f.dirs(name)[1:] {
+			part, err = os.ReadFile(filepath.Join(dir, strconv.Itoa(n)))
+		}
+	}
+	return checkSum(part, err)
 }
 
 // Delete implements Archive. A node's probe calls it every minute, so no draft stays for long.
-func (f Folder) Delete(_ context.Context, name string) error {
-	return errors.Join(durable.RemoveAll(f.dir(name)), drafts.Remove(string(f)))
+func (f Folder) Delete(_ context.Context, name string) (err error) {
+	for _, dir := range f.dirs(name) {
+		err = errors.Join(err, durable.RemoveAll(dir))
+	}
+	return errors.Join(err, drafts.Remove(string(f)))
 }
 
 // Numbers implements Archive.
 func (f Folder) Numbers(_ context.Context, name string) (numbers []int, err error) {
-	files, err := os.ReadDir(f.dir(name))
-	for _, file := range files {
-		if p, ok := parsePart(path.Join(name, file.Name())); ok {
-			numbers = append(numbers, p.Number)
+	for _, dir := range f.dirs(name) {
+		files, unread := os.ReadDir(dir)
+		err = errors.Join(err, unlessMissing(unread))
+		for _, file := range files {
+			if p, ok := parsePart(path.Join(name, file.Name())); ok {
+				numbers = append(numbers, p.Number)
+			}
 		}
 	}
-	return numbers, unlessMissing(err)
+	slices.Sort(numbers)
+	return slices.Compact(numbers), err
 }
 
 // Parts implements Archive.

@@ -161,7 +161,10 @@ var lacksMethod = intake.Method[string, bool]("newsroom.lacks/1")
 
 // lacks answers checkShared.
 func (c *Client) lacks(ctx context.Context, name string) (bool, error) {
-	_, err := c.store.Get(ctx, name, 0)
+	err := inEach(c.store, func(a Archive) error { // one that is shared does not stand for the others
+		_, err := a.Get(ctx, name, 0)
+		return err
+	})
 	return errors.Is(err, fs.ErrNotExist), nil
 }
 

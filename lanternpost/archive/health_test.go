@@ -30,3 +30,13 @@ func TestCellsWithDifferentArchivesSaySo(t *testing.T) {
 		return errors.Is(clients[2].probe(ctx), errNotShared)
 	})
 }
+
+func TestOneSharedArchiveDoesNotStandForAnother(t *testing.T) {
+	t.Parallel()
+	shared := Folder(t.TempDir())
+	must.Succeed(t, shared.Put(t.Context(), "probe-1", 0, nil))
+	c := &Client{store: Mirror(shared, Folder(t.TempDir()))}
+	if !must.Get(c.lacks(t.Context(), "probe-1"))(t) {
+		t.Error("an archive that the other cell does not write to passes")
+	}
+}
