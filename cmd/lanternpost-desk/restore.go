@@ -39,6 +39,9 @@ const withoutHint = "To go on without an archive that is down or at fault, switc
 // staleHint is for a log that ends too soon.
 const staleHint = "find a later copy of one, or add --stale, which suspends every account and withholds every history"
 
+// convertedQuestion is what no archive can answer, since one that is put back looks as it did before the upgrade.
+const convertedQuestion = "Has only the earlier release ever served it, and has no archive been put back?"
+
 const staleOutcome = "It is stale, so every account is suspended, and no codename brings back its history: docs/restore.md says what to do."
 
 type restoreCmd struct {
@@ -248,7 +251,7 @@ func rehearseIn(ctx context.Context, cfg config, r intake.Recovery, rebuild rebu
 	return got, err
 }
 
-// isConvertedWhole reports that wick-convert has done again all that was taken away since the backup, and that no desk has run since.
+// isConvertedWhole reports that wick-convert has done again all that was taken away since the backup, and that by the operator's word no desk has run since.
 func (c restoreCmd) isConvertedWhole(ctx context.Context, store newsroom.Archive, noLog bool) (bool, error) {
 	heeded, err := os.ReadFile(filepath.Join(c.Folder, archive.HeededFile))
 	if err != nil || !noLog {
@@ -257,6 +260,10 @@ func (c restoreCmd) isConvertedWhole(ctx context.Context, store newsroom.Archive
 	memos, _, err := archive.Memos(ctx, store)
 	if err == nil && !bytes.Equal(heeded, archive.Digest(memos)) && !c.Stale {
 		err = errors.New("the archive has changed since the backup was converted: convert the original again, or add --stale")
+	}
+	if err == nil && !c.Stale && c.Died.IsZero() && !agrees("The archives have no log of this cell. "+convertedQuestion) {
+		err = fmt.Errorf("the archives have no log of this cell, and may have lost one. %s If so, add --died %s. "+
+			"If not, or if you cannot tell, add --stale, which suspends every account and withholds every history", convertedQuestion, time.Now().UTC().Format(time.RFC3339))
 	}
 	return !c.Stale, err
 }

@@ -86,6 +86,8 @@ func TestAConvertedBackupIsWholeOnlyWhileTheArchiveIsAsItWas(t *testing.T) {
 	}
 	expect("one that was not converted", true, false, false)
 	must.Succeed(t, os.WriteFile(filepath.Join(c.Folder, archive.HeededFile), archive.Digest(nil), 0o600))
+	expect("without the operator's word", true, false, true)
+	c.Died = time.Now()
 	expect("at first", true, true, false)
 	expect("once there is a log", false, false, false)
 	must.Succeed(t, store.Put(ctx, "later"+archive.MemoSuffix, 0, nil))

@@ -135,7 +135,7 @@ func (w *stored) restoreWith(t *testing.T, flags ...string) {
 	}
 	for cell := range fixture.Cells {
 		said, err := w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted)...)
-		if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(said); died != nil && w.level == peer.Level { // its log is whole
+		if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(said); died != nil { // its log is whole, or this release has never served it
 			said, err = w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted, "--died", died[1])...)
 		}
 		if err != nil || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
