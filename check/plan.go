@@ -212,7 +212,7 @@ func (c *planCmd) signMasthead() (opener string, err error) {
 		return "", err
 	}
 	masthead := filepath.Join(c.Dir, "masthead.toml")
-	err = os.WriteFile(masthead, fmt.Appendf(nil, "name = \"The Check\"\nunsealed_messages = true\nrecipients = [%q]\n", identity.Recipient()), 0o600)
+	err = os.WriteFile(masthead, fmt.Appendf(nil, "name = \"The Check\"\nunsealed_messages = true\nno_spare_key = true\nrecipients = [%q]\n", identity.Recipient()), 0o600)
 	if err != nil {
 		return "", err
 	}

@@ -92,7 +92,7 @@ func (w *newsroom) openSealedAlone() (*desk, editor) {
 	must.Succeed(t, os.WriteFile(w.path("documents.key"), []byte("\ufeff# a comment\r\n"+key.String()+"\r\n"), 0o600))
 	must.Succeed(t, os.WriteFile(w.path("passphrase"), []byte("not that of the account"), 0o600))
 	w.run("lanternpost-editor", inFolder("mara", "init")...)
-	masthead := fmt.Sprintf("name = 'The Courier'\nrecipients = [%q]\nenrolment = %q\nrecovery = %q\n", key.Recipient(),
+	masthead := fmt.Sprintf("name = 'The Courier'\nno_spare_key = true\nrecipients = [%q]\nenrolment = %q\nrecovery = %q\n", key.Recipient(),
 		w.run("lanternpost-editor", inFolder("mara", "enrolment-key")...), w.run("lanternpost-editor", "recovery-key", "recovery.key"))
 	must.Succeed(t, os.WriteFile(w.path("masthead.toml"), []byte(masthead), 0o600))
 	w.run("lanternpost-desk", "masthead", "masthead.toml", "root.key")

@@ -26,7 +26,7 @@ func TestASealedNewsroom(t *testing.T) {
 	must.Succeed(t, os.WriteFile(w.path("passphrase"), []byte("\ufeffas Notepad would save it\r\n"), 0o600))
 	w.run("lanternpost-editor", inFolder("mara", "init")...)
 	enrolment := w.run("lanternpost-editor", inFolder("mara", "enrolment-key")...)
-	masthead := fmt.Sprintf("name = 'The Courier'\nrecipients = [%q]\nenrolment = %q\nrecovery = %q\n",
+	masthead := fmt.Sprintf("name = 'The Courier'\nno_spare_key = true\nrecipients = [%q]\nenrolment = %q\nrecovery = %q\n",
 		must.Get(age.GenerateX25519Identity())(t).Recipient(), enrolment, w.run("lanternpost-editor", "recovery-key", "recovery.key"))
 	must.Succeed(t, os.WriteFile(w.path("masthead.toml"), []byte(masthead), 0o600))
 	w.run("lanternpost-desk", "masthead", "masthead.toml", "root.key")

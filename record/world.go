@@ -371,7 +371,7 @@ func (w *world) open() {
 
 // signMasthead has the root sign one with some more lines, and write it to the nodes' key file if that is named.
 func (w *world) signMasthead(lines string, nodes ...string) {
-	write(filepath.Join(w.dir, "masthead.toml"), fmt.Sprintf("name = \"The Record\"\nrecipients = [%q]\n%s", w.identity.Recipient(), lines))
+	write(filepath.Join(w.dir, "masthead.toml"), fmt.Sprintf("name = \"The Record\"\nno_spare_key = true\nrecipients = [%q]\n%s", w.identity.Recipient(), lines))
 	sh(w.dir, append([]string{"lanternpost-desk", "masthead", "masthead.toml", "root.key"}, nodes...)...)
 }
 

@@ -51,6 +51,12 @@ func (c mastheadCmd) load(p past) (m tipline.Masthead, enrolment [32]byte, err e
 		return m, enrolment, err
 	}
 	m = file.unsealed()
+	if _, err := m.AgeRecipients(); err != nil {
+		return m, enrolment, err
+	}
+	if err := file.checkSpare(); err != nil {
+		return m, enrolment, err
+	}
 	m.Sealing, enrolment, err = file.sealing(p, time.Now())
 	return m, enrolment, err
 }
@@ -93,7 +99,7 @@ func onlyKeys(m tipline.Masthead) (keys []string) {
 		lists = slices.AppendSeq(lists, maps.Values(m.Sealing.Documents))
 	}
 	for _, list := range lists {
-		if len(slices.Compact(slices.Clone(list))) == 1 {
+		if isOneKey(list) {
 			keys = append(keys, list[0])
 		}
 	}

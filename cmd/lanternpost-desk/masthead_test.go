@@ -21,8 +21,12 @@ func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
 	must.Get(intake.NewKey(c.Root))(t)
 	must.Succeed(t, intake.SignCard(c.Root, must.Get(lanternpost.Masthead{}.Marshal())(t)))
 	key := must.Get(age.GenerateX25519Identity())(t)
-	recipients := "recipients = ['" + key.Recipient().String() + "']\n"
+	one := "'" + key.Recipient().String() + "'"
+	recipients := "recipients = [" + one + ", '" + must.Get(age.GenerateX25519Identity())(t).Recipient().String() + "']\n"
 	for text, advice := range map[string]string{
+		"recipients = [" + one + "]":                      "make a spare",
+		"recipients = [" + one + ", " + one + "]":         "make a spare",
+		"no_spare_key = true\nrecipients = [" + one + "]": "",
 		recipients:                              "",
 		"unsealed = true":                       "",
 		"name = 'The Daily Example'":            "age-keygen",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,8 +25,11 @@ type mastheadFile struct {
 	Recipients []string `toml:"recipients"`
 	// Allows a masthead with no recipients, so that documents need no key to open; the gain was not measured. Off because whoever takes a
 	// desk can then read them. Set it only if no editor can keep a key. See journal/sealing.md.
-	Unsealed bool              `toml:"unsealed"`
-	Words    map[string]string `toml:"words"`
+	Unsealed bool `toml:"unsealed"`
+	// Allows a single recipient; there is no gain to measure. Off because every document is lost with that one key. Set it only to try
+	// things out, or if the key has copies in other places. See journal/bugs/bug-K17-no-spare-key.md.
+	NoSpareKey bool              `toml:"no_spare_key"`
+	Words      map[string]string `toml:"words"`
 
 	// Enrolment and Recovery are public keys. With them, messages are sealed. An empty one is a mistake, such as a command that failed, and not a choice.
 	Enrolment *string `toml:"enrolment"`
@@ -48,12 +52,22 @@ func loadMasthead(path string) (file mastheadFile, err error) {
 	case err != nil:
 		return file, err
 	case len(file.Recipients) == 0 && !file.Unsealed:
-		return file, errors.New(`it names no key to seal documents to: make one with age-keygen and add recipients = ["age1…"], or add unsealed = true`)
+		return file, errors.New(`it names no key to seal documents to: make one and a spare with age-keygen, and add recipients = ["age1…", "age1…"], or add unsealed = true`)
 	case len(file.Recipients) > 0 && file.Unsealed:
 		return file, errors.New("it has both recipients and unsealed = true: remove one")
 	}
 	return file, nil
 }
+
+// checkSpare refuses a masthead by which one lost key would lose every document.
+func (f mastheadFile) checkSpare() error {
+	if isOneKey(f.Recipients) && !f.NoSpareKey {
+		return errors.New("it names one key for documents, and all are lost with that: make a spare with age-keygen, keep it in another place, and list it in recipients too; or add no_spare_key = true")
+	}
+	return nil
+}
+
+func isOneKey(recipients []string) bool { return len(slices.Compact(slices.Clone(recipients))) == 1 }
 
 // unsealed returns all of the masthead but its Sealing.
 func (f mastheadFile) unsealed() tipline.Masthead {

@@ -39,7 +39,7 @@ test("the front door, right to left", { timeout }, async (t) => {
   function signMasthead() {
     const [recipient] = execFileSync("age-keygen", { encoding: "utf8", stdio: "pipe" }).match(/age1\w+/);
     const greetings = `en = "We read every tip."\nar = "نقرأ كل رسالة تصلنا."`;
-    writeFileSync(file("masthead.toml"), `name = "The Example Courier"\nunsealed_messages = true\nrecipients = ["${recipient}"]\n[words]\n${greetings}\n`);
+    writeFileSync(file("masthead.toml"), `name = "The Example Courier"\nunsealed_messages = true\nno_spare_key = true\nrecipients = ["${recipient}"]\n[words]\n${greetings}\n`);
     stage.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
     return "";
   }

@@ -66,7 +66,7 @@ test("editors at work", { timeout }, async (t) => {
 
   function signMasthead() {
     const recipient = shell("age-keygen -o documents.key && age-keygen -y documents.key").trim();
-    writeFileSync(file("masthead.toml"), `name = "The Example Courier"\nunsealed_messages = true\nrecipients = ["${recipient}"]\n`);
+    writeFileSync(file("masthead.toml"), `name = "The Example Courier"\nunsealed_messages = true\nno_spare_key = true\nrecipients = ["${recipient}"]\n`);
     stage.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
   }
 

@@ -39,7 +39,7 @@ export async function openSealed(stage, { masthead = "", via } = {}) {
     execFileSync("age-keygen", ["-o", stage.file("documents.key")], { stdio: "pipe" });
     const [recipient] = readFileSync(stage.file("documents.key"), "utf8").match(/age1\w+/);
     const keys = `enrolment = "${command("robin", "enrolment-key")}"\nrecovery = "${command("safe", "recovery-key", "recovery.key")}"`;
-    writeFileSync(stage.file("masthead.toml"), `name = "The Example Courier"\nrecipients = ["${recipient}"]\n${keys}\nconverted = false\n${masthead}`);
+    writeFileSync(stage.file("masthead.toml"), `name = "The Example Courier"\nno_spare_key = true\nrecipients = ["${recipient}"]\n${keys}\nconverted = false\n${masthead}`);
     stage.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
     return "";
   });

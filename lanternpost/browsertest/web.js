@@ -42,7 +42,7 @@ export class WebStage extends Stage {
   signMasthead() {
     execFileSync("age-keygen", ["-o", this.file("documents.key")], { stdio: "pipe" });
     const [recipient] = readFileSync(this.file("documents.key"), "utf8").match(/age1\w+/);
-    writeFileSync(this.file("masthead.toml"), `name = "The Example Courier"\nunsealed_messages = true\nrecipients = ["${recipient}"]\n`);
+    writeFileSync(this.file("masthead.toml"), `name = "The Example Courier"\nunsealed_messages = true\nno_spare_key = true\nrecipients = ["${recipient}"]\n`);
     this.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
     return "";
   }

@@ -140,7 +140,7 @@ func (d *demo) signMasthead() error {
 	if err != nil {
 		return err
 	}
-	masthead := keys + fmt.Sprintf("name = 'The Daily Example'\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
+	masthead := keys + fmt.Sprintf("name = 'The Daily Example'\nno_spare_key = true\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
 	err = errors.Join(
 		os.WriteFile(d.path(documentsKey), []byte(key.String()+"\n"), 0o600),
 		os.WriteFile(d.path("masthead.toml"), []byte(masthead), 0o600),
