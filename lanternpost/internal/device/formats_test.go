@@ -1,6 +1,7 @@
 package device
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -32,5 +33,18 @@ func TestAReturnThatVersion5BeganBeginsAgain(t *testing.T) {
 	d := must.Get(Load(Map{headKey: []byte(`{"Version":5,"Stage":2,"Next":{"Return":true},"Census":{"Run":1}}`)}, [32]byte{1}))(t)
 	if d.Stage != Leaving || !d.Next.Return {
 		t.Errorf("it is at stage %d, and goes on by %+v", d.Stage, d.Next)
+	}
+}
+
+func TestWhatVersion5SealedWithNoListIsSealedAgain(t *testing.T) {
+	for _, c := range []struct {
+		stage, want Stage
+		keys        int
+	}{{Ready, Leaving, 2}, {Beginning, Leaving, 2}, {Ready, Ready, 3}} {
+		head := fmt.Appendf(nil, `{"Version":5,"Stage":%d,"Sealing":{"Keys":%d},"Outbox":{"Flight":[{"End":9}]}}`, c.stage, c.keys)
+		d := must.Get(Load(Map{headKey: head}, [32]byte{1}))(t)
+		if d.Stage != c.want || d.Stage == Leaving && (d.Outbox.Waiting != 1 || d.Next.Return != (c.stage == Ready)) {
+			t.Errorf("%+v is at stage %d, with %+v, and goes on by %+v", c, d.Stage, d.Outbox, d.Next)
+		}
 	}
 }

@@ -18,9 +18,23 @@ func (d *Device) upgrade() error {
 		if d.Stage == Returning { // the order of the history so far was not kept
 			d.Leave(d.Next)
 		}
+		d.sealAgain()
 	}
 	d.Version = Format.Newest
 	return nil
+}
+
+// sealAgain replaces a session in which entries are on their way to the safe alone. Version 5 cannot read this release's
+// key list, and so takes it for none. Each session seals afresh.
+func (d *Device) sealAgain() {
+	listless := d.Sealing != nil && d.Sealing.Keys&1 == 0 // that bit says whether the list is in date
+	switch {
+	case !listless || len(d.Outbox.Flight)+len(d.Uploads) == 0:
+	case d.Stage == Ready:
+		d.Reconnect()
+	case d.Stage == Beginning:
+		d.Leave(d.Next)
+	}
 }
 
 // migrateSplices keeps the order of version 5, which showed the entries from one position up to another before an earlier one.
