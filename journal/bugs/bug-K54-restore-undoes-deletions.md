@@ -11,3 +11,5 @@
 **Test.** `TestWhatWasTakenAwayStaysAwayAfterEachKindOfRestore`.
 
 **Cost.** A restore onto the live bucket no longer undoes a deletion that was a mistake. Restore to an empty one for that.
+
+**It came back** when the log replaced the memos, since `--go-back` did not read the log. It now [does](../going-back.md), and undoes only what `--undo` names. The test is `TestGoingBackKeepsWhatWasTakenAwayButForWhatIsNamed`. With every archive lost nothing knows of a deletion, and earlier backups still hold the bytes.

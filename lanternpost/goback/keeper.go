@@ -103,8 +103,11 @@ func choose(s *conversation.Step, later *conversation.Head) (changed bool) {
 	return changed
 }
 
+// restrict gives the conversation the log's readers, if those leave anybody out. A change that only lets editors in is given up.
 func (k *keeper) restrict(s *conversation.Step, later *conversation.Head) (changed bool) {
-	if slices.Equal(s.Editors, later.Editors) && slices.Equal(s.Teams, later.Teams) {
+	shutOut := func(editor string) bool { return !later.Admits(editor) }
+	narrower := later.Restricted() && (!s.Restricted() || slices.ContainsFunc(s.Editors, shutOut))
+	if !narrower && slices.Equal(s.Teams, later.Teams) {
 		return false
 	}
 	if !k.follows { // nothing says which is the later
@@ -113,7 +116,10 @@ func (k *keeper) restrict(s *conversation.Step, later *conversation.Head) (chang
 		return true
 	}
 	s.Teams = later.Teams
-	s.Restrict(later.Editors)
+	if narrower {
+		s.Editors = later.Editors
+	}
+	s.Restrict(s.Editors) // which gives it a new version
 	k.report.Restricted = append(k.report.Restricted, s.ID)
 	return true
 }

@@ -38,9 +38,11 @@ func testGoingBackKeepsWhatWasTakenAwayButForWhatIsNamed(t *testing.T) {
 	untouched.Close()
 	room := r.Rooms[0]
 	reply(t, room, untouched.ID, "it waits")
+	editors := []string{"ana"}
+	must.Succeed(t, room.Change(ctx, untouched.ID, newsroom.Change{Editors: &editors}))
 	goBack := r.BackUpToGoBack(0)
 
-	editors := []string{"ana"}
+	must.Succeed(t, room.Change(ctx, untouched.ID, newsroom.Change{Editors: &[]string{}}))
 	must.Succeed(t, errors.Join(void.Void(ctx), withheld.WithholdHistory(ctx), reopened.WithholdHistory(ctx),
 		room.Delete(ctx, deleted.ID), room.Delete(ctx, mistake.ID), room.DeleteDocument(ctx, shredded.ID, 1),
 		room.Change(ctx, restricted.ID, newsroom.Change{Editors: &editors}), room.Change(ctx, reopened.ID, newsroom.Change{Editors: &editors})))
@@ -70,7 +72,7 @@ func testGoingBackKeepsWhatWasTakenAwayButForWhatIsNamed(t *testing.T) {
 	if _, _, err := room.Document(ctx, shredded.ID, 1); err == nil {
 		t.Error("the deleted document is back")
 	}
-	for s, want := range map[*rig.Source][]string{restricted: editors, reopened: nil, mistake: nil} {
+	for s, want := range map[*rig.Source][]string{restricted: editors, untouched: editors, reopened: nil, mistake: nil} {
 		if got := must.Get(room.Look(ctx, s.ID))(t).Editors; !slices.Equal(got, want) {
 			t.Errorf("a conversation is kept to %q, and not %q", got, want)
 		}

@@ -1,0 +1,36 @@
+# Going back with the log's help
+
+**The problem.** `restore --go-back` took a backup, and only claimed the archives. So it undid every later deletion and restriction (K54), and had to withhold every history and waiting reply (2982), though the log beside it knew all of that.
+
+## The options
+
+None was timed: they differ in what they can promise.
+
+| | why not |
+| --- | --- |
+| Rehearse the log, amend the backup, and then restore that | What is confirmed between the rehearsal and the claim is missed. |
+| Put a list of acts in the spool, for each conversation's next step | Lists and searches read heads without a step, so a restricted conversation would show meanwhile. |
+| Keep the log's spool, and put only the named conversations back | It loses least, and is the better tool for one mistake. But it is another command: going back is also for a theft, and for a flood. |
+| **One recovery from the log, which installs the amended backup** | Chosen. Its checks, claim and fence are the ordinary ones, so it sees every confirmed act. |
+
+Package `goback` compares the two states, and needs no record of the acts. It edits with the converter's `rewrite`, which knows the daybook and the vaults. So the desk's program now links that package, though not `migrate`.
+
+## The rules
+
+- A choice is always kept. So is a deletion, and a change of readers that shuts somebody out, unless `--undo` names the conversation.
+- A conversation that the log lacks was deleted only if the log follows from the backup: it ends later, and no stale restore lies between, but for going back to this very backup. Otherwise it is kept to the name `salvaged`.
+- Histories are spared only if the log also has its end. That takes `--died`, or most authorities having last heard the cell within ten seconds of that end. An archive that was put back by less than that passes.
+- Accounts come from the log, so a removed editor stays removed. All are still suspended, since going back may follow a theft.
+
+## Wrong guesses
+
+The first version trusted the head of a conversation that the log had as being deleted. After an earlier going back that head is the backup's, and lacks the choices. The test's second going back showed it. An undeleted conversation now always withholds its history.
+
+The first version also copied the log's readers whatever they were, and so would have kept a thief's lifting of a restriction.
+
+## What is left
+
+- An undeleted conversation has the backup's readers. The log has lost any later restriction with the rest, and the command says so.
+- In a sealed newsroom the kept restriction is the desk's. The signed entry that told the source is lost with the other entries, until an editor sets the readers again.
+- The audit log goes back, and so does `seal-stored`.
+- The spool is written after the claim. If its disk fills then, the old cell has stopped, and the restore must be run again.
