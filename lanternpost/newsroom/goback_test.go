@@ -32,7 +32,14 @@ func testGoingBackKeepsWhatWasTakenAwayButForWhatIsNamed(t *testing.T) {
 	r, _ := startLogged(t, 1)
 	sources := tips(t, r, 8)
 	rand.New(rand.NewPCG(2982, 0)).Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	untouched, void, withheld, deleted, shredded, restricted, mistake, reopened := sources[0], sources[1], sources[2], sources[3], sources[4], sources[5], sources[6], sources[7]
+	untouched := sources[0]
+	void := sources[1]
+	withheld := sources[2]
+	deleted := sources[3]
+	shredded := sources[4]
+	restricted := sources[5]
+	mistake := sources[6]
+	reopened := sources[7]
 	must.Get(shredded.Upload(ctx, "", "ledger.txt", strings.NewReader("the figures")))(t)
 	must.Succeed(t, shredded.WaitSent(ctx))
 	untouched.Close()
