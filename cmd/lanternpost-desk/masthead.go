@@ -54,7 +54,7 @@ func (c mastheadCmd) load(p past) (m tipline.Masthead, enrolment [32]byte, err e
 	if _, err := m.AgeRecipients(); err != nil {
 		return m, enrolment, err
 	}
-	if err := file.checkSpare(); err != nil {
+	if err := file.checkSpare(p); err != nil {
 		return m, enrolment, err
 	}
 	m.Sealing, enrolment, err = file.sealing(p, time.Now())

@@ -24,9 +24,7 @@ func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
 	one := "'" + key.Recipient().String() + "'"
 	recipients := "recipients = [" + one + ", '" + must.Get(age.GenerateX25519Identity())(t).Recipient().String() + "']\n"
 	for text, advice := range map[string]string{
-		"recipients = [" + one + "]":                      "make a spare",
-		"recipients = [" + one + ", " + one + "]":         "make a spare",
-		"no_spare_key = true\nrecipients = [" + one + "]": "",
+		"recipients = [" + one + ", " + one + "]": "make a spare",
 		recipients:                              "",
 		"unsealed = true":                       "",
 		"name = 'The Daily Example'":            "age-keygen",
@@ -39,6 +37,19 @@ func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
 		err := c.Run()
 		if (err == nil) != (advice == "") || err != nil && !strings.Contains(err.Error(), advice) {
 			t.Errorf("%.60q: got %v, want %q", text, err, advice)
+		}
+	}
+}
+
+func TestOneKeyForDocumentsIsTakenUpOnlyOnPurpose(t *testing.T) {
+	dir := t.TempDir()
+	c := mastheadCmd{Masthead: filepath.Join(dir, "masthead.toml"), Root: filepath.Join(dir, "root.key")}
+	must.Get(intake.NewKey(c.Root))(t)
+	one := "unsealed_messages = true\nrecipients = ['" + must.Get(age.GenerateX25519Identity())(t).Recipient().String() + "']\n"
+	for i, text := range []string{one, one + "no_spare_key = true", one} {
+		must.Succeed(t, os.WriteFile(c.Masthead, []byte(text), 0o600))
+		if err := c.Run(); (err != nil) != (i == 0) {
+			t.Errorf("signing %d gives %v", i, err)
 		}
 	}
 }

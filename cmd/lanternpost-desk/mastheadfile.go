@@ -59,9 +59,10 @@ func loadMasthead(path string) (file mastheadFile, err error) {
 	return file, nil
 }
 
-// checkSpare refuses a masthead by which one lost key would lose every document.
-func (f mastheadFile) checkSpare() error {
-	if isOneKey(f.Recipients) && !f.NoSpareKey {
+// checkSpare refuses a masthead by which one lost key would lose every document. It passes a key that is in use already,
+// since no other change to a masthead should wait for a spare.
+func (f mastheadFile) checkSpare(p past) error {
+	if isOneKey(f.Recipients) && !f.NoSpareKey && !slices.Equal(f.Recipients, p.recipients) {
 		return errors.New("it names one key for documents, and all are lost with that: make a spare with age-keygen, keep it in another place, and list it in recipients too; or add no_spare_key = true")
 	}
 	return nil
@@ -77,9 +78,10 @@ func (f mastheadFile) unsealed() tipline.Masthead {
 // A past is what a root has signed so far.
 type past struct {
 	// served says that desks may have run: the root has certified some, or is from before it listed cells.
-	served  bool
-	signed  bool // a masthead
-	sealing *tipline.Sealing
+	served     bool
+	signed     bool // a masthead
+	sealing    *tipline.Sealing
+	recipients []string
 }
 
 func pastOf(rootFile string, nodesFiles []string) (past, error) {
@@ -91,7 +93,7 @@ func pastOf(rootFile string, nodesFiles []string) (past, error) {
 	if errors.Is(err, wick.ErrNewer) {
 		return past{}, err
 	}
-	return past{served, len(card) > 0, last.Sealing}, nil
+	return past{served, len(card) > 0, last.Sealing, last.Recipients}, nil
 }
 
 // sealing returns what the root is to sign about messages, which is nothing if they are not to be sealed.
