@@ -106,7 +106,9 @@ func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation,
 		c.cfg.Wick.Links = &c.links
 	}
 	c.life, c.endLife = context.WithCancel(context.Background())
+	c.swap.Lock()
 	err := c.resume(ctx)
+	c.swap.Unlock()
 	if err == nil {
 		err = c.sweepOutbox(ctx)
 	}

@@ -132,12 +132,35 @@ func (s *step) download() (err error) {
 		s.FailDownload(dl.Position)
 	}
 	s.allow(s.NextDownload())
+	err = errors.Join(err, s.confirmFetched())
 	for _, stream := range s.Abandoned {
 		if _, open := s.tx.Stream(wick.StreamID(stream)); open && !s.over {
 			err = errors.Join(err, s.tx.Reset(wick.StreamID(stream)))
 		}
 	}
 	return err
+}
+
+// confirmFetched tells a later session of each file that is whole, since the acknowledgement of its last bytes may have been lost.
+// It asks for the bytes after the last, one file at a time.
+func (s *step) confirmFetched() error {
+	if s.Stage != device.Ready || s.over {
+		return nil
+	}
+	for i := range s.Downloads {
+		dl := &s.Downloads[i]
+		st, open := s.tx.Stream(wick.StreamID(dl.Stream))
+		switch {
+		case !dl.Whole():
+		case !dl.Asked:
+			return s.request(dl)
+		case open && st.Reset:
+			s.Abandoned = append(s.Abandoned, dl.Stream)
+		case open:
+			return nil
+		}
+	}
+	return nil
 }
 
 // tendDownload reports whether the newsroom has cut the download short.

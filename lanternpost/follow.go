@@ -9,6 +9,7 @@ package lanternpost
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"time"
@@ -28,10 +29,8 @@ func (c *Conversation) firstRoute() device.Route {
 	return device.Route{Return: c.cfg.Return, Cell: (*uint8)(c.cfg.Wick.Cell), Guess: c.cfg.Return}
 }
 
-// resume takes up the session in the folder, or opens the one that is due.
+// resume takes up the session in the folder, or opens the one that is due. It is for whoever holds swap.
 func (c *Conversation) resume(ctx context.Context) error {
-	c.swap.Lock()
-	defer c.swap.Unlock()
 	records, err := convert(c.cfg.Wick.Dir, c.cfg.Secret, nil, nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.dial(ctx, c.firstRoute(), false)
@@ -120,7 +119,11 @@ func (s *step) leave(next device.Route) {
 // It does not wait: see
 // [Conversation.WaitReady]. What was on its way then goes on by itself, if the newsroom has the same conversation.
 // The rest stays in the history as missing. A reconnection never begins a conversation.
+// After [wick.ErrNotSaved] it takes up the folder again, as [Open] does.
 func (c *Conversation) Reconnect(ctx context.Context) error {
+	if err := c.reopen(ctx); err != nil {
+		return err
+	}
 	return c.replace(ctx, func(s *step) error {
 		lacksHistory := s.Stage == device.Ready && s.Gap != nil && s.Gap.Unavailable && len(s.Uploads) == 0
 		if s.over || s.tx.Status().State == wick.Ending || lacksHistory {
@@ -130,6 +133,30 @@ func (c *Conversation) Reconnect(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// reopen begins a new run, if this one's session has stopped for want of a disk, or a move has left it with none.
+func (c *Conversation) reopen(ctx context.Context) error {
+	stopped := func() bool {
+		err := c.Session().Err()
+		return errors.Is(err, wick.ErrNotSaved) || errors.Is(err, wick.ErrClosed)
+	}
+	if !stopped() {
+		return nil
+	}
+	c.swap.Lock()
+	defer c.swap.Unlock()
+	if !stopped() || c.life.Err() != nil {
+		return nil
+	}
+	c.Session().Close()
+	c.run = rand.Text()
+	c.greeted.Store(false)
+	err := c.resume(ctx)
+	if c.life.Err() != nil { // Close may have missed this session
+		c.Session().Close()
+	}
+	return err
 }
 
 // BeginAgain begins a conversation under a codename that has had [ErrUnknown], in the cell where it was before. Otherwise it does

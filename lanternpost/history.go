@@ -85,7 +85,7 @@ func history(d *device.Device, status wick.Status) ([]Entry, error) {
 func describe(d *device.Device, e device.Entry, status wick.Status) Entry {
 	described := Entry{
 		Position: e.Position, Kind: Unavailable, EntryID: EntryID(e.ID), Refers: EntryID(e.Refers), Seq: e.Number,
-		Time: e.Time, DayOnly: e.DayOnly, ID: e.Label, Standing: Standing(d.Standing(e)), Replaced: e.Replaced,
+		Time: e.Time, DayOnly: e.DayOnly, ID: e.Label, Standing: d.Reported(e), Replaced: e.Replaced,
 		Format: Format(e.Format), Seal: d.Verdict(e), Order: d.Flaw(e),
 	}
 	described.Delivery = delivery(d, described, status)
@@ -102,14 +102,14 @@ func describe(d *device.Device, e device.Entry, status wick.Status) Entry {
 	case e.Kind == format.Reply:
 		described.Kind = FromEditor
 		described.Text = bytes.Clone(d.Text(e))
-		if described.Seal == sealing.Former {
-			described.Doubted = bytes.Clone(d.Doubted(e.Position))
-		}
 	case e.Document != nil:
 		described.Kind = Upload
 		described.Document = describeDocument(d, e, status)
 		described.Kept = d.HasCopy(e.Position)
 		described.Cancellable = d.Cancellable(e)
+	}
+	if described.Kind == FromEditor && described.Seal == sealing.Former {
+		described.Doubted = bytes.Clone(d.Doubted(e.Position))
 	}
 	// A document that has arrived stays so for its sender, whoever has wanted rid of it since.
 	if described.Standing == Settled && e.Document.Fate.Verdict == format.Verified {

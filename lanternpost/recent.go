@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -23,13 +24,15 @@ type recent struct {
 	own     []int // the positions of the source's own
 	replies []int // and of the newest of the rest
 	weights []int64
-	weight  int64 // of replies
-	hidden  int   // entries that are never shown
-	opened  int   // the position before which the last call had all opened
+	weight  int64        // of replies
+	hidden  int          // entries that are never shown
+	asked   map[int]bool // the files that the person has said yes to, even if one has failed since
+	opened  int          // the position before which the last call had all opened
 }
 
 // Recent is History without the older of the replies before the position unseen, and says how many those are. It does not
 // read them. So a newsroom cannot, by having sent many, keep busy a program that shows the conversation, and keeps a clock too.
+// It keeps each file that has been accepted.
 func (c *Conversation) Recent(ctx context.Context, unseen int) (entries []Entry, omitted int, err error) {
 	r := &c.recent
 	err = c.lookOpened(ctx, func(d *device.Device, tx *wick.Tx) error {
@@ -39,7 +42,7 @@ func (c *Conversation) Recent(ctx context.Context, unseen int) (entries []Entry,
 			unseen = min(unseen, r.opened)
 		}
 		r.catchUp(d)
-		shown := slices.Concat(r.own, r.replies)
+		shown := slices.AppendSeq(slices.Concat(r.own, r.replies), maps.Keys(r.asked))
 		for position := unseen; len(r.replies) > 0 && position < r.replies[0]; position++ {
 			if d.Entry(position).Kind != format.Audience {
 				shown = append(shown, position)
@@ -57,6 +60,12 @@ func (c *Conversation) Recent(ctx context.Context, unseen int) (entries []Entry,
 func (r *recent) catchUp(d *device.Device) {
 	if d.Sealing != nil {
 		r.opened = d.Sealing.Reached
+	}
+	if r.asked == nil {
+		r.asked = map[int]bool{}
+	}
+	for _, dl := range d.Downloads {
+		r.asked[dl.Position] = true
 	}
 	for ; r.read < d.Entries; r.read++ {
 		switch e := d.Entry(r.read); {

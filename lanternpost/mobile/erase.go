@@ -35,7 +35,7 @@ func Erase(dir string) error {
 			return errors.New("that conversation is open, so nothing was erased: close it first")
 		}
 	}
-	return lanternpost.Erase(dir)
+	return errors.Join(eraseTries(dir), lanternpost.Erase(dir))
 }
 
 func sameFolder(a, b string) bool {

@@ -22,38 +22,51 @@ import (
 
 // A screen is an app's listener.
 type screen struct {
-	mu       sync.Mutex
-	messages map[int]string
-	state    string
+	mu            sync.Mutex
+	messages      map[int]mobile.Message
+	state, reason string
 }
 
-func newScreen() *screen { return &screen{messages: map[int]string{}} }
+func newScreen() *screen { return &screen{messages: map[int]mobile.Message{}} }
 
 func (s *screen) OnMessage(m *mobile.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.messages[m.Position] = fmt.Sprintf("%s %s%s", m.State, m.Text, m.Flaw)
-	if m.Doubted != "" {
-		s.messages[m.Position] += "(" + m.Doubted + ")"
-	}
+	s.messages[m.Position] = *m
 }
 
-func (s *screen) OnState(state, _ string) {
+func (s *screen) OnState(state, reason string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.state = state
+	s.reason = reason
+}
+
+func (s *screen) standing() (state, reason string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state, s.reason
+}
+
+func (s *screen) shown() []mobile.Message {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := slices.SortedFunc(maps.Values(s.messages), func(a, b mobile.Message) int { return a.Order - b.Order })
+	return slices.DeleteFunc(all, func(m mobile.Message) bool { return m.State == mobile.Replaced })
 }
 
 func (s *screen) await(t *testing.T, state string, messages ...string) {
 	t.Helper()
 	testnet.Eventually(t, fmt.Sprint("the screen to show ", state, messages), func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		told, _ := s.standing()
 		var shown []string
-		for _, position := range slices.Sorted(maps.Keys(s.messages)) {
-			shown = append(shown, s.messages[position])
+		for _, m := range s.shown() {
+			if m.Doubted != "" {
+				m.Text += "(" + m.Doubted + ")"
+			}
+			shown = append(shown, fmt.Sprintf("%s %s%s", m.State, m.Text, m.Flaw))
 		}
-		return s.state == state && slices.Equal(shown, messages)
+		return told == state && slices.Equal(shown, messages)
 	})
 }
 

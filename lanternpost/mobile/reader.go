@@ -8,7 +8,6 @@ package mobile
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"path/filepath"
 	"sync"
 
@@ -117,25 +116,7 @@ func (r *Reader) Resume(codename, dir string, listener Listener) (*Conversation,
 		}
 	}
 	if errors.Is(err, wick.ErrWrongKey) {
-		return nil, errors.New("that codename does not open the conversation on this device: check it")
-	}
-	return nil, err
-}
-
-// resume leaves an empty folder empty if the newsroom does not know the secret, so that another can be tried there.
-func (r *Reader) resume(secret lanternpost.Secret, dir string) (*lanternpost.Conversation, error) {
-	_, stored := lanternpost.Irreplaceable(dir, secret)
-	opened, err := r.reader.Open(r.life, lanternpost.Config{Wick: wick.Config{Dir: dir}, Secret: secret, Return: true})
-	if err != nil || !errors.Is(stored, fs.ErrNotExist) {
-		return opened, err
-	}
-	err = opened.WaitReady(r.life)
-	if err == nil {
-		return opened, nil
-	}
-	opened.Close()
-	if errors.Is(err, lanternpost.ErrUnknown) {
-		err = errors.Join(err, lanternpost.Erase(dir))
+		return nil, errors.New("that codename does not open the conversation on this device: check it, or erase that conversation")
 	}
 	return nil, err
 }
@@ -156,7 +137,7 @@ func (r *Reader) adopt(opened *lanternpost.Conversation, dir string, codename la
 	if r.life.Err() != nil {
 		return nil, errors.Join(wick.ErrClosed, opened.Close())
 	}
-	c := &Conversation{conversation: opened, codename: codename, release: use(dir)}
+	c := &Conversation{conversation: opened, codename: codename, release: use(dir), reconnected: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancel(r.life)
 	r.conversation = c
 	go c.watch(listener)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -136,6 +137,52 @@ func TestAFileComesThroughASmallSpool(t *testing.T) {
 			awaitFile(t, s, position, "it is offered", offered)
 			must.Succeed(t, s.Accept(t.Context(), position))
 			awaitFile(t, s, position, "it has come", func(d *lanternpost.Document) bool { return d.Fetched })
+		}
+	})
+}
+
+// The newsroom goes back to before the download, and so has not heard of its end.
+func TestALaterSessionTellsOfAFileThatWasFetched(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		s := r.Begin()
+		const files = 2*format.MaxUploads + 1 // more than may be asked for at once
+		for position := range files {
+			must.Succeed(t, attach(ctx, r.Rooms[0], s, strings.NewReader("sign here")))
+			awaitFile(t, s, position, "it is offered", offered)
+		}
+		restore := r.BackUp(0)
+		for position := range files {
+			must.Succeed(t, s.Accept(ctx, position))
+			awaitFile(t, s, position, "it has come", func(d *lanternpost.Document) bool { return d.Fetched })
+		}
+		restore()
+		testnet.Eventually(t, "the session ends", func() bool { return s.Session().Err() != nil })
+		must.Succeed(t, s.Reconnect(ctx))
+		testnet.Eventually(t, "editors are told, and only the chat is open", func() bool {
+			history, err := r.Rooms[0].History(ctx, s.ID)
+			unfetched := func(e lanternpost.Entry) bool { return e.Document != nil && !e.Document.Fetched }
+			return err == nil && !slices.ContainsFunc(history, unfetched) && len(s.Session().Status().Streams) == 1
+		})
+	})
+}
+
+func TestRecentKeepsAnOldFileThatIsAccepted(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		s := r.Begin()
+		must.Succeed(t, attach(t.Context(), r.Rooms[0], s, strings.NewReader("sign here")))
+		for _, letter := range "abcdefgh" {
+			reply(t, r.Rooms[0], s.ID, strings.Repeat(string(letter), 8<<10))
+		}
+		must.Succeed(t, s.Fetch(t.Context()))
+		for _, accepted := range []bool{false, true} {
+			recent, _, err := s.Recent(t.Context(), 9)
+			if err != nil || (recent[0].Position == 0) != accepted {
+				t.Errorf("if it is accepted: %t, the first is at %d, %v", accepted, recent[0].Position, err)
+			}
+			must.Succeed(t, s.Accept(t.Context(), 0))
 		}
 	})
 }

@@ -91,3 +91,35 @@ func testAReplyThatWasReadStaysSeenOnceWhatIsStoredIsSealed(t *testing.T) {
 	voidAfterReading(t, s)
 	wantNoneUnseen(t, r.Rooms[0], s.ID)
 }
+
+// The newsroom cannot tell a device that was away from one that showed a reply, and was cut off before it said so.
+func TestAReplyThatAnEarlierSessionCarriedMayHaveBeenSeen(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		first := r.Begin()
+		first.Close()
+		reply(t, r.Rooms[0], first.ID, "meet me at noon")
+		must.Succeed(t, must.Get(comeBack(t, r, first))(t).VoidAfter(testservice.Context(t), 0))
+		wantNoneUnseen(t, r.Rooms[0], first.ID)
+	})
+}
+
+func TestAfterAVoidingElsewhereNothingIsCalledUndelivered(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := testservice.Context(t)
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		first := r.Begin()
+		first.Say("acknowledged")
+		must.Succeed(t, first.WaitSent(ctx))
+		first.Say("on its way")
+		first.Close()
+		must.Succeed(t, must.Get(comeBack(t, r, first))(t).Void(ctx))
+		first.Resume()
+		testnet.Eventually(t, "the session ends", func() bool { return first.Session().Err() != nil })
+		must.Succeed(t, first.Reconnect(ctx))
+		first.WaitReady(ctx)
+		if h := must.Get(first.History(ctx))(t); h[0].Standing != lanternpost.Unconfirmed || h[1].Standing != lanternpost.Uncertain {
+			t.Errorf("it has %+v", h)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source/timeline"
 )
 
 // Cancel stops an [Item] that is Cancellable or Dismissible, or the sending that has taken its place since.
@@ -16,7 +17,7 @@ func (c *Client) Cancel(ctx context.Context, key string) error {
 	if o == nil {
 		return ErrLocked
 	}
-	return o.conversation.Cancel(context.WithoutCancel(ctx), positionOf(key)) // a browser may not wait so long
+	return o.conversation.Cancel(context.WithoutCancel(ctx), timeline.PositionOf(key)) // a browser may not wait so long
 }
 
 // WithholdHistory has the codename bring back no history from now on: only replies that this source

@@ -196,7 +196,7 @@ func testCancellingADocumentThatHasLeftSaysThatItMayHaveArrivedUntilTheNewsroomA
 	})
 	failSession(t, c)
 	result := reconnecting(ctx, t, c)
-	must.Succeed(t, c.Cancel(ctx, entryPrefix+"0"))
+	must.Succeed(t, c.Cancel(ctx, "entry-0"))
 	if item := must.Get(c.View(ctx))(t).Items[0]; !item.MayHaveArrived || c.CheckSent() != ErrCancelUnheard {
 		t.Errorf("the source is told %q, and %v", item.State, c.CheckSent())
 	}
@@ -218,7 +218,7 @@ func testASourceIsToldThatTheNewsroomHasNotHeardOfACancellation(t *testing.T) {
 	s.upload(8 << 20)
 	testnet.Eventually(t, "its offer to arrive", func() bool { return len(s.filed()) > 0 })
 	s.rig.Stop(0)
-	must.Succeed(t, s.Cancel(ctx, entryPrefix+"0"))
+	must.Succeed(t, s.Cancel(ctx, "entry-0"))
 	v := must.Get(s.View(ctx))(t)
 	v.Connection.Tone = Good // as it is until the silence is noticed
 	if !strings.Contains(v.Items[0].State, "has not heard yet") || v.Tone() == Good {

@@ -5,6 +5,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source/timeline"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -40,9 +41,6 @@ func forgotten(l *words.Language, unknown *lanternpost.UnknownError) Connection 
 	return Connection{Tone: Bad, Gone: true, Title: l.Say("Connected to the newsroom, which has no conversation under your codename"), Advice: why + " " + next}
 }
 
-// over reports whether nothing more will be sent in a session.
-func over(status wick.Status, err error) bool { return err != nil || status.State == wick.Ending }
-
 func connection(l *words.Language, status wick.Status, err error) Connection {
 	waiting := func(title, advice string) Connection {
 		kept := l.Say("What you write is kept here, and will go by itself.")
@@ -56,7 +54,7 @@ func connection(l *words.Language, status wick.Status, err error) Connection {
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"), Advice: errFull.In(l)}
 	case errors.Is(err, lanternpost.ErrNotTaken):
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"), Advice: notTaken.In(l)}
-	case over(status, err):
+	case timeline.Over(status, err):
 		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"),
 			Advice: l.Say("The newsroom may have been restored, closed the conversation, or needed its place. Or your codename was used or voided on another device. Reconnect to carry on here, and ask the editors if you do not know which it was.")}
 	case status.Trouble == wick.ErrSlowLink: // so what is written does not go by itself

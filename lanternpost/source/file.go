@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/bundle"
+	"example.org/wick/lanternpost/source/timeline"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -27,48 +28,6 @@ var (
 	FilesWithheld = words.New("With no history, a file that the editors have offered does not come back with your codename, even if you have not fetched it. If you lack one, ask them to send it again.")
 	SaveRisk      = words.New("A file on your device can give you away. Once it is saved, your codename does not protect it, and erasing the conversation does not remove it. It may be marked as yours, and opening it may tell someone where you are. Open it only offline, on a device that your employer does not control.")
 )
-
-// A File says what can be done with one that the editors have offered.
-type File struct {
-	Offered   bool // the item is one
-	Fetchable bool // see [Client.FetchFile]
-	Fetching  bool
-	Fetched   bool // see [Client.OpenFile]
-	// Slow says that it is still to come, and that fast pacing would save minutes.
-	Slow bool
-	// Forecast says how long fetching will take.
-	Forecast string
-}
-
-// describeFile completes the item of an editor's file. Its name is made fit to show and to save under.
-func (c *Client) describeFile(item *Item, e lanternpost.Entry, now time.Time) {
-	l := c.Language()
-	d := e.Document
-	item.Name = l.Say("A file") // one that was deleted comes with no name or size
-	if d.Size > 0 {
-		item.Name = bundle.Portable(d.Name)
-		item.Size = l.Size(d.Size)
-	}
-	item.File = File{Offered: true, Fetchable: !d.Accepted && !d.Deleted && e.Standing != lanternpost.Forgotten, Fetching: d.Accepted && !d.Fetched, Fetched: d.Fetched}
-	pacing, takes := c.timeToFetch(d.Size)
-	item.File.Slow = pacing == wick.Stepped && takes >= longUpload && (item.File.Fetchable || item.File.Fetching)
-	item.File.Forecast = l.Say("Fetching will take about {time}, or longer on a slow connection or device. It goes only while Lanternpost is open.", l.Span(takes))
-	switch {
-	case d.Fetched:
-		item.Tone = Good
-		item.State = l.Say("Fetched, and kept inside Lanternpost")
-	case d.Accepted:
-		item.State = l.Say("Being fetched")
-		c.describeProgress(item, e, now)
-	case d.Deleted:
-		item.State = l.Say("No longer on the newsroom's servers")
-	case d.Verdict == lanternpost.Damaged:
-		item.Tone = Bad
-		item.State = l.Say("It could not be fetched whole. Check that the disk has room and try again, or ask the editors to send it again")
-	case item.State == "":
-		item.State = l.Say("Offered, and not fetched")
-	}
-}
 
 // fetchSpeed is the default's, in bytes a second. The gateways pass less on the way down than up: see journal/downloads.md.
 const fetchSpeed = 42 << 10
@@ -89,10 +48,10 @@ func (c *Client) FetchFile(ctx context.Context, key string) error {
 	if o == nil {
 		return ErrLocked
 	}
-	if err := c.checkRoomFor(ctx, o, positionOf(key)); err != nil {
+	if err := c.checkRoomFor(ctx, o, timeline.PositionOf(key)); err != nil {
 		return err
 	}
-	return o.conversation.Accept(ctx, positionOf(key))
+	return o.conversation.Accept(ctx, timeline.PositionOf(key))
 }
 
 // checkRoomFor fails at once if a file would not fit. A browser frees room too late for that to be tried.
@@ -116,7 +75,7 @@ func (c *Client) DiscardFile(ctx context.Context, key string) error {
 	if o == nil {
 		return ErrLocked
 	}
-	return o.conversation.Discard(ctx, positionOf(key))
+	return o.conversation.Discard(ctx, timeline.PositionOf(key))
 }
 
 // OpenFile returns the name and the bytes of one that is fetched, for the source to save. Show [SaveRisk] first.
@@ -125,7 +84,7 @@ func (c *Client) OpenFile(ctx context.Context, key string) (name string, size in
 	if o == nil {
 		return "", 0, nil, ErrLocked
 	}
-	d, content, err := o.conversation.OpenFile(ctx, positionOf(key))
+	d, content, err := o.conversation.OpenFile(ctx, timeline.PositionOf(key))
 	return bundle.Portable(d.Name), d.Size, content, err
 }
 

@@ -168,7 +168,7 @@ func (v *View) nameOfFailed(d *Document) (name string) {
 	}
 	for _, item := range v.Items {
 		switch {
-		case item.bytes != size || item.Cancelled || item.Deleted:
+		case item.Bytes != size || item.Cancelled || item.Deleted:
 		case item.Tone == Bad:
 			name = item.Name
 		case item.Name == name: // it has been sent again

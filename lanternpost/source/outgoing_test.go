@@ -12,8 +12,8 @@ import (
 func TestAProposedNameSaysOnlyTheKind(t *testing.T) {
 	m := lanternpost.Masthead{Recipients: []string{must.Get(age.GenerateX25519Identity())(t).Recipient().String()}}
 	size := must.Get(m.SealedSize(1000))(t)
-	failed := Item{Mine: true, Name: "document-1.pdf", Tone: Bad, bytes: size}
-	arrived := Item{Mine: true, Name: "document-1.pdf", Tone: Good, bytes: size}
+	failed := Item{Mine: true, Name: "document-1.pdf", Tone: Bad, Bytes: size}
+	arrived := Item{Mine: true, Name: "document-1.pdf", Tone: Good, Bytes: size}
 	for _, c := range []struct {
 		name  string
 		size  int64

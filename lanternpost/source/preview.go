@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source/timeline"
 )
 
 // addPreview puts a long history's newest messages after what the device had, and before what has yet to leave it.
 func (c *Client) addPreview(v *View, p *lanternpost.Preview, status lanternpost.Status) {
 	text := c.Language().Say("Earlier messages, and all files, are still coming back. Wait for them before you write.")
-	items := []Item{{Key: "coming", Notice: true, Previewed: true, Time: today(), DayOnly: true, Text: text}}
+	items := []Item{{Key: "coming", Position: -1, Notice: true, Previewed: true, Time: timeline.Today(time.Now()), DayOnly: true, Text: text}}
 	for _, e := range p.Newest {
-		item := c.item(e, status, time.Now())
+		item := timeline.Describe(c.Language(), e, status)
 		item.Key = fmt.Sprint("newest-", e.EntryID)
 		item.Previewed = true
 		items = append(items, item)

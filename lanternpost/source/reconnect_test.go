@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
@@ -20,6 +19,8 @@ import (
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/source/timeline"
+	"example.org/wick/lanternpost/words"
 )
 
 // offered returns what a client shows as left behind by an earlier session.
@@ -137,10 +138,9 @@ func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
 		c.failed.Name = "document-1.pdf"
 		c.later.Name = c.failed.Name
 		c.later.Verdict = lanternpost.Verified
-		client := new(Client)
 		view := View{Items: []Item{
-			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.failed, Delivery: wick.DeliveryFailed, Standing: lanternpost.Failed}, lanternpost.Status{}, time.Now()),
-			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.later, Delivery: wick.DeliverySaved, Standing: lanternpost.Arrived}, lanternpost.Status{}, time.Now()),
+			timeline.Describe(words.English, lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.failed, Delivery: wick.DeliveryFailed, Standing: lanternpost.Failed}, lanternpost.Status{}),
+			timeline.Describe(words.English, lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.later, Delivery: wick.DeliverySaved, Standing: lanternpost.Arrived}, lanternpost.Status{}),
 		}}
 		if view.Missing() != c.missing {
 			t.Errorf("%s: missing is %v", name, view.Missing())
@@ -152,10 +152,10 @@ func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
 func TestADeclinedDocumentDoesNotSayThatNoOtherIsTaken(t *testing.T) {
 	declined := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Verdict: lanternpost.Declined}, Delivery: wick.DeliveryFailed}
 	remains := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Verdict: lanternpost.Damaged, Deleted: true}}
-	if state := new(Client).item(remains, lanternpost.Status{}, time.Now()).State; !strings.HasPrefix(state, "Not taken") {
+	if state := timeline.Describe(words.English, remains, lanternpost.Status{}).State; !strings.HasPrefix(state, "Not taken") {
 		t.Errorf("of one that was cut off and then deleted, the source is told %q", state)
 	}
-	if state := new(Client).item(declined, lanternpost.Status{}, time.Now()).State; !strings.Contains(state, "this document") {
+	if state := timeline.Describe(words.English, declined, lanternpost.Status{}).State; !strings.Contains(state, "this document") {
 		t.Errorf("the source is told %q", state)
 	}
 }
@@ -578,7 +578,7 @@ func testACancelledAndADeclinedDocumentReadTheSameAfterAReturn(t *testing.T) {
 	}
 	s.upload(8 << 20)
 	testnet.Eventually(t, "its offer to arrive", func() bool { return len(s.filed()) > 0 })
-	must.Succeed(t, s.Cancel(t.Context(), entryPrefix+"0"))
+	must.Succeed(t, s.Cancel(t.Context(), "entry-0"))
 	s.settle()
 	s.upload(8 << 20)
 	testnet.Eventually(t, "the next offer to arrive", func() bool { return len(s.filed()) > 1 })

@@ -17,6 +17,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source/timeline"
 	"example.org/wick/lanternpost/source/veil"
 )
 
@@ -119,7 +120,8 @@ func TestProgressLeavesOutTheFirstRoundTrip(t *testing.T) {
 	var item Item
 	for second := range int64(15) {
 		e.Document.Saved = max(0, second-4) * 100e3
-		item = c.item(e, lanternpost.Status{}, time.Unix(second, 0))
+		item = timeline.Describe(c.Language(), e, lanternpost.Status{})
+		c.addPace(&item, time.Unix(second, 0))
 	}
 	if want := "1.0 MB of 30.0 MB · 100 kB a second · about 5 minutes left"; item.Progress != want {
 		t.Errorf("got %q", item.Progress)

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/source/timeline"
 	"example.org/wick/lanternpost/words"
 )
 
 var (
 	nothingElse = words.New("Nothing is sent any other way. Check that the proxy is running and connected.")
 	tryTor      = words.New("If only web sites get through here, start Lanternpost with --web. To go through Tor, start it with --proxy. If it is the same everywhere, get the latest network file.")
-	getNewer    = words.New("Get the latest Lanternpost in the way that you got this one, or reload its page. Nothing is lost, so do not erase the conversation.")
 	justWait    = words.New("There is nothing to put right here. Wait, or try later.")
 )
 
@@ -80,7 +80,7 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 	},
 	wick.ErrOutdated: {
 		title:  words.New("This copy of Lanternpost is too old"),
-		advice: getNewer,
+		advice: timeline.GetNewer,
 	},
 	wick.ErrServiceOutdated: {
 		title:  words.New("The newsroom's software is too old for this copy of Lanternpost"),

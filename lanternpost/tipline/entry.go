@@ -102,7 +102,7 @@ type Entry struct {
 	Cancellable bool `json:"-"`
 
 	// At the source, Seal says how far it can be trusted. Unless that is Good it has no Text, and a document no Name.
-	// Doubted is then the text of a reply by someone who no longer has the conversation: show it only on request.
+	// Doubted is then the text, or the file's name, of a reply by someone who no longer has the conversation: show it only on request.
 	Seal    sealing.Verdict `json:"-"`
 	Doubted []byte          `json:"-"`
 	// Order says that the newsroom has repeated or moved it, or has left out something that it follows.

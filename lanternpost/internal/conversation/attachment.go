@@ -104,11 +104,16 @@ func (s *Step) takeDownload(st wick.StreamStatus, request format.State, size int
 		return nil
 	}
 	d, found := s.findDocument(request.Span.First)
+	offered := found && d.Kind == tipline.FromEditor && d.Parts != nil
 	offset := request.Fate.Offset + st.Written
 	switch {
 	case s.Stored > 2*maxStored:
 		return format.ErrMalformed
-	case !found || d.Kind != tipline.FromEditor || d.Parts == nil || s.Void || st.Refused || request.Fate.Offset >= d.Document.Size:
+	case offered && request.Fate.Offset == d.Document.Size && !d.Document.Fetched: // an earlier session brought it all
+		d.Document.Fetched = true
+		s.saveDocument(&d)
+		fallthrough
+	case !offered || s.Void || st.Refused || request.Fate.Offset >= d.Document.Size:
 		return errors.Join(s.chargeControl(), s.tx.Reset(st.ID))
 	case done:
 		d.Document.Fetched = true

@@ -152,9 +152,9 @@ func (s *Step) choose(c format.Choice) {
 }
 
 // unseenAfter returns the replies that a source was surely not shown, given the last that the voiding device did show.
-// Another device may have shown any that an earlier session saved.
+// Another device may have shown any that there was in an earlier session, though its acknowledgement never came.
 func (s *Step) unseenAfter(shown format.EntryID) *Unseen {
-	unseen := &Unseen{Seq: s.Fresh}
+	unseen := &Unseen{Seq: max(s.Fresh, s.Replayed)}
 	if shown != 0 {
 		unseen.Position = s.endOfReply(shown)
 	}

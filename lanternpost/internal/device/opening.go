@@ -221,8 +221,14 @@ func (d *Device) Verdict(e Entry) sealing.Verdict {
 	return d.Sealing.Thread.Revise(e.Verdict)
 }
 
-// Doubted returns the text of an entry whose verdict is [sealing.Former].
-func (d *Device) Doubted(position int) []byte { return d.records.Get(keyAt(doubtedPrefix, position)) }
+// Doubted returns the text of an entry whose verdict is [sealing.Former], or the name of its file.
+func (d *Device) Doubted(position int) []byte {
+	text := d.records.Get(keyAt(doubtedPrefix, position))
+	if file := d.Entry(position).File; file != nil {
+		return []byte(sealing.ParseAttachment(*file.travelled(), text).Name)
+	}
+	return text
+}
 
 // noteRepeat marks an entry that has come again, where no honest newsroom would have sent it.
 func (d *Device) noteRepeat(e *Entry) {

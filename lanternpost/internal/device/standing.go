@@ -60,6 +60,20 @@ func (d *Device) Standing(e Entry) Standing {
 	return Waiting
 }
 
+// Reported is the standing that the person is told. A void codename leads to no entry, but a voiding deletes nothing:
+// editors may have all that has left this device, and nobody can be asked.
+func (d *Device) Reported(e Entry) Standing {
+	standing := d.Standing(e)
+	switch {
+	case d.Denial == nil || !d.Denial.Voided:
+	case standing == Lost:
+		return Unconfirmed
+	case standing == Undelivered && (e.Document == nil || e.Document.Offered):
+		return Uncertain
+	}
+	return standing
+}
+
 // awaitsReceipt reports that the newsroom has all of a document, and its archives do not yet. It is false for nil.
 func (doc *Document) awaitsReceipt() bool {
 	return doc != nil && doc.Fate.Offset > 0 && doc.Fate.Offset == doc.Size

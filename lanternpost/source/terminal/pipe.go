@@ -98,7 +98,9 @@ func (t *terminal) prepareVoiding(ctx context.Context, s *shown) (*source.View, 
 
 // checkVoiding fails if a script's voiding would lose something. If it has given /show, later hidden replies are printed too.
 func (t *terminal) checkVoiding(s *shown, view *source.View) error {
-	wouldBeLost := func(item source.Item) bool { return item.Cancellable || item.Undelivered && !s.earlier[item.Key] }
+	wouldBeLost := func(item source.Item) bool {
+		return item.Cancellable || item.Dismissible && item.Name != "" || item.Undelivered && !s.earlier[item.Key]
+	}
 	switch {
 	case view.Connection.Over, slices.ContainsFunc(view.Items, wouldBeLost): // a session that is over fetches no replies
 		return cmp.Or(stoppage(view), source.ErrMissing)

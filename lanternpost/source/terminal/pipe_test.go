@@ -185,3 +185,10 @@ func testAScriptThatErasesSucceedsOnlyOnceItHasCaughtUp(t *testing.T) {
 		t.Errorf("it ended with %v, after:\n%s", err, output)
 	}
 }
+
+func TestAScriptDoesNotVoidAfterADocumentHasFailed(t *testing.T) {
+	declined := source.Item{Mine: true, Name: "minutes.txt", Tone: source.Bad, Dismissible: true}
+	if err := new(terminal).checkVoiding(new(shown), &source.View{Items: []source.Item{declined}}); err != source.ErrMissing {
+		t.Errorf("it gives %v", err)
+	}
+}

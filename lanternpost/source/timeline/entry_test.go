@@ -1,10 +1,10 @@
-package source
+package timeline
 
 import (
 	"testing"
-	"time"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/words"
 )
 
 // The newsroom cannot be asked about an entry from before IDs, if its archive is down or the history is withheld.
@@ -17,7 +17,7 @@ func TestADocumentKeepsItsReceiptWhileTheNewsroomCannotBeAsked(t *testing.T) {
 		lanternpost.Forgotten:   "",
 	} {
 		e := lanternpost.Entry{Kind: lanternpost.Upload, Document: document, Standing: standing}
-		if item := New(t.TempDir(), nil).item(e, lanternpost.Status{}, time.Now()); item.Receipt != want {
+		if item := Describe(words.English, e, lanternpost.Status{}); item.Receipt != want {
 			t.Errorf("%q has the receipt %q", item.State, item.Receipt)
 		}
 	}
