@@ -132,7 +132,7 @@ var logPlants = map[string]struct {
 	"later objects are pruned":      {"writer.go", "order > 0", "false", overlapping, undone},
 	"a restore reads only once":     {"recovery.go", "claimed && moved", "false", restoring, undone},
 	"a recovery settles for less":   {"recovery.go", "reach(links) < head.Beat.Number", "false", oneArchive, undone},
-	"a recovery heeds no fork":      {"recovery.go", "r.history.lacks(o.Beat)", "false", copiedSpool, undone},
+	"a recovery heeds no fork":      {"recovery.go", "o.Beat.Number <= r.at.Beat.Number && r.history.lacks(o.Beat)", "false", copiedSpool, undone},
 	"a rehearsal claims":            {"recovery.go", "r.mode == Rehearse", "false", rehearsing, rehearsalWrites},
 	"a restore claims no archive":   {"recovery.go", "!l.claims(r.claim)", "false", restoring, undone},
 }
