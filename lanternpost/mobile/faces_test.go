@@ -224,9 +224,9 @@ func tellStory(t *testing.T, seed uint64) {
 		state, _ := p.standing()
 		return state == mobile.Connected || state == mobile.Over
 	})
-	if got, want := p.drawn(), drawn(view); !slices.Equal(got, want) {
+	want := drawn(view)
+	if got := p.drawn(); !slices.Equal(got, want) {
 		t.Errorf("the pages and the terminal show\n%q\nand the phone\n%q", want, got)
 	}
-	t.Logf("%q", p.drawn())
 	s.checkAgainstNewsroom(p.shown())
 }
