@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -42,6 +43,8 @@ type insides struct {
 	storage *storage.Storage
 	// The public view of the members does not say which have been removed.
 	cluster *membership.RaftCluster
+	// etcd does not sync the name of a database that it was sent: see renameSyncer.
+	index *cindex.ConsistentIndexer
 	// etcd would tell a watch that is behind whatever the disk says.
 	retelling *retelling
 }
@@ -66,6 +69,7 @@ func reachInto(etcd *etcdserver.EtcdServer, doubted chan struct{}) (in insides, 
 		logMu:         reach[sync.RWMutex](etcd, "r", "storage", "mux"),
 		storage:       reach[storage.Storage](etcd, "r", "storage"),
 		cluster:       etcd.Cluster().(*membership.RaftCluster),
+		index:         reach[cindex.ConsistentIndexer](etcd, "consistIndex"),
 		retelling:     &retelling{store: etcd.KV(), doubted: doubted},
 	}
 	(*reach[schedule.Scheduler](etcd.KV(), "store", "fifoSched")).WaitFinish(0) // a compaction that was cut short has resumed, and uses the backend
