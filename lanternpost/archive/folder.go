@@ -45,9 +45,14 @@ func (f Folder) dirs(name string) []string {
 func (f Folder) String() string { return string(f) }
 
 // Put implements Archive.
-func (f Folder) Put(_ context.Context, name string, n int, part []byte) error {
+func (f Folder) Put(ctx context.Context, name string, n int, part []byte) error {
+	stored := withSum(part) // a copy, since the write may outlast this call
+	return drafts.Change(ctx, string(f), func() error { return f.write(name, n, stored) })
+}
+
+func (f Folder) write(name string, n int, stored []byte) error {
 	dir := f.dir(name)
-	if err := drafts.Write(string(f), filepath.Join(dir, strconv.Itoa(n)), withSum(part)); err != nil {
+	if err := drafts.Write(string(f), filepath.Join(dir, strconv.Itoa(n)), stored); err != nil {
 		return err
 	}
 	// This part, or an earlier try, may have made the directories too.
@@ -58,7 +63,11 @@ func (f Folder) Put(_ context.Context, name string, n int, part []byte) error {
 func (f Folder) Logs() []intake.Archive { return []intake.Archive{intake.FolderArchive(string(f))} }
 
 // Get implements Archive.
-func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
+func (f Folder) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	return drafts.Read(ctx, string(f), func() ([]byte, error) { return f.read(name, n) })
+}
+
+func (f Folder) read(name string, n int) ([]byte, error) {
 	part, err := os.ReadFile(filepath.Join(f.dir(name), strconv.Itoa(n)))
 	if errors.Is(err, fs.ErrNotExist) {
 		for _, dir := range f.dirs(name)[1:] {
@@ -69,7 +78,11 @@ func (f Folder) Get(_ context.Context, name string, n int) ([]byte, error) {
 }
 
 // Delete implements Archive. A node's probe calls it every minute, so no draft stays for long.
-func (f Folder) Delete(_ context.Context, name string) (err error) {
+func (f Folder) Delete(ctx context.Context, name string) error {
+	return drafts.Change(ctx, string(f), func() error { return f.remove(name) })
+}
+
+func (f Folder) remove(name string) (err error) {
 	for _, dir := range f.dirs(name) {
 		err = errors.Join(err, durable.RemoveAll(dir))
 	}
@@ -77,7 +90,11 @@ func (f Folder) Delete(_ context.Context, name string) (err error) {
 }
 
 // Numbers implements Archive.
-func (f Folder) Numbers(_ context.Context, name string) (numbers []int, err error) {
+func (f Folder) Numbers(ctx context.Context, name string) ([]int, error) {
+	return drafts.Read(ctx, string(f), func() ([]int, error) { return f.numbers(name) })
+}
+
+func (f Folder) numbers(name string) (numbers []int, err error) {
 	for _, dir := range f.dirs(name) {
 		files, unread := os.ReadDir(dir)
 		err = errors.Join(err, unlessMissing(unread))
@@ -94,7 +111,7 @@ func (f Folder) Numbers(_ context.Context, name string) (numbers []int, err erro
 // Parts implements Archive.
 func (f Folder) Parts(ctx context.Context) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
-		err := fs.WalkDir(os.DirFS(string(f)), ".", func(at string, d fs.DirEntry, err error) error {
+		err := fs.WalkDir(limitedFS{os.DirFS(string(f)), ctx, string(f)}, ".", func(at string, d fs.DirEntry, err error) error {
 			spread, rest, _ := strings.Cut(at, "/")
 			if errors.Is(err, fs.ErrNotExist) || len(spread) > 2 && d.IsDir() { // deleted meanwhile, the log's, or somebody else's
 				return fs.SkipDir
@@ -108,4 +125,19 @@ func (f Folder) Parts(ctx context.Context) iter.Seq2[Part, error] {
 			yield(Part{}, err)
 		}
 	}
+}
+
+// A limitedFS gives up on the readings of a walk when its context ends.
+type limitedFS struct {
+	fs.FS
+	ctx context.Context
+	top string
+}
+
+func (l limitedFS) Stat(name string) (fs.FileInfo, error) {
+	return drafts.Read(l.ctx, l.top, func() (fs.FileInfo, error) { return fs.Stat(l.FS, name) })
+}
+
+func (l limitedFS) ReadDir(name string) ([]fs.DirEntry, error) {
+	return drafts.Read(l.ctx, l.top, func() ([]fs.DirEntry, error) { return fs.ReadDir(l.FS, name) })
 }

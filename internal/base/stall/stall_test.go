@@ -27,3 +27,33 @@ func TestWorkEndsOnlyOnceItHasStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatHangsIsAbandonedAndKeepsItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := make(chan struct{})
+		began := 0
+		call := func(queue string, answer chan struct{}) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := stall.Blocking(ctx, queue, func() (int, error) {
+				began++
+				<-answer
+				return 0, nil
+			})
+			synctest.Wait()
+			return err
+		}
+		for range 3 {
+			if err := call("hung", answers); !errors.Is(err, context.DeadlineExceeded) || began != 1 {
+				t.Errorf("%d calls have begun, and the last gives %v", began, err)
+			}
+		}
+		atOnce := make(chan struct{})
+		close(atOnce)
+		other := call("other", atOnce)
+		close(answers)
+		if err := errors.Join(other, call("hung", answers)); err != nil {
+			t.Error(err)
+		}
+	})
+}

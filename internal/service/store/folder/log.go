@@ -30,22 +30,24 @@ func (l Log) path(name string) string {
 }
 
 // Put implements the interface.
-func (l Log) Put(_ context.Context, name string, body []byte) error {
-	return drafts.Write(string(l), l.path(name), body)
+func (l Log) Put(ctx context.Context, name string, body []byte) error {
+	body = slices.Clone(body) // the write may outlast this call
+	return drafts.Change(ctx, string(l), func() error { return drafts.Write(string(l), l.path(name), body) })
 }
 
 // Get implements the interface.
-func (l Log) Get(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(l.path(name))
+func (l Log) Get(ctx context.Context, name string) ([]byte, error) {
+	return drafts.Read(ctx, string(l), func() ([]byte, error) { return os.ReadFile(l.path(name)) })
 }
 
 // List reads until nothing was deleted meanwhile. A directory is not read in order, so one reading could miss both an
 // object that is pruned and its successor.
 func (l Log) List(ctx context.Context, folder, after string) ([]string, error) {
-	earlier, err := l.read(folder, after)
+	read := func() ([]string, error) { return l.read(folder, after) }
+	earlier, err := drafts.Read(ctx, string(l), read)
 	for err == nil && ctx.Err() == nil {
 		var names []string
-		names, err = l.read(folder, after)
+		names, err = drafts.Read(ctx, string(l), read)
 		deleted := func(name string) bool {
 			_, found := slices.BinarySearch(names, name)
 			return !found
@@ -84,7 +86,11 @@ func (l Log) read(folder, after string) (names []string, err error) {
 }
 
 // Delete implements the interface.
-func (l Log) Delete(_ context.Context, name string) error {
+func (l Log) Delete(ctx context.Context, name string) error {
+	return drafts.Change(ctx, string(l), func() error { return l.remove(name) })
+}
+
+func (l Log) remove(name string) error {
 	err := durable.Remove(l.path(name))
 	if durable.RemoveEmpty(filepath.Dir(l.path(name))) == nil { // the last of its group
 		return errors.Join(drafts.UnlessMissing(err), drafts.Remove(string(l)))
