@@ -6,8 +6,10 @@
 
 **Fix.** The file is read ahead with ordinary reads. Any error is damage, even under a free page, since etcd maps the file in the same way. If one of the two heads cannot be read, the other is read without bbolt, and a salvage loses nothing.
 
-**Test.** `TestABadSectorInTheDatabaseIsDamage`, under a record, a head and a free page. It needs root.
+**Test.** `TestABadSectorInTheDatabaseIsDamageOnlyUnderARecord`, under a record, a head and a free page. It needs root.
 
-**Cost.** A lone node with a bad sector under a free page must be salvaged, though it has lost nothing.
+**What that left.** A lone node with a bad sector under a free page or a head did not start, though it had lost nothing. It now copies what can be read to a new file, if its log, its records and its sum are all sound. The copy takes the database's place once it has passed the same examination (`badsector.go`).
+
+**Cost.** That start needs room for a second database. A bad sector under a record, or in the log, still takes a restore.
 
 **Found by** the outside review of 2100203, where it looked at the store.
