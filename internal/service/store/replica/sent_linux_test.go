@@ -32,7 +32,8 @@ func TestADatabaseThatWasSentHasItsNameBeforeEtcdCountsOnIt(t *testing.T) {
 
 	must.Succeed(t, os.Rename(db+".sent", db))
 	index.SetBackend(nil)
-	const shutDown, withNoFlush = 0x8004587d, 2 // ext4's own power cut
+	const shutDown = 0x8004587d // ext4's own power cut
+	const withNoFlush = 2
 	must.Succeed(t, errors.Join(unix.IoctlSetPointerInt(int(top.Fd()), shutDown, withNoFlush), top.Close()))
 	shell(t, `umount $1; mount -o loop $1.image $1`, mount)
 	if text := must.Get(os.ReadFile(db))(t); string(text) != "sent" {
