@@ -43,7 +43,7 @@ func TestANodeDoesNotBuildOnWritesThatOnlyTheCacheHas(t *testing.T) {
 	}
 	cfg, mount := onExt4(t, "")
 	log := crashedAfterTips(t, cfg)
-	blankBeneath(t, mount, log, offsetOf(t, log, "late/3"))
+	blankBeneath(t, mount, log, offsetOf(t, log, "late/0")) // whose block no later write shares
 	n := start(t, cfg)[0]
 	saveTip(t, n)
 	n.halt()
