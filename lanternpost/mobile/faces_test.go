@@ -102,6 +102,13 @@ func (s *story) endings() []func() {
 	return []func(){
 		func() {},
 		func() {
+			restore := s.r.BackUp(0)
+			s.elsewhere(s.words(), func(*rig.Source) { s.reply() })
+			s.settle()
+			restore()
+			s.whole = false
+		},
+		func() {
 			s.elsewhere(s.words(), func(other *rig.Source) {
 				must.Succeed(s.t, other.BeginWithholding(ctx))
 				other.Say(s.words())
@@ -180,7 +187,7 @@ func (s *story) checkAgainstNewsroom(shown []mobile.Message) {
 }
 
 func TestAllFacesTellTheSameStory(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { virtual.Test(t, func(t *testing.T) { tellStory(t, seed) }) })
 	}
 }
