@@ -15,3 +15,7 @@ If that program is off for 30 days, the list still ends. That is meant: the end 
 **Cost.** One more call that needs no sign-in. A desk of an earlier release refuses it, and the list then waits for a sign-in, as before.
 
 **What lost.** Opening `PublishList` to all: a stolen enrolment key would then need no account to add a reader. Signing renewals ahead: a desk could keep those, and so hold back a removal for longer.
+
+**Then only inboxes warned,** which nobody may be looking at when that program is off. Now `/healthz` fails in the list's last seven days and after its end, and every reminder then says so.
+Both go by the list that sources see, which is public, so a reminder still says nothing of any tip. `/readyz` stays, since editors must get in to renew it.
+`TestHealthAndRemindersWarnBeforeTheKeyListEnds` shows it. A newsroom that has never had a list is not warned, and `wick cluster status` knows nothing of lists: `wick network expiries` does.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/sealing"
 )
 
 // probe answers with what a check has found, as text.
@@ -35,10 +36,30 @@ func (d *Desk) health(ctx context.Context) error {
 	if len(d.otherKeeps()) > 0 {
 		troubles = append(troubles, "the cells differ in keep_days, so all go by the longest: set it in each cell's folder, and install that")
 	}
+	if warning := d.listWarning(); warning != "" {
+		troubles = append(troubles, warning)
+	}
 	if len(troubles) > 0 {
 		return screens.Refusal(http.StatusServiceUnavailable, strings.Join(troubles, "\n"))
 	}
 	return d.ready(ctx)
+}
+
+// listWarning says that the key list which sources see is near its end, or past it. Otherwise it is empty.
+func (d *Desk) listWarning() string {
+	list, err := sealing.ParseList(d.node.Card().Delegated)
+	if err != nil || !d.room.Sealed() { // there is no list yet
+		return ""
+	}
+	const remedy = "nobody can answer, and only the safe opens new tips: have the administrator who has the enrolment key sign in through their program"
+	day := list.Expires.Format("2 Jan 2006")
+	switch left := list.Expires.Sub(d.latest()); {
+	case left <= 0:
+		return "the editors' key list ended on " + day + ", so " + remedy
+	case left < listNotice:
+		return "the editors' key list ends on " + day + ", after which " + remedy
+	}
+	return ""
 }
 
 // ready is for a load balancer. It asks whether this node can let editors in, and serve them as well as another

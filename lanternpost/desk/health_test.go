@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/remind"
 )
 
 func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
@@ -40,4 +41,34 @@ func testHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 	c.want(503, "GET", "/healthz", nil, "sources can add nothing")
 	c.want(200, "GET", "/readyz", nil, "ok")
 	o.editor("ada", true) // who can still come in
+}
+
+func TestHealthAndRemindersWarnBeforeTheKeyListEnds(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const day = 24 * time.Hour
+		c := openCells(t, 1, 1)
+		ends := c.seal(false, map[uint16][]string{0: {"ada"}}).Trust.List.Expires
+		d, monitor, channel := c.all[0], c.stranger(), &countingChannel{}
+		d.cfg.Reminders.Schedule = must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
+		for _, step := range []struct {
+			left   time.Duration
+			status int
+			words  string
+		}{{9 * day, 200, ""}, {6 * day, 503, "key list ends on " + ends.Format("2 Jan 2006")}, {-2 * day, 503, "key list ended on"}} {
+			c.clock.Store(d.cfg.Reminders.Schedule.Latest(ends.Add(day - step.left)).UnixNano())
+			testnet.Eventually(t, "the health to be as the list is", func() bool {
+				status, text := monitor.do("GET", "/healthz", nil)
+				return status == step.status && strings.Contains(text, step.words)
+			})
+			monitor.want(200, "GET", "/readyz", nil, "ok")
+			sent := channel.sent.Load()
+			testnet.Eventually(t, "a reminder", func() bool {
+				d.remind(t.Context(), channel)
+				return channel.sent.Load() > sent
+			})
+			if got := channel.latest.Load().Warning; !strings.Contains(got, step.words) || step.words == "" && got != "" {
+				t.Errorf("with %v left, the reminder warns %q", step.left, got)
+			}
+		}
+	})
 }

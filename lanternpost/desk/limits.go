@@ -36,6 +36,8 @@ const (
 	// inviteEarly is how far ahead the clock of the machine that makes an invitation may be.
 	inviteEarly   = time.Minute
 	loginLifetime = 12 * time.Hour
+	// listNotice is how long before the key list's end /healthz fails, and reminders warn. Inboxes have warned for as long by then.
+	listNotice = 7 * 24 * time.Hour
 	// trustFor is how long a node trusts that a login is good, from when it began to check.
 	trustFor = time.Second
 	// renewAfter is the age at which a check that is in use is made again, so that no request waits for the next.

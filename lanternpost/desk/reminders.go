@@ -90,7 +90,8 @@ func (d *Desk) remind(ctx context.Context, channel remind.Channel) {
 	// The deadline also stops a node that was paused from sending in another's turn.
 	sending, stop := context.WithDeadline(ctx, began.Add(left))
 	defer stop()
-	sent, err := channel.Send(sending, remind.Reminder{Due: due, Desk: d.cfg.Reminders.Desk, Reached: d.cfg.Reminders.reachedBy(channel, due)})
+	reminder := remind.Reminder{Due: due, Desk: d.cfg.Reminders.Desk, Warning: d.listWarning(), Reached: d.cfg.Reminders.reachedBy(channel, due)}
+	sent, err := channel.Send(sending, reminder)
 	outcome := dispatch{Channel: claim.Channel, Due: due, Turn: claim.Turn, Tried: true, Sent: sent}
 	if err != nil {
 		outcome.Failure = err.Error()

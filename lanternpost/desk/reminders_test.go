@@ -26,18 +26,20 @@ import (
 // A countingChannel is a channel that counts what it is given.
 type countingChannel struct {
 	sent   atomic.Int64
+	latest atomic.Pointer[remind.Reminder]
 	before func(context.Context) error // if set, it may fail the sending
 }
 
 func (*countingChannel) Name() string                { return "mail" }
 func (*countingChannel) Check(context.Context) error { return nil }
 
-func (c *countingChannel) Send(ctx context.Context, _ remind.Reminder) (bool, error) {
+func (c *countingChannel) Send(ctx context.Context, r remind.Reminder) (bool, error) {
 	if c.before != nil {
 		if err := c.before(ctx); err != nil {
 			return false, err
 		}
 	}
+	c.latest.Store(&r)
 	c.sent.Add(1)
 	return true, nil
 }

@@ -1,8 +1,8 @@
 // Package remind tells editors, at fixed times, to look at the desk: by mail, or by a webhook.
 //
 // It promises that a reminder says nothing of any tip. It cannot: the package imports nothing of
-// the newsroom, and a reminder is made from the settings and the time alone. So a mail provider
-// learns nothing from its words, its size or its timing.
+// the newsroom, and a reminder is made from the settings, the time and the public key list alone. So a mail provider
+// learns nothing of tips from its words, its size or its timing.
 package remind
 
 import (
@@ -17,6 +17,8 @@ import (
 type Reminder struct {
 	Due  time.Time
 	Desk string // the address at which editors sign in
+	// Warning, if set, is about the editors' key list, which is public.
+	Warning string
 	// Reached, if set, has the recipients of earlier tries. A channel passes over those, and adds any that it reaches.
 	Reached map[string]bool
 }
@@ -24,7 +26,11 @@ type Reminder struct {
 const subject = "Time to look at the desk"
 
 func (r Reminder) text() string {
-	return subject + ": " + r.Desk + "\n\nThis is sent at fixed times, whether or not anything has come."
+	text := subject + ": " + r.Desk + "\n\nThis is sent at fixed times, whether or not anything has come."
+	if r.Warning != "" {
+		text += "\n\nWarning: " + r.Warning + "."
+	}
+	return text
 }
 
 // id is the same for every copy, so that a receiver can drop a second one.

@@ -160,3 +160,11 @@ func TestMailGoesThroughAServerOnThisMachineWhateverItsCertificateNames(t *testi
 		t.Errorf("it has reached %q", got)
 	}
 }
+
+func TestAWarningIsInTheText(t *testing.T) {
+	warned := sample
+	warned.Warning = "the key list ends soon"
+	if text := warned.text(); !strings.HasPrefix(text, sample.text()) || !strings.Contains(text, warned.Warning) {
+		t.Errorf("the text is %q", text)
+	}
+}
