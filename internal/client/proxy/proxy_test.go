@@ -124,12 +124,17 @@ func checking(t *testing.T, insists bool, reply byte) string {
 
 func TestAPasswordIsBlamedOnlyIfOneIsNeededOrWasGiven(t *testing.T) {
 	for proxy, want := range map[string]error{
-		checking(t, false, 0):                      nil,
-		checking(t, true, 0):                       link.ErrProxyPassword,
-		"name:wrong@" + checking(t, false, 0):      link.ErrProxyPassword,
-		checking(t, false, 2):                      link.ErrProxyForbids,
-		answering(t, http.StatusProxyAuthRequired): link.ErrProxyPassword,
-		answering(t, http.StatusForbidden):         link.ErrProxyForbids,
+		checking(t, false, 0):                                  nil,
+		checking(t, true, 0):                                   link.ErrProxyPassword,
+		"name:wrong@" + checking(t, false, 0):                  link.ErrProxyPassword,
+		checking(t, false, 2):                                  link.ErrProxyForbids,
+		answering(t, http.StatusProxyAuthRequired):             link.ErrProxyPassword,
+		answering(t, http.StatusForbidden):                     link.ErrProxyForbids,
+		answering(t, http.StatusUnauthorized):                  link.ErrProxyPassword,
+		answering(t, http.StatusNetworkAuthenticationRequired): link.ErrProxyPassword,
+		answering(t, http.StatusFound):                         link.ErrProxyUnusable,
+		answering(t, http.StatusMethodNotAllowed):              link.ErrProxyUnusable,
+		answering(t, http.StatusBadGateway):                    link.ErrProxyNoPassage,
 	} {
 		conn, err := must.Get(Choose(proxy))(t).Dialer(nil)(t.Context(), "tcp", "gateway.example:443")
 		if !errors.Is(err, want) {

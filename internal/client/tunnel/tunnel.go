@@ -38,10 +38,12 @@ func HTTP(ctx context.Context, conn net.Conn, user *url.Userinfo, gateway string
 		return fmt.Errorf("%w: %w", link.ErrProxyNoPassage, ctx.Err())
 	case err != nil:
 		return fmt.Errorf("%w: %w", link.ErrProxyUnusable, err)
-	case status == 407:
+	case status == 407, status == 401, status == 511: // some proxies keep 407 for a password that is missing
 		return link.ErrProxyPassword
 	case status == 403:
 		return link.ErrProxyForbids
+	case status/100 == 3, status == 400, status == 405, status == 501: // it has not tried: this is a page for signing in, or a web server
+		return fmt.Errorf("%w: it answered %d", link.ErrProxyUnusable, status)
 	case status/100 != 2:
 		return fmt.Errorf("%w: it answered %d", link.ErrProxyNoPassage, status)
 	}
