@@ -14,6 +14,8 @@ import (
 // An uplink is what all of a source's links share.
 type uplink struct {
 	kbit int // zero for no limit
+	// roundTrip, if set, is the way to each gateway and back, over which the sender paces as BBR does at its start.
+	roundTrip time.Duration
 
 	mu      sync.Mutex
 	bytes   [25]int               // by the part of the slot in which they left

@@ -109,6 +109,7 @@ func emptyTown(t *testing.T, layers ...int) *town {
 					case kind == mixnet.FramePull:
 						g.pulls.Add(1)
 					case kind == mixnet.FramePing:
+						time.Sleep(w.uplink.roundTrip)
 						c.Send(mixnet.FramePing, body)
 					}
 				}
@@ -172,6 +173,9 @@ func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 		time.AfterFunc(delay, func() { g.pipes <- far })
 	} else {
 		g.pipes <- far
+	}
+	if w.uplink.roundTrip > 0 {
+		near = &paced{Conn: near, uplink: &w.uplink}
 	}
 	return upstream{near, &w.uplink}, nil
 }

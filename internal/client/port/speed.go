@@ -21,8 +21,12 @@ const (
 	trialPackets = 3
 	// slowestTrial is what they take at 2.8 Mbit/s. With a gateway's tick as the error, 5 passes and 2 does not.
 	slowestTrial = 40 * time.Millisecond
-	// trialPings are sent alone, and as many behind packets. That is within a gateway's ration.
+	// trialPings are sent alone, and as many behind packets. With a warm-up's, that is within a gateway's ration.
 	trialPings = 3
+	// longestPacing is the most that pacing alone adds to a trial, at a round trip of about 600 ms.
+	longestPacing = 200 * time.Millisecond
+	// maxWarmUp bounds the packets that raise TCP's pace. They fit a link's backlog, and are under a second of an upload.
+	maxWarmUp = 24
 	// trialGap is a gateway's longest tick. A random part of it keeps the pings out of step with that.
 	trialGap = 20 * time.Millisecond
 )
@@ -100,9 +104,18 @@ func (c *Client) isFast(line *attachment) (bool, error) {
 		}
 		alone = min(alone, took)
 	}
-	for range trialPings {
+	added := time.Duration(math.MaxInt64)
+	for try := 1; try <= trialPings; try++ {
+		// BBR spreads its first window over a third of a round trip, however fast the link. If that could be the cause, the last
+		// trial follows as much as the slowest link allowed holds in a round trip. The limit is the same, so no slow link passes.
+		if try == trialPings && added <= min(alone/2, longestPacing) {
+			if _, err := c.timePing(line, min(int(alone*trialPackets/slowestTrial), maxWarmUp)); err != nil {
+				return false, err
+			}
+		}
 		took, err := c.timePing(line, trialPackets)
-		if err != nil || took-alone <= slowestTrial {
+		added = min(added, took-alone)
+		if err != nil || added <= slowestTrial {
 			return err == nil, err
 		}
 	}

@@ -2,10 +2,12 @@ package port
 
 import (
 	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -96,5 +98,46 @@ func TestASourceThatIsHeldBackNoticesThatItsLinksHaveDied(t *testing.T) {
 				t.Errorf("padded %v: back on a slow link, held is %v and linked is %v", padded, held, w.client.Linked())
 			}
 		})
+	}
+}
+
+// A paced link sends at three times the most that it has sent in one round trip, or in TCP's first window.
+type paced struct {
+	net.Conn
+	*uplink
+	began        time.Time // of this round trip
+	flight, most int
+}
+
+func (l *paced) Write(p []byte) (int, error) {
+	const firstWindow = 14_600
+	if len(p) > mixnet.PacketFrameSize {
+		if time.Since(l.began) >= l.roundTrip {
+			l.most = max(l.most, l.flight)
+			l.began, l.flight = time.Now(), 0
+		}
+		l.flight += len(p)
+		carried := time.Duration(8*len(p)) * time.Millisecond / time.Duration(l.kbit) // which has passed already
+		time.Sleep(l.roundTrip*time.Duration(len(p))/time.Duration(3*max(l.most, firstWindow)) - carried)
+	}
+	return l.Conn.Write(p)
+}
+
+func TestADistantLinkIsJudgedByItsSpeedAlone(t *testing.T) {
+	for _, roundTrip := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
+		for kbit, want := range map[int]bool{25_000: false, 5000: false, 2500: true, 2000: true, 500: true} {
+			synctest.Test(t, func(t *testing.T) {
+				w := emptyTown(t, 0, 1, 2)
+				w.uplink.kbit, w.uplink.roundTrip = kbit, roundTrip
+				w.saved.SlowLink = make(chan struct{})
+				w.arrive(t, w.network.Gateways[:sampleSize])
+				time.Sleep(time.Minute)
+				if held, slow := w.client.HeldBack(); held != want || slow != want {
+					t.Errorf("%d kbit/s, %v away: held is %v, and slow is %v", kbit, roundTrip, held, slow)
+				}
+				w.client.Close()
+				time.Sleep(time.Second) // for what is still on the link
+			})
+		}
 	}
 }
