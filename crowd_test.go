@@ -73,3 +73,39 @@ func TestSessionsWithOneGatewayDirShowTheirAddressToTheSameGateways(t *testing.T
 		}
 	})
 }
+
+func TestStreamsThatTakeTurnsAmongPortsOpenInAFewRoundTrips(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const streams, ports = 210, 7
+		ctx := testservice.Context(t)
+		s := testservice.Start(t, testnet.Options{}, intake.Config{Streams: 256})
+		session := must.Get(s.Dial(wick.Config{Network: s.Network}))(t)
+		var asked sync.Map
+		var asking sync.WaitGroup
+		for i := range streams {
+			asking.Go(func() {
+				port := uint16(1 + i%ports)
+				if stream, err := session.OpenPort(ctx, wick.Bulk, port); err == nil {
+					asked.Store(stream.ID(), port)
+					stream.CloseWrite()
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		asking.Wait()
+		changes, last := 0, uint16(0)
+		for range streams {
+			served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+			if port, _ := asked.Load(served.ID()); port != served.Port() {
+				t.Fatalf("stream %v has port %d, want %v", served.ID(), served.Port(), port)
+			}
+			if served.Port() != last {
+				changes++
+			}
+			last = served.Port()
+		}
+		if changes > 3*ports { // four cost a round trip
+			t.Errorf("the port changed %d times", changes)
+		}
+	})
+}

@@ -38,7 +38,7 @@ func (s *Session) OpenStream(ctx context.Context, class Class) (*Stream, error) 
 }
 
 // OpenPort is OpenStream for a source, with a number that the service finds in [Stream.Port]. It may also wait
-// a round trip, if the port has changed four times within one.
+// a round trip, if the port has changed four times within one. Those who then wait for the same port are served together.
 func (s *Session) OpenPort(ctx context.Context, class Class, port uint16) (*Stream, error) {
 	id, err := s.driver().Open(ctx, class == Bulk, port)
 	if err != nil {

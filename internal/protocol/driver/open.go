@@ -3,26 +3,34 @@ package driver
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"example.org/wick/internal/protocol/stream"
 )
 
 var errIntakePort = errors.New("only a source's streams have ports")
 
-// Open opens a stream for the application, as soon as there is a place. Those who wait are served in the order of asking.
+// An opener waits in a queue to open a stream.
+type opener struct {
+	port uint16
+	turn chan struct{} // closed once it is first
+}
+
+// Open opens a stream for the application, as soon as there is a place. Those who wait are served in the order of asking,
+// but port by port once a change of port has had to wait.
 func (s *Session) Open(ctx context.Context, bulk bool, port uint16) (id stream.ID, _ error) {
-	turn := s.turnToOpen(bulk)
-	select {
-	case turn <- struct{}{}:
-	default: // ctx bounds only a wait
+	queue, me := &s.opening[class(bulk)], &opener{port, make(chan struct{})}
+	first := s.joinQueue(queue, me)
+	defer s.leaveQueue(queue, me)
+	if !first { // ctx bounds only a wait
 		select {
-		case turn <- struct{}{}: // a channel takes its senders in order
+		case <-me.turn:
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
 	}
-	defer func() { <-turn }()
 
+	outOfPorts := false
 	open := func(tx *Tx) (err error) {
 		if port != 0 && s.streams.Side() != stream.Source {
 			return errIntakePort
@@ -32,6 +40,7 @@ func (s *Session) Open(ctx context.Context, bulk bool, port uint16) (id stream.I
 			return err
 		}
 		if port != 0 && !s.streams.TakesPort() {
+			outOfPorts = true
 			return ErrNoRoom
 		}
 		tx.ops = append(tx.ops, func() { s.streams.Stream(id).SetPort(port) })
@@ -41,6 +50,9 @@ func (s *Session) Open(ctx context.Context, bulk bool, port uint16) (id stream.I
 	for {
 		changed := s.News()
 		if _, err := s.Try(open); !errors.Is(err, ErrNoRoom) {
+			if outOfPorts {
+				s.groupByPort(queue)
+			}
 			return id, err
 		}
 		s.Try(func(tx *Tx) error {
@@ -55,13 +67,33 @@ func (s *Session) Open(ctx context.Context, bulk bool, port uint16) (id stream.I
 	}
 }
 
-// turnToOpen returns the channel in which whoever is first in line for a stream of that class keeps a token.
-func (s *Session) turnToOpen(bulk bool) chan struct{} {
+func (s *Session) joinQueue(queue *[]*opener, o *opener) (first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	turn := &s.opening[class(bulk)]
-	if *turn == nil {
-		*turn = make(chan struct{}, 1)
+	*queue = append(*queue, o)
+	return len(*queue) == 1
+}
+
+func (s *Session) leaveQueue(queue *[]*opener, o *opener) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := slices.Index(*queue, o)
+	*queue = slices.Delete(*queue, at, at+1)
+	if len(*queue) == 0 {
+		*queue = nil
+	} else if at == 0 {
+		close((*queue)[0].turn)
 	}
-	return *turn
+}
+
+// groupByPort puts each opener behind the first who asked for the same port. Only a few changes of port
+// go in a round trip, but any number of streams. No port moves ahead of another, so nobody waits for ever.
+func (s *Session) groupByPort(queue *[]*opener) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := map[uint16]int{}
+	for i, o := range slices.Backward(*queue) {
+		first[o.port] = i
+	}
+	slices.SortStableFunc(*queue, func(a, b *opener) int { return first[a.port] - first[b.port] })
 }
