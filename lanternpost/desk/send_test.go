@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -231,4 +232,23 @@ func testAFloodOfRepliesIsToldWhenToRetry(t *testing.T) {
 		c.want(200, "POST", pathOf(heavy[0]), next(), fmt.Sprint(taken+1))
 		taken++
 	}
+}
+
+func TestAReplyThatIsCutShortHasItsLineInTheAuditLog(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		o := open(t)
+		ada := o.program("ada", true)
+		ctx, hangUp := context.WithCancel(ada.context())
+		defer hangUp()
+		reply := screens.Submission{Target: screens.Target{ID: o.Begin().ID}, Messages: []newsroom.Message{{ID: "a", Text: []byte("one")}}}
+		err := perform(ctx, o.desks[0], editors, func(v *visit, s screens.Submission) error {
+			hangUp()
+			_, err := o.desks[0].send(v, s)
+			return err
+		}, reply)
+		if err == nil {
+			t.Fatal("the reply was confirmed")
+		}
+		ada.wantOutcomes("action=wrote", screens.OutcomeUnknown)
+	})
 }
