@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -156,6 +157,13 @@ func TestAStepOfNearly5MiBInSmallRecordsIsSaved(t *testing.T) {
 
 func testAStepOfNearly5MiBInSmallRecordsIsSaved(t *testing.T) {
 	must.Succeed(t, stepOfRecords(t)(5000, 1<<10))
+}
+
+func TestAnyStepOfUnder5MiBIsSaved(t *testing.T) {
+	if known.Bug(t, "996", "more records than the spool can save at once") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) { must.Succeed(t, stepOfRecords(t)(60_000, 0)) })
 }
 
 func TestAStepOfTooManyRecordsSaysToSplitIt(t *testing.T) {

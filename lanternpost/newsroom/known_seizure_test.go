@@ -5,12 +5,14 @@ package newsroom_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -76,5 +78,25 @@ func testSealingWhatIsStoredReachesAPlainDocument(t *testing.T) {
 	must.Succeed(t, err)
 	if bytes.Equal(must.Get(io.ReadAll(stored))(t), content) {
 		t.Error("the desk can read the document")
+	}
+}
+
+func TestAReturnHasItsHistoryAfterWhatWasStoredIsSealed(t *testing.T) {
+	virtual.Test(t, testAReturnHasItsHistoryAfterWhatWasStoredIsSealed)
+}
+
+func testAReturnHasItsHistoryAfterWhatWasStoredIsSealed(t *testing.T) {
+	if known.Bug(t, "K141", "the return lacks its history") {
+		return
+	}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	s := r.Begin()
+	s.Say("the harbour")
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	s.Close()
+	turnSealingOn(t, r)
+	history := must.Get(must.Get(comeBack(t, r, s))(t).History(t.Context()))(t)
+	if !slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return string(e.Text) == "the harbour" }) {
+		t.Error("the return lacks its history")
 	}
 }
