@@ -6,7 +6,7 @@
 
 **Cause.** BBR spreads its first window over a third of a round trip, and the trial's three packets are that window. More flights of the same size hardly raise its pace.
 
-**Fix.** If two trials have failed by no more than pacing could explain, up to 24 packets go before the third. The limit is still 40 ms, and there are still three trials, so a slow link has no better chance.
+**Fix.** If two trials have failed, the second by no more than pacing could explain, up to 24 packets go before the third. The limit is still 40 ms, and there are still three trials, so a slow link has no better chance.
 
 **Test.** `TestADistantLinkIsJudgedByItsSpeedAlone`, with 0.5 to 25 Mbit/s at 150 to 500 ms.
 

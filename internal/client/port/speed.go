@@ -5,7 +5,6 @@ package port
 
 import (
 	"context"
-	"math"
 	"net/netip"
 	"time"
 
@@ -96,7 +95,7 @@ func (c *Client) isFast(line *attachment) (bool, error) {
 	line.conn.Hurry(true)
 	defer line.conn.Hurry(false)
 	defer line.conn.SetReadDeadline(time.Time{})
-	alone := time.Duration(math.MaxInt64)
+	alone := 2 * tether.PingPatience // no ping takes longer
 	for range trialPings {
 		took, err := c.timePing(line, 0)
 		if err != nil {
@@ -104,19 +103,17 @@ func (c *Client) isFast(line *attachment) (bool, error) {
 		}
 		alone = min(alone, took)
 	}
-	added := time.Duration(math.MaxInt64)
 	for try := 1; try <= trialPings; try++ {
+		took, err := c.timePing(line, trialPackets)
+		if err != nil || took-alone <= slowestTrial {
+			return err == nil, err
+		}
 		// BBR spreads its first window over a third of a round trip, however fast the link. If that could be the cause, the last
 		// trial follows as much as the slowest link allowed holds in a round trip. The limit is the same, so no slow link passes.
-		if try == trialPings && added <= min(alone/2, longestPacing) {
+		if try == trialPings-1 && took-alone <= min(alone/2, longestPacing) {
 			if _, err := c.timePing(line, min(int(alone*trialPackets/slowestTrial), maxWarmUp)); err != nil {
 				return false, err
 			}
-		}
-		took, err := c.timePing(line, trialPackets)
-		added = min(added, took-alone)
-		if err != nil || added <= slowestTrial {
-			return err == nil, err
 		}
 	}
 	return false, nil

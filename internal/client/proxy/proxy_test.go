@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/http"
@@ -43,7 +44,7 @@ func TestChoose(t *testing.T) {
 			}
 			t.Setenv(c.variable, c.value)
 			route, err := Choose(c.setting)
-			got := route.String()
+			got := cmp.Or(route.Address(), direct)
 			if err != nil {
 				got = refused + ": " + err.Error()
 			}
