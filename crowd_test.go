@@ -76,7 +76,8 @@ func TestSessionsWithOneGatewayDirShowTheirAddressToTheSameGateways(t *testing.T
 
 func TestStreamsThatTakeTurnsAmongPortsOpenInAFewRoundTrips(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		const streams, ports = 210, 7
+		const streams = 210
+		const ports = 7
 		ctx := testservice.Context(t)
 		s := testservice.Start(t, testnet.Options{}, intake.Config{Streams: 256})
 		session := must.Get(s.Dial(wick.Config{Network: s.Network}))(t)
@@ -93,7 +94,8 @@ func TestStreamsThatTakeTurnsAmongPortsOpenInAFewRoundTrips(t *testing.T) {
 			time.Sleep(time.Microsecond)
 		}
 		asking.Wait()
-		changes, last := 0, uint16(0)
+		changes := 0
+		var last uint16
 		for range streams {
 			served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
 			if port, _ := asked.Load(served.ID()); port != served.Port() {

@@ -48,7 +48,9 @@ func TestHealthAndRemindersWarnBeforeTheKeyListEnds(t *testing.T) {
 		const day = 24 * time.Hour
 		c := openCells(t, 1, 1)
 		ends := c.seal(false, map[uint16][]string{0: {"ada"}}).Trust.List.Expires
-		d, monitor, channel := c.all[0], c.stranger(), &countingChannel{}
+		d := c.all[0]
+		monitor := c.stranger()
+		channel := &countingChannel{}
 		d.cfg.Reminders.Schedule = must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
 		for _, step := range []struct {
 			left   time.Duration

@@ -114,7 +114,8 @@ func (l *paced) Write(p []byte) (int, error) {
 	if len(p) > mixnet.PacketFrameSize {
 		if time.Since(l.began) >= l.roundTrip {
 			l.most = max(l.most, l.flight)
-			l.began, l.flight = time.Now(), 0
+			l.began = time.Now()
+			l.flight = 0
 		}
 		l.flight += len(p)
 		carried := time.Duration(8*len(p)) * time.Millisecond / time.Duration(l.kbit) // which has passed already
@@ -128,7 +129,8 @@ func TestADistantLinkIsJudgedByItsSpeedAlone(t *testing.T) {
 		for kbit, want := range map[int]bool{25_000: false, 5000: false, 2500: true, 2000: true, 500: true} {
 			synctest.Test(t, func(t *testing.T) {
 				w := emptyTown(t, 0, 1, 2)
-				w.uplink.kbit, w.uplink.roundTrip = kbit, roundTrip
+				w.uplink.kbit = kbit
+				w.uplink.roundTrip = roundTrip
 				w.saved.SlowLink = make(chan struct{})
 				w.arrive(t, w.network.Gateways[:sampleSize])
 				time.Sleep(time.Minute)

@@ -19,7 +19,8 @@ type opener struct {
 // Open opens a stream for the application, as soon as there is a place. Those who wait are served in the order of asking,
 // but port by port once a change of port has had to wait.
 func (s *Session) Open(ctx context.Context, bulk bool, port uint16) (id stream.ID, _ error) {
-	queue, me := &s.opening[class(bulk)], &opener{port, make(chan struct{})}
+	queue := &s.opening[class(bulk)]
+	me := &opener{port, make(chan struct{})}
 	first := s.joinQueue(queue, me)
 	defer s.leaveQueue(queue, me)
 	if !first { // ctx bounds only a wait
