@@ -198,6 +198,7 @@ func (m *oneProcess) signMasthead(_ context.Context, c invocation) error {
 	var file struct {
 		Name       string            `toml:"name"`
 		Recipients []string          `toml:"recipients"`
+		NoSpareKey bool              `toml:"no_spare_key"`
 		Enrolment  sealing.PublicKey `toml:"enrolment"`
 		Recovery   sealing.Identity  `toml:"recovery"`
 	}
