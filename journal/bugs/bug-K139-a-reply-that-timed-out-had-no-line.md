@@ -4,8 +4,6 @@
 
 **Cause.** A message's line goes in the message's own commit. A failure adds a copy with its outcome, but that was left out after a timeout, to spare a desk that is overloaded.
 
-**Fix.** It is written as for any action, with the outcome `unknown`. If the message was saved after all, its own line wins.
+**Tried, and taken back.** The line was written as for any action, with the outcome `unknown`. That is one more commit for each reply that times out, and up to 2 s before its error. Replies time out when a cell is overloaded, and an overload that feeds itself (3044) is the worse bug. It was not measured. Try it again once the work that waits is bounded.
 
-**Test.** `TestAReplyThatIsCutShortHasItsLineInTheAuditLog`.
-
-**Cost.** One small write for each such reply, for which the error may wait 2 s. A cell that can save nothing has neither the reply nor its line, and a reply that is refused as busy still has none.
+**Test.** `TestAReplyThatIsCutShortHasItsLineInTheAuditLog`, which is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
@@ -236,6 +237,9 @@ func testAFloodOfRepliesIsToldWhenToRetry(t *testing.T) {
 
 func TestAReplyThatIsCutShortHasItsLineInTheAuditLog(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
+		if known.Bug(t, "K139", "the outcomes") {
+			return
+		}
 		o := open(t)
 		ada := o.program("ada", true)
 		ctx, hangUp := context.WithCancel(ada.context())
