@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -53,12 +55,25 @@ func TestABackupOutlastsADeletion(t *testing.T) {
 func TestWhatAKilledCommandLeftIsClearedAway(t *testing.T) {
 	temp := t.TempDir()
 	t.Setenv("TMPDIR", temp)
-	must.Succeed(t, errors.Join(os.MkdirAll(temp+"/lanternpost-123/spool", 0o700), os.MkdirAll(temp+"/lanternpost-demo-123/spool", 0o700)))
+	others := []string{"lanternpost-20270110", "lanternpost-demo-123", scratchPrefix + "1", scratchPrefix + "copied"}
+	for _, name := range others {
+		must.Succeed(t, os.MkdirAll(filepath.Join(temp, name, "spool"), 0o700))
+	}
 	must.Succeed(t, inScratch(config{}, func(inUse string) error {
 		return errors.Join(os.Mkdir(inUse+"/spool", 0o700), clearScratch(), os.Remove(inUse+"/spool"))
 	}))
-	if files := must.Get(os.ReadDir(temp))(t); len(files) != 1 || files[0].Name() != "lanternpost-demo-123" {
-		t.Errorf("the temporary folder has %v", files)
+	var killed string
+	must.Succeed(t, inScratch(config{}, func(inUse string) error {
+		killed = filepath.Dir(inUse)
+		return errors.Join(os.CopyFS(temp+"/left", os.DirFS(killed)), os.CopyFS(filepath.Join(temp, others[3]), os.DirFS(killed)))
+	}))
+	must.Succeed(t, errors.Join(os.Rename(temp+"/left", killed), clearScratch()))
+	var names []string
+	for _, file := range must.Get(os.ReadDir(temp))(t) {
+		names = append(names, file.Name())
+	}
+	if !slices.Equal(names, others) {
+		t.Errorf("the temporary folder has %v", names)
 	}
 }
 

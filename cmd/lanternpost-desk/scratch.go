@@ -8,16 +8,19 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"regexp"
+	"strings"
 	"syscall"
 
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-const scratchPrefix = "lanternpost-"
-
-var scratchName = regexp.MustCompile(`^` + scratchPrefix + `\d+$`)
+const (
+	scratchPrefix = "lanternpost-desk-scratch-"
+	// scratchProof is in a scratch folder, and has that folder's name. A name alone proves nothing, and a folder that was renamed is being kept.
+	scratchProof = "made-as-scratch"
+	scratchWork  = "work"
+)
 
 // deferHangUps is set by main alone, since a test in virtual time cannot take signals.
 var deferHangUps = func() (resume func()) { return func() {} }
@@ -56,9 +59,24 @@ func inScratch(cfg config, use func(dir string) error) error {
 	if err == nil {
 		defer lock.Close()
 		syscall.Flock(int(lock.Fd()), syscall.LOCK_EX) // where there are no locks, clearScratch gets none either
-		err = use(dir)
+		err = os.WriteFile(filepath.Join(dir, scratchProof), []byte(filepath.Base(dir)), 0o600)
 	}
-	return errors.Join(err, durable.RemoveAll(dir))
+	work := filepath.Join(dir, scratchWork)
+	if err == nil {
+		err = os.Mkdir(work, 0o700)
+	}
+	if err == nil {
+		err = use(work)
+	}
+	return errors.Join(err, removeScratch(dir))
+}
+
+// removeScratch takes the proof last, so that a removal which is cut short can be finished.
+func removeScratch(dir string) error {
+	if err := unlessMissing(durable.RemoveAll(filepath.Join(dir, scratchWork))); err != nil {
+		return err
+	}
+	return durable.RemoveAll(dir)
 }
 
 // clearScratch removes the scratch folders of this user's commands that were killed.
@@ -66,7 +84,7 @@ func clearScratch() error {
 	files, _ := os.ReadDir(os.TempDir()) // a shared one may not be listed
 	var err error
 	for _, file := range files {
-		if file.IsDir() && scratchName.MatchString(file.Name()) && isOwn(file) {
+		if file.IsDir() && strings.HasPrefix(file.Name(), scratchPrefix) && isOwn(file) {
 			err = errors.Join(err, removeUnlocked(filepath.Join(os.TempDir(), file.Name())))
 		}
 	}
@@ -84,9 +102,9 @@ func removeUnlocked(dir string) error {
 		return unlessMissing(err)
 	}
 	defer lock.Close()
-	inside, _ := lock.Readdirnames(1)
-	if len(inside) == 0 || syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil { // an empty one may be about to be locked
+	proof, _ := os.ReadFile(filepath.Join(dir, scratchProof)) // it is written once the lock is held
+	if string(proof) != filepath.Base(dir) || syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		return nil
 	}
-	return durable.RemoveAll(dir)
+	return removeScratch(dir)
 }
