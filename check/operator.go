@@ -238,7 +238,11 @@ func (w *world) restoreDesk(to *machine, folder string, flags ...string) error {
 	args := append([]string{"restore", to.deskFile(), folder, "--root", filepath.Join(w.mark.Plan, rootFile)}, flags...)
 	err := command(deskBeside(w.mark.Wick), args...)
 	if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(fmt.Sprint(err)); died != nil {
-		return command(deskBeside(w.mark.Wick), append(args, "--died", died[1])...)
+		args = append(args, "--died", died[1])
+		err = command(deskBeside(w.mark.Wick), args...)
+	}
+	if regexp.MustCompile(`has none of its log|only as a copy`).MatchString(fmt.Sprint(err)) { // the old desks are stopped
+		return command(deskBeside(w.mark.Wick), append(args, "--desks-are-off")...)
 	}
 	return err
 }

@@ -31,6 +31,10 @@ type Archive interface {
 	String() string
 }
 
+// ArchiveBorn returns when the folder of a [FolderArchive] was made, and otherwise zero. [Recover] tells a copy by it.
+// An archive that wraps another passes it on, in a method Born(context.Context) (int64, error).
+func ArchiveBorn(ctx context.Context, a Archive) (int64, error) { return archivelog.Born(ctx, a) }
+
 var (
 	// ErrArchiveDown means that some archive has not confirmed the cell's writes. They stand, but a recovery may lack them.
 	ErrArchiveDown = archiver.ErrDown

@@ -41,7 +41,7 @@ type Recovery struct {
 	// Rehearse only reads the archives. The spool that it makes never writes to one, and its [Node.Archived] always fails.
 	Rehearse bool
 	// Stopped is the operator's word that the cell's nodes are off, and will stay off. It stands in for authorities that do not
-	// answer, and for the claim in an archive of the cell's that is left out, or in a folder that has none of the log.
+	// answer, and for the claim in an archive of the cell's that is left out, or in a folder that is new, or a copy.
 	Stopped bool
 	// Force takes over even from a cell that still runs.
 	Force bool

@@ -14,7 +14,7 @@ A restore needs proof of a break *after* its claim, since the next lease then ne
 | --- | --- | --- | --- | --- | --- |
 | must be quiet | 1 | 2 | 3 | 3 | 4 |
 
-`wick cluster proceed` clears the lease too, for its minute. Otherwise a cell that an operator has started with no archive would serve, and confirm nothing. So that word also means that no restore has replaced the cell.
+`wick cluster proceed` clears the lease too, while the command runs (3403). Otherwise a cell that an operator has started with no archive would serve, and confirm nothing. So that word also means that no restore has replaced the cell.
 
 ## The models
 
@@ -52,5 +52,5 @@ It also finds the loss when an archive is left out and the desks do not stay off
 - With three authorities it needs `--desks-are-off` while one is down, or is of an earlier release.
 - A node that hears the authorities no longer asks the leader for a lease every 3 s. Losing one authority of three is no break: with one cut off together with a desk, the longest gap between notes was 0.33 to 0.45 s in three runs, and 0.19 to 0.24 s once both archives were down too.
 
-**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can an archive that is no longer in the file, if the restore is of a backup (3271).
+**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can a folder whose whole disk was copied (3271).
 What a cell confirmed with no archive, before it fell silent, is on its disks alone. The restore is stale if that went on for over ten seconds.

@@ -26,6 +26,7 @@ const (
 	loansAreLentAgain = "a loan is lent again in full"
 	asksOnlyBefore    = "the restore asks only before its claim"
 	refusalIsQuiet    = "the restore takes no answer for quiet"
+	wordIsKept        = "a desk keeps an operator's word for later"
 	waitsTooLittle    = "the restore does not outwait the lease"
 )
 
@@ -167,6 +168,9 @@ func (w leaseWorld) deskSteps(s *leaseState, d int, try func(step, func(*leaseSt
 	if w.story != rollingOutage && !w.isClaimed(s, 1) {
 		try(step{"an archive lists no claim for desk %[1]d", d, 0}, func(s *leaseState) { s.desks[d].listing = inStretch })
 	}
+	if desk.hears && w.story == anyFaults && (s.phase == notBegun || w.bug == wordIsKept) {
+		try(step{"an operator vouches for desk %[1]d", d, 0}, func(s *leaseState) { s.desks[d].cleared = inStretch })
+	}
 	if desk.listing != never {
 		try(step{"desk %[1]d gets that listing", d, 0}, func(s *leaseState) { w.takeListing(&s.desks[d]) })
 	}
@@ -264,7 +268,7 @@ func TestOnlyALeaseConfirms(t *testing.T) {
 	check("desks restart in turn with no archive", leaseWorld{story: rollingOutage}, "")
 	check("the limit: an archive is left out, and the desks do not stay off", leaseWorld{story: leftOut}, confirmedLate)
 	check("planted: "+oneArchiveRenews, leaseWorld{siteIsCutOff, oneArchiveRenews}, confirmedLate)
-	for _, bug := range []string{restartIsNoBreak, silenceIsNoBreak, clearedAtAnswer, loansAreLentAgain, asksOnlyBefore, refusalIsQuiet, waitsTooLittle} {
+	for _, bug := range []string{restartIsNoBreak, silenceIsNoBreak, clearedAtAnswer, loansAreLentAgain, asksOnlyBefore, refusalIsQuiet, waitsTooLittle, wordIsKept} {
 		check("planted: "+bug, leaseWorld{bug: bug}, confirmedLate)
 	}
 }

@@ -3,6 +3,8 @@ package model
 import (
 	"maps"
 	"testing"
+
+	"example.org/wick/internal/rigs/known"
 )
 
 // The cells that are searched.
@@ -98,12 +100,17 @@ func TestNotesLoseNoWrite(t *testing.T) {
 	expectOfEach(t, "", cells)
 }
 
-// The first is a limit of the fault model, which a start that waits for every desk does not have. The second is bug 3321.
+// This is what is left of bug 2540. A start that waits for every desk does not have it.
 func TestWhatNotesCanLose(t *testing.T) {
-	expectOfEach(t, confirmedLost, map[string]notesRules{
-		"an old disk and old archive": oldArchive,
-		"an old and an unmounted":     unmounted,
-	})
+	expectOfEach(t, confirmedLost, map[string]notesRules{"an old disk and old archive": oldArchive})
+}
+
+func TestAnOldDiskAndAnUnmountedOneLoseNoWrite(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "3321", confirmedLost) {
+		return
+	}
+	expect(t, "", unmounted.explore)
 }
 
 func TestNotesLetAMajorityServe(t *testing.T) {

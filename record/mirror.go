@@ -19,11 +19,26 @@ func tellsOfAMend(e *Event) bool {
 		return false
 	}
 	for line := range strings.Lines(e.Err) {
-		if !strings.Contains(line, " had lost ") && !strings.Contains(line, "are being copied from the other") {
+		if !isOfAMend(line) {
 			return false
 		}
 	}
 	return e.Err != ""
+}
+
+func isOfAMend(trouble string) bool {
+	return strings.Contains(trouble, " had lost ") || strings.Contains(trouble, "are being copied from the other")
+}
+
+// statusTellsOnlyOfAMend looks at the troubles with which desks serve, since `status --serving` passes over those.
+func statusTellsOnlyOfAMend(said string) bool {
+	for line := range strings.Lines(said) {
+		_, troubles, troubled := strings.Cut(line, ", but ")
+		if troubled && slices.ContainsFunc(strings.Split(troubles, "; and "), func(t string) bool { return !isOfAMend(t) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // expectsAlarm excuses that answer once an archive has been struck.

@@ -377,15 +377,18 @@ func (w *world) signMasthead(lines string, nodes ...string) {
 
 // well reports whether the operator's status succeeds, and every desk says that it is healthy.
 func (w *world) well() bool {
-	status := []string{"wick", "cluster", "status", "intake.toml"}
+	mending := false
 	for _, n := range w.desks {
 		e := health(n, false)
-		if w.losesArchives && tellsOfAMend(e) { // status then fails for the same alarm, and /healthz has shown that there is no other
-			status = []string{"wick", "cluster", "status", "--serving", "intake.toml"}
+		if w.losesArchives && tellsOfAMend(e) {
+			mending = true
 		} else if e.Status != 200 {
 			return false
 		}
 	}
-	_, err := w.desks[0].operate(15, status...)
+	said, err := w.desks[0].operate(15, "wick", "cluster", "status", "intake.toml")
+	if err != nil && mending && statusTellsOnlyOfAMend(said) {
+		_, err = w.desks[0].operate(15, "wick", "cluster", "status", "--serving", "intake.toml")
+	}
 	return err == nil
 }

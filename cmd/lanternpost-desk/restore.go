@@ -176,9 +176,7 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 		needed, err = archive.NeededOnDisk(ctx, cfg.node)
 	}
 	fmt.Println("Start this desk, and the others of its cell with empty folders.")
-	if c.Force || c.DesksAreOff {
-		fmt.Println("See that the old desks stay off. One that cannot reach the archives may confirm chat until this desk is up, and that is lost.")
-	}
+	fmt.Println("See that the old desks stay off. One that cannot reach the archives may confirm chat until this desk is up, and that is lost.")
 	if fills && err == nil {
 		err = c.fill(ctx, store, needed, archive.Overrule)
 	}

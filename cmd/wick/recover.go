@@ -63,9 +63,7 @@ func (c *clusterRestore) recover(ctx context.Context, cfg intake.Config) error {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	fmt.Printf("Restored cell %d. Start this node, and any peers with their folders moved away. Keep those folders.\n", cfg.Cell)
-	if c.Force || c.NodesAreOff {
-		fmt.Println("See that the old nodes stay off. One that cannot reach the archives may confirm writes until this node is up, and those are lost.")
-	}
+	fmt.Println("See that the old nodes stay off. One that cannot reach the archives may confirm writes until this node is up, and those are lost.")
 	if !recovered.Time.IsZero() {
 		fmt.Printf("It is as it was at %s.\n", recovered.Time.UTC().Format(time.RFC3339))
 	}

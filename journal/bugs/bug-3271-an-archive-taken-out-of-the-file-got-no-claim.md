@@ -10,6 +10,6 @@
 
 **The test.** `TestAnArchiveThatMayGetNoClaimTakesTheOperatorsWord`.
 
-**What is left.** An earlier release's log names none, and a backup's names may be out of date. So neither is checked: naming a backup is taken as the operator's word that its archives are lost.
+**What is left.** An earlier release's log names none, and a backup does not name an archive that was added since. An image of a folder's whole disk passes for that folder (3401), as does a copy on a file system that keeps no times of birth. `TestAnImageOfAFoldersDiskTakesTheOperatorsWord` is marked. Asking at every restore that has a folder would end that, and would make the word a habit.
 
 **The cost.** About a hundred bytes in each beat.

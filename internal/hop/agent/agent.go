@@ -112,10 +112,12 @@ func (a *Agent) HeardSince() time.Time {
 	return a.hearing.Since(time.Now())
 }
 
-func (a *Agent) noteBeat(seat int) {
+func (a *Agent) noteBeat(seat int, said time.Time) {
 	a.hearingMu.Lock()
 	defer a.hearingMu.Unlock()
-	a.hearing.Hear(time.Now(), seat)
+	now := time.Now()
+	a.hearing.Compare(now, seat, said)
+	a.hearing.Hear(now, seat)
 }
 
 // Run works until ctx ends, and then erases every key.
@@ -175,16 +177,16 @@ func (a *Agent) Announce(ctx context.Context) {
 		c.Queue(KindAnnouncing)
 		c.Send(KindCharter, []byte(a.cfg.Charter.Signed))
 	}
-	a.subscribe(ctx, announce, func(int) {}, func(*Book) {})
+	a.subscribe(ctx, announce, func(int, time.Time) {}, func(*Book) {})
 }
 
 // subscribe keeps a link to each authority until ctx ends.
-func (a *Agent) subscribe(ctx context.Context, opened func(seat int, c *link.Conn), beat func(seat int), heard func(*Book)) {
+func (a *Agent) subscribe(ctx context.Context, opened func(seat int, c *link.Conn), beat func(seat int, said time.Time), heard func(*Book)) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for seat := range a.cfg.Network.Authorities {
 		s := Subscription{Network: a.Network, Authority: seat, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: a.Clock(), Heard: heard}
-		s.Beat = func() { beat(seat) }
+		s.Beat = func(said time.Time) { beat(seat, said) }
 		s.Opened = func(c *link.Conn) {
 			a.unreachable[seat].Store(false)
 			opened(seat, c)

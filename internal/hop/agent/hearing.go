@@ -23,7 +23,33 @@ const (
 type Hearing struct {
 	Majority int
 	heard    [limits.Authorities]time.Time // by seat
+	said     [limits.Authorities]time.Time // each one's own time, in its last heartbeat
+	returned [limits.Authorities]time.Time // when that last showed a silence
 	since    time.Time
+}
+
+// isRecent goes by the time of day too, since the monotonic clock stands still while a machine is suspended.
+func isRecent(at, now time.Time) bool {
+	return reading{at: at}.freshAt(now) && reading{at: timeOfDay(at)}.freshAt(timeOfDay(now))
+}
+
+// Compare takes the time in a heartbeat, before [Hearing.Hear]. If no clock of a paused machine has moved, only that shows the break.
+func (h *Hearing) Compare(now time.Time, seat int, said time.Time) {
+	missed := said.Sub(h.said[seat]) >= readingLasts && isRecent(h.heard[seat], now)
+	h.said[seat] = said
+	if !missed {
+		return
+	}
+	h.returned[seat] = now
+	unbroken := 0
+	for other, at := range h.heard {
+		if isRecent(at, now) && !isRecent(h.returned[other], now) {
+			unbroken++
+		}
+	}
+	if unbroken < h.Majority {
+		h.since = now
+	}
 }
 
 // Hear notes an authority's heartbeat.
@@ -38,7 +64,7 @@ func (h *Hearing) Hear(now time.Time, seat int) {
 func (h *Hearing) Since(now time.Time) time.Time {
 	fresh := 0
 	for _, at := range h.heard {
-		if (reading{at: at}).freshAt(now) {
+		if isRecent(at, now) {
 			fresh++
 		}
 	}

@@ -3,6 +3,8 @@ package agent
 import (
 	"testing"
 	"time"
+
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestAHearingBreaksOnlyWhenMostAuthoritiesAreUnheard(t *testing.T) {
@@ -47,6 +49,34 @@ func TestOnlyAuthoritiesThatHeardTheCellVouchForItsEnd(t *testing.T) {
 	for _, other := range []Answer{{}, {LastBeat: end.Add(time.Minute)}, {LastBeat: end.Add(-time.Minute)}} {
 		if EndedAt([]Answer{heard, other, other}, 2, end) || !EndedAt([]Answer{heard, heard, other}, 2, end) {
 			t.Errorf("%+v counts wrongly", other)
+		}
+	}
+}
+
+func TestASuspendIsABreak(t *testing.T) {
+	slept := time.Now()
+	h := Hearing{Majority: 1}
+	h.Hear(slept, 0)
+	if woke := virtual.Suspended(slept, time.Minute); woke.Sub(slept) != 0 || !h.Since(woke).IsZero() {
+		t.Errorf("after %v by the monotonic clock, it has lasted since %v", woke.Sub(slept), h.Since(woke))
+	}
+}
+
+func TestTheAuthoritiesOwnTimesShowAPauseThatNoClockHereDoes(t *testing.T) {
+	began := time.Unix(1e9, 0)
+	woke := began.Add(time.Second)
+	h := Hearing{Majority: 2}
+	hear := func(now time.Time, seat int, said time.Time) {
+		h.Compare(now, seat, said)
+		h.Hear(now, seat)
+	}
+	for seat := range 3 {
+		hear(began, seat, began)
+	}
+	for seat, want := range []time.Time{began, woke} { // one authority's clock may have been set
+		hear(woke, seat, began.Add(time.Minute))
+		if got := h.Since(woke); !got.Equal(want) {
+			t.Errorf("after %d such heartbeats it has lasted since %v, and want %v", seat+1, got, want)
 		}
 	}
 }

@@ -45,10 +45,10 @@ type Subscription struct {
 	Log       *slog.Logger
 	Clock     *Clock // is told the authority's time
 
-	Opened func(*link.Conn) // is given each new link, to send on
-	Heard  func(*Book)      // is given each verified opinion
-	Beat   func()           // if set, is told of each heartbeat
-	Failed func()           // if set, is told of each attempt that makes no link
+	Opened func(*link.Conn)     // is given each new link, to send on
+	Heard  func(*Book)          // is given each verified opinion
+	Beat   func(said time.Time) // if set, is told of each heartbeat
+	Failed func()               // if set, is told of each attempt that makes no link
 }
 
 // Run keeps the link up until ctx ends.
@@ -99,9 +99,10 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer director
 			if len(body) != 8 {
 				return update.ErrMalformed
 			}
-			s.Clock.Hear(time.Now(), s.Authority, time.UnixMicro(int64(binary.BigEndian.Uint64(body))))
+			said := time.UnixMicro(int64(binary.BigEndian.Uint64(body)))
+			s.Clock.Hear(time.Now(), s.Authority, said)
 			if s.Beat != nil {
-				s.Beat()
+				s.Beat(said)
 			}
 		case KindDescriptor:
 			d, err := update.ParseDescriptor(body)

@@ -121,7 +121,7 @@ func (w *stored) restoreBackup(t *testing.T) { w.restoreWith(t) }
 func (w *stored) restoreWith(t *testing.T, flags ...string) {
 	w.restored = true
 	backup := w.Path("backup")
-	restore := append([]string{"restore", "--root", w.Path("root.key")}, append(flags, "desk.toml")...)
+	restore := append([]string{"restore", "--desks-are-off", "--root", w.Path("root.key")}, append(flags, "desk.toml")...)
 	for cell := range fixture.Cells {
 		must.Succeed(t, os.Rename(w.Spool(cell), filepath.Join(t.TempDir(), "spool")))
 	}

@@ -58,7 +58,11 @@ func TestADeskIsLeftOutThoughTheLeaderAloneIsCutOffFromTheArchives(t *testing.T)
 			c.age()
 			leader, follower, lost := c.leaderFirst()
 			cut[leader].Store(true)
-			c.crash(lost)
+			if oldDisk {
+				lost.link.Cut.Store(true) // it runs on, so that only the note keeps it from vouching
+			} else {
+				c.crash(lost)
+			}
 			c.expectServingIn(2*time.Second, leader)
 			if !oldDisk {
 				c.expectServing(leader, follower)
@@ -67,8 +71,9 @@ func TestADeskIsLeftOutThoughTheLeaderAloneIsCutOffFromTheArchives(t *testing.T)
 			// These two lack the leader's last write.
 			c.crash(leader, follower)
 			c.putBack(follower)
-			c.start(follower, lost)
-			c.expectWaiting("no majority is running")
+			lost.link.Cut.Store(false)
+			c.start(follower)
+			c.expectWaiting("may have gone on without")
 		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/internal/service/store/storetest"
@@ -175,17 +176,28 @@ func (c *cellUnderFaults) admin() *replica.Admin {
 }
 
 // proceedWithout does as the manual says once all the other desks have restarted on sound disks. It returns at once,
-// so that the time which the operator takes counts towards any limit.
-func (c *cellUnderFaults) proceedWithout(lost ...*desk) {
+// so that the time which the operator takes counts towards any limit. end takes the word back, so that it excuses no later fault.
+func (c *cellUnderFaults) proceedWithout(lost ...*desk) (end func()) {
 	c.crash(lost...)
 	admin := c.admin()
+	ctx, cancel := context.WithCancel(c.t.Context())
 	var operator sync.WaitGroup
 	c.t.Cleanup(operator.Wait)
 	operator.Go(func() {
-		for c.t.Context().Err() == nil && errors.Is(admin.Proceed(c.t.Context()), replica.ErrNoneWaits) {
+		for ctx.Err() == nil && errors.Is(admin.Proceed(ctx), replica.ErrNoneWaits) {
 			time.Sleep(time.Second)
 		}
 	})
+	return func() {
+		cancel()
+		operator.Wait()
+		const noneIsOff peer.Method[[]string, peer.None] = "wick.proceed/2"
+		for _, d := range c.desks {
+			if s := d.store.Load(); s != nil {
+				must.Get(noneIsOff.Ask(patient(c.t), s.replica.Peers().Apart(d.cfg.Address), nil))(c.t)
+			}
+		}
+	}
 }
 
 // expectWaiting wants some desk's status to say something, and no write to be confirmed meanwhile.
@@ -269,7 +281,7 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 		fault{"the power fails, and a minority never returns", func() {
 			c.crash(c.desks...)
 			c.start(rest...)
-			c.proceedWithout(lost...)
+			defer c.proceedWithout(lost...)()
 			c.expectServing(rest...)
 		}},
 		fault{"a minority is lost with an archive", func() {
@@ -281,10 +293,11 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 		}})
 	for range 1 + rng.IntN(2) {
 		pause()
+		endWord := func() {}
 		draw(fault{"another crashes", func() { restart(one()) }},
 			fault{"all the rest crash", func() {
 				restart(rest...)
-				c.proceedWithout(lost...)
+				endWord = c.proceedWithout(lost...)
 			}},
 			fault{"another is cut off for a while", func() {
 				d := one()
@@ -301,6 +314,7 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 				}
 			}})
 		c.expectServingIn(patience, rest...)
+		endWord()
 	}
 	t.Log("all is mended")
 	for _, a := range c.archives {
@@ -337,12 +351,13 @@ func TestAnOldDiskAndADeskThatWasLeftOutWaitForTheThird(t *testing.T) {
 		c.start(forgetful)
 		c.expectServing(c.desks...)
 		time.Sleep(noticedWithin)
-		c.crash(leftOut)
+		leftOut.link.Cut.Store(true) // it runs on, so that only the note keeps it from vouching
 		c.expectServing(leader, forgetful)
 		c.crash(leader, forgetful)
 		c.putBack(forgetful)
-		c.start(forgetful, leftOut)
-		c.expectWaiting("no majority is running")
+		leftOut.link.Cut.Store(false)
+		c.start(forgetful)
+		c.expectWaiting("may have gone on without")
 		c.start(leader)
 		c.expectServingIn(time.Minute, c.desks...)
 	})

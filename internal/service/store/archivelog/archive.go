@@ -11,3 +11,13 @@ type Archive interface {
 	Local() bool
 	String() string
 }
+
+// Born returns when an archive's folder was made, which tells it from a copy. It is zero for one that cannot say.
+func Born(ctx context.Context, a Archive) (int64, error) {
+	if folder, can := a.(interface {
+		Born(context.Context) (int64, error)
+	}); can {
+		return folder.Born(ctx)
+	}
+	return 0, nil
+}

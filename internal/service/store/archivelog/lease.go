@@ -11,6 +11,9 @@ const (
 	// Outwait is how long a recovery sees the log stand still, or its claim stand, before its last reading.
 	// A lease may run from a beat that was never stored, so it is a beat longer, with slack.
 	Outwait = LeaseFor + BeatEvery + BeatEvery/2
+	// OutwaitStall is for a forced recovery of a cell that is still heard. A stall is either a break, or over in time
+	// for the cell to meet the claim within this. model/stalls_test.go searches that.
+	OutwaitStall = 10 * time.Second
 )
 
 // A Lease lets a node confirm writes that some archive lacks. It holds if every archive has shown no claim in the last
@@ -48,12 +51,17 @@ func (l Lease) IsCleared(heardSince time.Time) bool {
 
 // Holds reports whether a write that was saved at a revision may be confirmed.
 func (l Lease) Holds(revision int64, now, heardSince time.Time) bool {
-	return revision < l.Archived || now.Before(l.Until) || l.IsCleared(heardSince)
+	return revision < l.Archived || l.left(now) > 0 || l.IsCleared(heardSince)
+}
+
+// left goes by the time of day too, since the monotonic clock stands still while a machine is suspended.
+func (l Lease) left(now time.Time) time.Duration {
+	return max(min(l.Until.Sub(now), l.Until.Round(0).Sub(now.Round(0))), 0)
 }
 
 // Lend gives a full term only on the authorities' word, so that no two nodes can keep each other going.
 func (l Lease) Lend(now, heardSince time.Time) Grant {
-	g := Grant{Left: max(l.Until.Sub(now), 0), Cleared: l.IsCleared(heardSince), Archived: l.Archived}
+	g := Grant{Left: l.left(now), Cleared: l.IsCleared(heardSince), Archived: l.Archived}
 	if g.Cleared {
 		g.Left = LeaseFor
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/base/stall"
@@ -33,6 +34,7 @@ type archive struct {
 	archivelog.Archive
 	keys    archivelog.Keys
 	metrics *metrics
+	born    *atomic.Int64 // [archivelog.Born], as of the last listing
 }
 
 func archivesOf(cfg replica.Config, m *metrics) (archives []archive, _ error) {
@@ -41,7 +43,7 @@ func archivesOf(cfg replica.Config, m *metrics) (archives []archive, _ error) {
 	}
 	keys, err := cfg.LogKeys()
 	for _, a := range cfg.Archives {
-		archives = append(archives, archive{a, keys, m})
+		archives = append(archives, archive{a, keys, m, new(atomic.Int64)})
 	}
 	return archives, err
 }
@@ -88,6 +90,13 @@ func (a archive) listWithin(ctx context.Context, after string, patience time.Dur
 	var names []string
 	err := a.request(ctx, "list", patience, func(ctx context.Context) (err error) {
 		names, err = a.List(ctx, a.keys.Folder(), a.keys.Folder()+after)
+		if err != nil {
+			return err
+		}
+		born, err := archivelog.Born(ctx, a.Archive)
+		if err == nil && born != 0 {
+			a.born.Store(born)
+		}
 		return err
 	})
 	if err != nil {

@@ -135,7 +135,7 @@ func (r *run) renewLease() {
 }
 
 // keepCleared has the lease cleared after each break, before an outage can make that impossible. Any archive will do, and
-// so will any node that is cleared, or the operator. Each is asked by itself, since any may hang.
+// so will any node that is cleared. Each is asked by itself, since any may hang.
 func (a *Archiver) keepCleared() {
 	keepTrying := func(try func()) {
 		for sleep(a.ctx, pollEvery) {
@@ -148,15 +148,24 @@ func (a *Archiver) keepCleared() {
 	for _, in := range a.archives {
 		a.running.Go(func() { keepTrying(func() { a.lookForClaim(in) }) })
 	}
-	a.running.Go(func() { keepTrying(a.borrowFromAll) })
-	keepTrying(a.heedOperator)
+	keepTrying(a.borrowFromAll)
 }
 
-// heedOperator clears the lease of a cell that has been told to start with no archive.
-func (a *Archiver) heedOperator() {
-	if asked := time.Now(); a.replica.ToldToProceed() {
-		a.lease.with(func(held *archivelog.Lease, _ time.Time) { held.Clear(asked) })
+// Vouch clears the lease on an operator's word, if he has named the present stretch of hearing the authorities.
+func (a *Archiver) Vouch(stretch int64) (v replica.Vouched) {
+	if r := a.run.Load(); r != nil {
+		r.renewLease()
 	}
+	a.lease.with(func(held *archivelog.Lease, heardSince time.Time) {
+		if !heardSince.IsZero() {
+			v.Stretch = heardSince.UnixNano()
+		}
+		if stretch != 0 && stretch == v.Stretch {
+			held.Clear(heardSince)
+		}
+		v.Confirms = len(a.archives) == 0 || held.Holds(held.Archived, time.Now(), heardSince)
+	})
+	return v
 }
 
 // lookForClaim clears the lease if an archive has nothing against this spool. If it has, the leader stops the cell.

@@ -175,3 +175,18 @@ func TestNodesThatHaveTheirBreaksInTurnNeedNoArchive(t *testing.T) {
 		expectSwaps(c, "afterwards", true)
 	})
 }
+
+func TestAnOperatorsWordOutlastsNoBreak(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 1, twoArchives())
+		c.stop()
+		c.archives[0].Hung.Store(true)
+		c.archives[1].Hung.Store(true)
+		c.startOnAWord()
+		must.Succeed(t, c.serving()[0].Swap(patient(t), store.Change{Key: "on the word", Value: []byte{1}}, 0))
+		hear(c, time.Time{})
+		time.Sleep(archivelog.LeaseFor)
+		hear(c, time.Now())
+		expectSwaps(c, "after a break", false)
+	})
+}

@@ -57,7 +57,7 @@ func testALoneNodeGoesOnWithoutArchivesThatHang(t *testing.T) {
 	for _, a := range c.archives {
 		a.Hung.Store(true)
 	}
-	for _, when := range []string{"as it runs", "after a start at which one answered"} {
+	expectWrites := func(when string) {
 		for i, most := range []time.Duration{13 * time.Second, time.Second} {
 			began := time.Now()
 			must.Succeed(t, c.serving()[0].Swap(patient(t), store.Change{Key: fmt.Sprint(when, i), Value: []byte{1}}, 0))
@@ -65,12 +65,18 @@ func testALoneNodeGoesOnWithoutArchivesThatHang(t *testing.T) {
 				t.Errorf("%s, write %d takes %v, and the trouble is %q", when, i, took, c.trouble())
 			}
 		}
+	}
+	for _, when := range []string{"as it runs", "after a start at which one answered"} {
+		expectWrites(when)
 		c.stop()
 		c.archives[1].Hung.Store(false)
 		c.start()
 		time.Sleep(time.Second)
 		c.archives[1].Hung.Store(true)
 	}
+	c.stop()
+	c.startOnAWord()
+	expectWrites("after a start at which none answered")
 }
 
 // A route is one node's way to an archive.

@@ -145,6 +145,7 @@ func (r *run) commit(last beat, onTime bool) (next beat, err error) {
 	r.mu.Unlock()
 	next.Members = r.replica.Addresses()
 	next.Archives = namesOf(r.archives)
+	next.Folders = foldersOf(r.archives)
 	next.History = last.History.Next(r.id, writers...)
 	ctx, cancel := context.WithTimeout(r.ctx, beatPatience)
 	defer cancel()

@@ -33,7 +33,7 @@ func (r *recovery) checkStopped(ctx context.Context, listings []archivelog.Listi
 			return err
 		}
 	}
-	if r.Stopped || r.Authorities == nil || !slices.ContainsFunc(listings, hasLog) {
+	if r.Stopped || r.Authorities == nil {
 		return nil
 	}
 	return r.checkAllClaimable(listings)
@@ -42,17 +42,18 @@ func (r *recovery) checkStopped(ctx context.Context, listings []archivelog.Listi
 func hasLog(l archivelog.Listing) bool { return len(l.Objects) > 0 }
 
 // checkAllClaimable fails if the cell may have an archive that will get no claim, and so would clear its lease.
-// With no authorities a lease takes every archive, and with no log the operator has said that the archives are lost.
 func (r *recovery) checkAllClaimable(listings []archivelog.Listing) error {
+	was, _ := parseRecord(r.spool.Record()) // the recovery fails for that in the end
 	for i, in := range r.archives {
-		if in.Local() && !hasLog(listings[i]) {
+		if in.Local() && !hasLog(listings[i]) && !slices.Contains(was.Folders, in.born.Load()) {
 			return fmt.Errorf("%w: %v has none of its log, so its nodes may have another folder of that name", archivelog.ErrUnproven, in)
 		}
 	}
-	if r.GoBack { // the copy's names may be long out of date
-		return nil
+	for _, born := range was.Folders {
+		if !slices.Contains(foldersOf(r.archives), born) {
+			return fmt.Errorf("%w: it wrote to a folder that is not here, or only as a copy, and so will get no claim", archivelog.ErrUnproven)
+		}
 	}
-	was, _ := parseRecord(r.spool.Record()) // the recovery fails for that in the end
 	for _, name := range was.Archives {
 		if !slices.Contains(namesOf(r.archives), name) {
 			return fmt.Errorf("%w: it also wrote to %s, which will get no claim", archivelog.ErrUnproven, name)
@@ -68,6 +69,15 @@ func namesOf(archives []archive) (names []string) {
 	return names
 }
 
+func foldersOf(archives []archive) (births []int64) {
+	for _, in := range archives {
+		if born := in.born.Load(); born != 0 {
+			births = append(births, born)
+		}
+	}
+	return births
+}
+
 // awaitFence comes between the claim and the last reading. Only a break after the claim makes every node meet it.
 // A forced recovery waits for that as well, but goes on without it.
 func (r *recovery) awaitFence(ctx context.Context) error {
@@ -76,6 +86,9 @@ func (r *recovery) awaitFence(ctx context.Context) error {
 	}
 	r.fenced = true
 	err := r.awaitQuiet(ctx)
+	if r.Mode == archivelog.Force && err != nil && !errors.Is(err, archivelog.ErrUnproven) {
+		sleep(ctx, time.Until(r.claimedAt.Add(archivelog.OutwaitStall)))
+	}
 	if err == nil || r.Mode == archivelog.Force {
 		return ctx.Err()
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.org/wick/internal/base/birth"
 	"example.org/wick/internal/base/drafts"
 	"example.org/wick/internal/base/durable"
 )
@@ -96,6 +97,11 @@ func (l Log) remove(name string) error {
 		return errors.Join(drafts.UnlessMissing(err), drafts.Remove(string(l)))
 	}
 	return drafts.UnlessMissing(err)
+}
+
+// Born is for [archivelog.Born].
+func (l Log) Born(ctx context.Context) (int64, error) {
+	return drafts.Read(ctx, string(l), func() (int64, error) { return birth.Of(string(l)), nil })
 }
 
 // Local implements the interface.

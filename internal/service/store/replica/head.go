@@ -14,6 +14,9 @@ import (
 	"example.org/wick/internal/service/store/archivelog"
 )
 
+// ErrShowsNothing means that an archive has no objection to some disks, and would have none if they had gone back.
+var ErrShowsNothing = errors.New("it cannot vouch for these disks")
+
 var errHeadUnread = errors.New("none has answered in time")
 
 // awaitHead says what a start by all the nodes waits for, if anything. Disks that the log shows to be old do start,
@@ -41,8 +44,8 @@ func (s *Replica) awaitHead(ctx context.Context, copies []report, reports map[st
 // Outdated returns what an archive said against the disks of this node's cold start. Unless that is nil, the node must not serve.
 func (s *Replica) Outdated() error { return s.outdated }
 
-// checkHead succeeds if some archive has answered, and none has a beat that the copies lack. It waits for the slower ones only
-// as long as it is told to. A cell with no archive passes.
+// checkHead succeeds if some archive vouches for the copies, or all have answered, and none has a beat that the copies lack.
+// It waits for the slower ones only as long as it is told to. A cell with no archive passes.
 func (s *Replica) checkHead(ctx context.Context, copies []report, forAll time.Duration) error {
 	if s.cfg.CheckHead == nil || len(s.archives()) == 0 {
 		return nil
@@ -53,6 +56,7 @@ func (s *Replica) checkHead(ctx context.Context, copies []report, forAll time.Du
 	began := time.Now()
 	var failures []error
 	passed := false
+	unanswered := len(s.archives())
 	for pending := len(s.archives()); pending > 0; {
 		select {
 		case err := <-answers:
@@ -60,7 +64,10 @@ func (s *Replica) checkHead(ctx context.Context, copies []report, forAll time.Du
 				return err
 			}
 			pending--
-			passed = passed || err == nil
+			if errors.Is(err, ErrShowsNothing) {
+				unanswered--
+			}
+			passed = passed || err == nil || unanswered == 0
 			failures = append(failures, err)
 		case <-time.After(pollEvery):
 		}
@@ -97,10 +104,17 @@ func (s *Replica) askHeads(ctx context.Context, copies []report) <-chan error {
 		beats = append(beats, r.Beats...)
 	}
 	answers := make(chan error, len(s.archives()))
+	someElsewhere := slices.ContainsFunc(s.cfg.Archives, func(a archivelog.Archive) bool { return !a.Local() })
 	for one := range slices.Chunk(s.cfg.Archives, 1) {
 		cfg := s.cfg
 		cfg.Archives = one
-		go func() { answers <- cfg.CheckHead(ctx, cfg, copies[0].Cluster, beats) }()
+		go func() {
+			err := cfg.CheckHead(ctx, cfg, copies[0].Cluster, beats)
+			if err == nil && someElsewhere && one[0].Local() {
+				err = fmt.Errorf("%v may have gone back with this machine, so %w", one[0], ErrShowsNothing)
+			}
+			answers <- err
+		}()
 	}
 	return answers
 }

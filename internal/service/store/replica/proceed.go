@@ -19,6 +19,8 @@ import (
 const (
 	// proceedMethod takes the addresses of the nodes that are off.
 	proceedMethod peer.Method[[]string, peer.None] = "wick.proceed/2"
+	// vouchMethod says that no restore has replaced the cell. That can cease to be true, so no node keeps it for later.
+	vouchMethod peer.Method[int64, Vouched] = "wick.vouch/1"
 
 	// proceedFor is how long an operator's word holds: for a start, an election and a note that fails.
 	proceedFor = time.Minute
@@ -68,10 +70,31 @@ func (w *operatorsWord) heardFrom(address string) {
 	}
 }
 
-// ToldToProceed reports whether an operator has just run [Admin.Proceed]. That also says that no restore has replaced the cell.
-func (s *Replica) ToldToProceed() bool { return s.word.covers() }
+// Vouched is a node's answer to an operator who vouches for one stretch of its hearing the authorities.
+type Vouched struct {
+	Stretch  int64 // names the present one, for the operator's next call
+	Confirms bool
+}
 
-// Proceed gives the operator's word to the nodes that answer. It returns once one of them has saved a write.
+func (s *Replica) vouch(_ context.Context, stretch int64) (Vouched, error) {
+	if s.cfg.Vouch == nil {
+		return Vouched{Confirms: true}, nil
+	}
+	return s.cfg.Vouch(stretch), nil
+}
+
+// vouchFor reports whether a node confirms writes. It vouches only for a stretch that had begun when it asked.
+func (a *Admin) vouchFor(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	answer, err := vouchMethod.Ask(ctx, a.peers.Apart(address), 0)
+	if err == nil && !answer.Confirms {
+		answer, err = vouchMethod.Ask(ctx, a.peers.Apart(address), answer.Stretch)
+	}
+	return err == nil && answer.Confirms
+}
+
+// Proceed gives the operator's word to the nodes that answer. It returns once their leader can confirm a write.
 func (a *Admin) Proceed(ctx context.Context) error {
 	reports := a.survey(ctx)
 	if !slices.ContainsFunc(inOrder(reports), func(r report) bool { return strings.Contains(r.Waiting, orProceed) }) {
@@ -86,10 +109,10 @@ func (a *Admin) Proceed(ctx context.Context) error {
 		}
 	}
 	for ctx.Err() == nil {
-		if chief := leaderOf(0, a.survey(ctx)); chief.Leader && chief.Waiting == "" {
+		if chief := leaderOf(0, a.survey(ctx)); chief.Leader && chief.Waiting == "" && a.vouchFor(ctx, chief.Address) {
 			return nil
 		}
 		time.Sleep(2 * pollEvery)
 	}
-	return errors.New("the nodes were told, and still do not serve: see `wick cluster status`")
+	return errors.New("the nodes were told, and still do not serve, or hear too few authorities: see `wick cluster status`")
 }

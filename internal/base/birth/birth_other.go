@@ -1,0 +1,6 @@
+//go:build !linux
+
+package birth
+
+// Of returns zero, since only Linux is asked.
+func Of(string) int64 { return 0 }

@@ -1,0 +1,2 @@
+// Package birth tells a file from a copy of it.
+package birth
