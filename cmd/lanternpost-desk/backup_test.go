@@ -256,7 +256,7 @@ func testARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
 	must.Succeed(t, errors.Join(os.RemoveAll("old/mi"), backUp(t, left.full, "")))
-	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", DesksAreOff: true}.Run(t.Context()))
 	if exists("new/mi") {
 		t.Error("what was deleted before the backup is in the archive again")
 	}
@@ -286,7 +286,7 @@ func testARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted(t *testing.
 		must.Succeed(t, backUp(t, left.emptied, ""))
 	}
 	must.Succeed(t, os.CopyFS("backup/archive", left.archive))
-	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context()))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", DesksAreOff: true}.Run(t.Context()))
 	for path := range left.archive {
 		if exists("new/" + path) {
 			t.Errorf("%s was deleted before the backup, and is in the archive again", path)
@@ -356,7 +356,7 @@ func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 func testARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	backUpTwoCells(t).Stop(0)
 	ctx := testservice.Context(t)
-	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(ctx))
+	must.Succeed(t, restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", DesksAreOff: true}.Run(ctx))
 	names := must.Get(archive.ListNames(ctx, newsroom.Folder("new")))(t)
 	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false} {
 		if names[key.Name()] != want {
@@ -509,7 +509,7 @@ func testDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) 
 	spool[bytes.LastIndex(spool, []byte("wick spool backup"))+100] ^= 1
 	must.Succeed(t, os.WriteFile("backup/"+spoolBackup, spool, 0o600))
 	standIn(t, spool, "")
-	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}
+	restore := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", DesksAreOff: true}
 	must.Succeed(t, restore.Run(t.Context()))
 	must.Get(newsroom.Folder("new").Get(t.Context(), bundle(0, 0).Name(), 0))(t)
 }
@@ -562,7 +562,7 @@ func TestWhatCannotBeReadIsNotTakenForNothing(t *testing.T) {
 			layFolders(t, "old")
 			must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll(path), os.Symlink(filepath.Base(path), path)))
 			standIn(t, left.empty, "touch restored")
-			err := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup"}.Run(t.Context())
+			err := restoreCmd{configArg: configArg{"new.toml"}, Folder: "backup", DesksAreOff: true}.Run(t.Context())
 			if !errors.Is(err, syscall.ELOOP) || exists("restored") || exists("new/mi") {
 				t.Errorf("a restore goes on, and gives %v", err)
 			}

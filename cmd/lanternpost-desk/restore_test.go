@@ -126,7 +126,7 @@ func testABackupThatIsLaterThanTheLogShowsItStaleAndIsTaken(t *testing.T) {
 	}
 	c.Died = time.Time{}
 	c.Stale = true
-	got := must.Get(c.recoverSpool(ctx, cfg, newsroom.Folder("old"), intake.Recovery{}))(t)
+	got := must.Get(c.recoverSpool(ctx, cfg, newsroom.Folder("old"), intake.Recovery{Stopped: true}))(t)
 	if !got.Stale || head.Sub(got.Time) > mostLag {
 		t.Errorf("it gives %+v, and the backup is of %v", got, head)
 	}
