@@ -4,7 +4,6 @@ package main
 // is serving again and `wick cluster status` has succeeded, and never a lone node's; and only what is in the backup is damaged in the archive.
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -348,8 +347,12 @@ func (s *storm) disaster(r *rand.Rand) {
 	sleep(3)
 	for cell := range s.cells {
 		if desks := s.cell(cell); slices.Contains(lost, desks[0]) {
-			s.operator("restore", pick(r, desks), "lanternpost-desk", "restore", "desk.toml", backup, fmt.Sprint("--desks-are-off=", e.Arg == archiveToo),
-				"--root", filepath.Join(s.dir, "root.key"), "--died", died.UTC().Format(time.RFC3339))
+			restore := []string{"lanternpost-desk", "restore", "desk.toml", backup,
+				"--root", filepath.Join(s.dir, "root.key"), "--died", died.UTC().Format(time.RFC3339)}
+			if e.Arg == archiveToo {
+				restore = append(restore, "--desks-are-off")
+			}
+			s.operator("restore", pick(r, desks), restore...)
 		}
 	}
 	each(lost, s.start)
