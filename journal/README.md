@@ -269,6 +269,16 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [a-stranger](a-stranger.md): the developers' manual, followed by someone who had not written it.
 - [planning](planning.md): the runs behind `wick network plan`, and where it is rough.
 - [phones](phones.md): the mobile package, and a changed network.
+- [a-running-desks-word](a-running-desks-word.md): two desks that restart together look like two that went back, so they wait.
+- [one-rule-for-the-lease](one-rule-for-the-lease.md): a lapsed lease begins again only on an archive's word, and a restore proves that the cell has stopped.
+- [the-list-without-notes](the-list-without-notes.md): deleting absence notes is safe with two more rules, but does not end every wait. Modelled, and not built.
+- [a-leader-that-gives-way](a-leader-that-gives-way.md): no desk's return needs a commit that waits for that desk.
+- [the-logs-lag](the-logs-lag.md): health needs evidence that runs out, and no listing holds up a segment.
+- [the-cache-and-the-disk](the-cache-and-the-disk.md): what real power cuts and failed syncs showed.
+- [archive-identity](archive-identity.md): each archive is known by its own mark before it is written to or swept.
+- [going-back](going-back.md): a restore to a backup keeps what the log knows was taken away.
+- [codename-first](codename-first.md): writing before the codename could not be made safe.
+- [one-timeline](one-timeline.md): one judgement for the pages, the terminal and phones.
 
 ## Behind the manual
 

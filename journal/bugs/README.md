@@ -763,3 +763,157 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K174](bug-K174-a-mark-took-any-failure.md): a marked test took any failure for its bug.
 - [2741](bug-2741-a-million-misses-its-p99.md): `crowd-dozing` misses its p99 when a desk dies in the surge.
 - [2781](bug-2781-gone-is-not-jammed.md): a reply to many who had just left held other replies back.
+- [1456](bug-1456-a-log-that-was-put-back-passed-for-whole.md): archives that were put back passed for whole on a wrong `--died`.
+- [2127](bug-2127-health-passed-now-and-then.md): With every archive slow, /healthz passed now and then.
+- [2249](bug-2249-a-long-reply-with-no-script.md): with no script, a long reply opens at its end.
+- [2250](bug-2250-a-greeting-hides-the-advice.md): a long greeting can hide the advice under it.
+- [2923](bug-2923-a-rejected-connection-passed-for-a-stopped-authority.md): a restore took an authority that rejected its connection for stopped.
+- [2943](bug-2943-a-first-message-under-an-unnoted-codename.md): A tab that closed before the codename was noted dropped the first message without a word.
+- [2944](bug-2944-a-return-opens-at-the-last-reply.md): A return to several unread replies opened at the last.
+- [2962](bug-2962-keys-offered-just-before-the-end.md): a session that ended in good order failed at its source, which had just taken new keys.
+- [2981](bug-2981-a-replaced-cell-woke-and-confirmed.md): a replaced cell that woke with no archive in reach confirmed chat.
+- [2982](bug-2982-going-back-withheld-everything.md): going back withheld every history and reply, though the log had every choice.
+- [3001](bug-3001-a-replaced-desk-confirmed-by-its-own-folder.md): a replaced desk went on confirming while it reached any one archive.
+- [3002](bug-3002-a-failed-disk-stops-the-log.md): One desk with a failed disk stopped the log, under a green /healthz.
+- [3003](bug-3003-delete-markers-stall-the-log.md): Delete markers piled up, and their listing stopped the log each minute.
+- [3004](bug-3004-one-failed-disk-stopped-all-chat.md): one failed disk stopped all chat, if the archives were slow.
+- [3004](bug-3004-a-failed-disk-stops-chat.md): One desk with a failed disk stopped all chat, if the archives took a second.
+- [3005](bug-3005-a-failed-disk-stops-receipts.md): One desk with a failed disk stopped receipts and deletions.
+- [3006](bug-3006-the-log-never-catches-up.md): On a narrow link the log never caught up after an outage.
+- [3007](bug-3007-a-restore-on-a-slow-link.md): A restore could not finish over 4 Mbit/s.
+- [3008](bug-3008-a-repeated-deletion.md): A store that gives 404 for a repeated deletion failed /healthz.
+- [3009](bug-3009-a-wrong-clock-and-the-archives.md): A wrong clock cut a desk from both archives.
+- [3010](bug-3010-a-second-upgrade-never-served.md): After going back, a second upgrade never served.
+- [3011](bug-3011-sweep-emptied-another-newsrooms-bucket.md): `sweep` emptied another newsroom's bucket.
+- [3012](bug-3012-a-later-salvaged-disk-was-passed-over.md): `restore` passed over a salvaged disk that was ahead of the log.
+- [3013](bug-3013-an-archive-that-came-back-passed-for-filled.md): An archive that came back passed for filled.
+- [3014](bug-3014-a-later-backup-was-passed-over.md): `restore --stale` passed over a later backup.
+- [3015](bug-3015-converted-backup-undid-a-voiding.md): a converted backup undid a voiding.
+- [3016](bug-3016-cold-storage-was-called-lost.md): Documents in cold storage were called lost.
+- [3017](bug-3017-restore-called-a-sound-document-lost.md): `restore` called a sound document lost, and marked an archive as filled.
+- [3018](bug-3018-a-rehearsal-called-a-deleted-document-lost.md): A rehearsal called a deleted document lost.
+- [3019](bug-3019-status-passed-an-emptied-archive.md): `status` succeeded though an archive had lost all that it had.
+- [3020](bug-3020-a-foreign-object-failed-every-backup.md): Every backup failed, for something in the bucket that was not the newsroom's.
+- [3021](bug-3021-two-clusters-left-no-cluster.md): The manual's "Two clusters" left no cluster.
+- [3022](bug-3022-expired-marks-stopped-downloads.md): Downloads and receipts stopped after a provider's rule had run.
+- [3023](bug-3023-the-converter-made-a-folder-for-root.md): The converter made the new mirror's folder for root, and `check` passed.
+- [3024](bug-3024-a-desk-wrote-to-another-newsrooms-bucket.md): A desk wrote to another newsroom's bucket.
+- [3025](bug-3025-earlier-program-sealed-to-the-safe.md): only the safe opened a tip that was typed in the earlier program.
+- [3026](bug-3026-damage-read-by-another-cell-was-not-mended.md): Damage that a desk of another cell read was neither reported nor mended.
+- [3027](bug-3027-a-return-gave-a-receipt-that-no-archive-backed.md): a return gave a receipt that no archive backed.
+- [3028](bug-3028-a-repeated-restriction-got-a-204.md): a repeated restriction got a 204 while a restore could undo it.
+- [3029](bug-3029-a-second-device-confirmed-no-history.md): a second device confirmed "no history" while the archives were down.
+- [3030](bug-3030-a-greeting-passes-for-a-receipt.md): "The newsroom has your message" was shown when nothing had been sent.
+- [3031](bug-3031-a-second-tab-destroys-the-codename.md): A second tab in the first minute destroyed the draft and the codename.
+- [3032](bug-3032-add-documents-replaces.md): *Add documents* dropped those that were added before.
+- [3033](bug-3033-a-moved-file-goes-empty.md): A file that was moved after it was chosen went as an empty one, with a receipt.
+- [3034](bug-3034-end-returned-nil-for-a-message-that-never-arrived.md): `End` and `WaitSent` returned nil for a message that never arrived.
+- [3035](bug-3035-a-closed-upload-was-cut-by-later-ones.md): an upload was cut after its client had closed, because others began.
+- [3036](bug-3036-no-history-loses-an-offer.md): With no history, an editor's unfetched file was lost at a return, and nobody was told.
+- [3037](bug-3037-an-unconfirmed-choice-is-dropped.md): An unconfirmed voiding or "no history" was dropped with no warning.
+- [3038](bug-3038-a-stop-of-serve-showed-empty-uploads.md): a stop of `wick serve` showed its server empty uploads that ended cleanly.
+- [3039](bug-3039-a-cut-socks-upload-looked-like-a-clean-end.md): through SOCKS5, an upload that was cut looked like a clean end.
+- [3040](bug-3040-a-socks-client-that-gave-up-looked-like-an-empty-upload.md): a SOCKS5 client that gave up looked like an empty upload.
+- [3041](bug-3041-a-failed-fetch-exits-0.md): A piped `/fetch` that failed exited with 0, and `/save` then gave an older file.
+- [3042](bug-3042-a-killed-save-leaves-a-short-file.md): A kill during `/save` left a short file under the real name.
+- [3049](bug-3049-a-leader-committed-its-own-removal.md): a short cut during `wick cluster remove` stopped the cell for good.
+- [3050](bug-3050-a-full-disk-and-a-restart-stopped-the-cell.md): a nearly full disk, and then a restart of another desk, stopped the cell.
+- [3051](bug-3051-dropping-a-dead-archive-stopped-the-cell.md): dropping a dead first archive by the manual stopped the cell.
+- [3052](bug-3052-a-returned-desk-was-never-admitted.md): a desk that was lost with the archives was never let back in.
+- [3054](bug-3054-held-up-file-stops-replies.md): A file that was held up stopped all its editor's writing in that conversation.
+- [3055](bug-3055-program-stays-with-a-sick-desk.md): The editors' program stayed with a desk that had lost the archives.
+- [3056](bug-3056-a-file-never-came-through-a-small-spool.md): an editor's file never started to come if the spool was small, or nearly full.
+- [3057](bug-3057-a-download-outlives-its-conversation.md): A script never ended if its file's conversation was deleted.
+- [3058](bug-3058-ports-that-take-turns.md): connections that took turns between two ports were cut, far below the limit.
+- [3059](bug-3059-a-phone-hid-a-former-editors-reply.md): After an editor got a new laptop, a phone never showed that editor's replies.
+- [3060](bug-3060-a-phone-called-part-of-a-history-whole.md): A phone got an empty history while the archives were down, and called it whole.
+- [3061](bug-3061-a-phone-showed-another-order.md): A phone showed a reply under the wrong question.
+- [3062](bug-3062-a-mistyped-codename-held-the-folder.md): A phone called the right codename wrong.
+- [3063](bug-3063-a-phone-accused-an-honest-newsroom.md): A phone accused an honest newsroom of tampering.
+- [3064](bug-3064-a-phone-called-a-resent-message-missing.md): A phone called a message missing for ever, though it was sent again.
+- [3065](bug-3065-a-phone-could-not-name-its-readers.md): In a newsroom with a team, a phone could be left unable to send.
+- [3066](bug-3066-a-phone-could-not-reconnect-after-a-full-disk.md): After a full disk, a phone's `reconnect` never worked.
+- [3067](bug-3067-not-delivered-after-a-voiding.md): What editors could read was called "Not delivered" after a voiding.
+- [3068](bug-3068-a-former-editors-file-was-not-named.md): A file from a replaced key was said not to be hidden.
+- [3069](bug-3069-a-wait-is-blamed-on-the-quota.md): An ordinary wait was blamed on the newsroom's quota.
+- [3070](bug-3070-a-held-message-cannot-be-cleared.md): A held-back message could be cleared only by sending it twice.
+- [3071](bug-3071-the-whole-conversation-drops-the-draft.md): *Show the whole conversation* threw away the draft.
+- [3072](bug-3072-a-deleted-file-hides-another.md): A deleted file kept an earlier one of its name from being fetched.
+- [3073](bug-3073-five-faults-of-the-pages.md): Five smaller faults of the source's pages.
+- [3074](bug-3074-next-unread-marks-an-unshown-tip.md): *Next unread*, pressed twice, marked a tip as read that was never shown.
+- [3075](bug-3075-all-that-match-takes-unshown-tips.md): *All that match* showed an old count, and took tips that the page never showed.
+- [3076](bug-3076-all-that-match-ticks-unticked-rows.md): Ticking *All that match* ticked again the rows that had been unticked.
+- [3077](bug-3077-marking-as-read-swallows-a-note.md): Marking as read swallowed a later note or assignment.
+- [3078](bug-3078-reply-to-many-calls-live-conversations-deleted.md): A reply to many called live conversations deleted, and never sent to them.
+- [3079](bug-3079-reply-to-many-counts-a-void-source.md): A reply to many counted a source who had voided the codename as sent.
+- [3080](bug-3080-file-on-its-way-is-called-gone.md): A file that was on its way was called gone, so it went twice, or after *Do not send it*.
+- [3081](bug-3081-read-reply-is-called-not-seen.md): A reply that the source had read with `/show` was called "Not seen".
+- [3082](bug-3082-not-seen-after-a-voiding-that-waited.md): A reply that the source had read was called "Not seen", after a voiding that waited.
+- [3083](bug-3083-shown-reply-is-called-hidden.md): A reply that the source was shown was called "Hidden from the source".
+- [3084](bug-3084-deleted-file-hides-a-document.md): Deleting an editor's file hid the source's document from *With documents*.
+- [3085](bug-3085-note-alerts-nobody.md): A note alerted nobody once the assignee had been removed.
+- [3086](bug-3086-search-says-nothing-of-set-aside.md): A search with a match in the inbox said nothing of those in *Set aside*.
+- [3087](bug-3087-stopping-the-program-loses-drafts.md): Stopping the program lost drafts, and the page said that it had not.
+- [3088](bug-3088-audit-lines-mislead.md): Three kinds of line in the audit log misled.
+- [3089](bug-3089-export-with-an-age-file.md): A whole export was called unopened if an editor's file ended in `.age`.
+- [3091](bug-3091-document-deleted-without-a-version.md): A document was deleted with no version.
+- [3092](bug-3092-purge-takes-what-was-downloaded.md): A purge set aside a tip that an editor had read, downloaded and exported.
+- [3093](bug-3093-stop-sending-needs-a-desk.md): *Stop sending* did not work while no desk answered.
+- [3094](bug-3094-large-reply-to-many-is-lost.md): The text of a large reply to many was lost if the desk was away.
+- [3095](bug-3095-smaller-faults-of-the-screens.md): Six smaller faults of the editors' screens.
+- [3096](bug-3096-enter-sends-a-file-with-hidden-details.md): Enter sent a file with hidden details, though *Do not send it* was highlighted.
+- [3097](bug-3097-an-interrupted-rehearsal-left-a-spool.md): An interrupted rehearsal left a readable spool.
+- [3098](bug-3098-survey-counts-a-teams-conversation.md): A survey told an outsider when a team's conversation opened.
+- [3099](bug-3099-markers-give-a-documents-size.md): A deleted document left its size and its date in delete markers.
+- [3100](bug-3100-copies-of-wick-connect-drew-different-gateways.md): copies of `wick-connect` that first started together showed their address to more gateways.
+- [3101](bug-3101-a-large-document-leaves-slowly.md): A large document took minutes to leave the archives.
+- [3201](bug-3201-a-hole-after-a-failed-sync.md): after a failed sync a desk served on a log with a hole, and the next reboot found it damaged.
+- [3202](bug-3202-a-sent-spool-loses-its-name.md): a power cut just after a desk was sent the spool left it unable to serve again.
+- [3203](bug-3203-two-histories-after-a-second-cut.md): a second power cut stopped all three desks with a false "Two histories".
+- [3204](bug-3204-a-folder-archive-that-hangs.md): one folder archive whose disk hung stopped all chat.
+- [3205](bug-3205-damage-beneath-the-cache.md): damage on the disk was not found while the kernel had the pages.
+- [3221](bug-3221-export-with-a-large-file-never-works.md): A conversation with a large file from an editor could never be exported.
+- [3222](bug-3222-editors-file-is-cut-while-it-moves.md): The download of an editor's file was cut after two minutes, while its bytes were coming.
+- [3223](bug-3223-a-constant-script-left-before-its-fetch.md): With constant pacing, a script's `/fetch` of an older file exited 0 without it.
+- [3224](bug-3224-a-script-voided-though-its-document-failed.md): A script's `/void` went through though its document had not arrived.
+- [3225](bug-3225-narrowing-undoes-a-widening.md): Narrowing a conversation's editors with no version undid a colleague's later widening.
+- [3226](bug-3226-search-finds-other-amounts.md): A search for an amount found other amounts.
+- [3227](bug-3227-a-fetched-file-was-never-called-fetched.md): Editors were never told that a source had their file, if the last acknowledgement was lost and the session replaced.
+- [3241](bug-3241-status-called-a-waiting-cell-serving.md): `status` called a restored cell "serving" while it served nobody.
+- [3242](bug-3242-restore-left-roots-files.md): a plain service never served after `wick cluster restore`.
+- [3243](bug-3243-backup-on-a-disk-that-ignores-case.md): a backup that had been on an exFAT disk did not restore its documents.
+- [3244](bug-3244-failed-restore-outranked-its-rerun.md): a restore that had failed outranked its rerun.
+- [3245](bug-3245-restore-blocked-by-a-dead-archive.md): the manual's restore could not begin on a clean machine while an archive was down.
+- [3246](bug-3246-killed-restore-kept-the-cell-down.md): a restore that was killed on one desk kept the cell down.
+- [3247](bug-3247-replaced-archive-missed-a-cell.md): a replaced archive got nothing of a second cell's, and every check passed.
+- [3248](bug-3248-backup-dropped-a-lost-cells-documents.md): the next backup deleted a lost cell's last copy of its documents.
+- [3261](bug-3261-a-bucket-that-went-back-with-the-disks.md): disks that have all gone back pass a cold start, if the only bucket that answers went back with them.
+- [3271](bug-3271-an-archive-taken-out-of-the-file-got-no-claim.md): an archive that was taken out of the desk's file got no claim, and nobody was asked.
+- [3281](bug-3281-minio-hides-its-markers.md): On MinIO with versioning suspended, a deleted part kept its old version, and `check` passed.
+- [3301](bug-3301-a-moved-file-loses-the-message.md): In the program's page, a file that was moved after it was chosen lost the message.
+- [3302](bug-3302-another-tab-displaces-a-document.md): In the program's page, a second tab dropped the first tab's document without a word.
+- [3304](bug-3304-a-start-held-up-every-step.md): a desk's start held up every step while it waited for a commit.
+- [3311](bug-3311-an-export-says-nothing-of-a-restore.md): an export's transcript said nothing of a restore that had cut its conversation off.
+- [3312](bug-3312-an-amount-with-spaces-is-found-by-a-part.md): an amount that is grouped with plain spaces is found by some of its groups.
+- [3321](bug-3321-an-unmounted-disk-and-an-old-one-share-a-term.md): after a start beside an unmounted disk, two leaders can share a term.
+- [3322](bug-3322-a-node-that-was-sent-the-spool-waited-for-a-write.md): a node that had been sent the spool waited for another's write.
+- [3361](bug-3361-a-refused-password-was-blamed-on-the-network.md): an HTTP proxy that refused a password with 401 was said not to get through to the network.
+- [3371](bug-3371-a-pause-that-no-clock-shows.md): desks that are paused with all their clocks confirm until they next hear the authorities.
+- [3372](bug-3372-a-forced-restore-and-a-short-stall.md): a forced restore could end while the cell stood still for less than a break.
+- [3401](bug-3401-a-new-folder-passes-for-the-old.md): a restore asked for no word, though the old desk's folder got no claim.
+- [3402](bug-3402-suspended-desks-see-no-break.md): desks that were suspended saw no break, and confirmed after a restore.
+- [3403](bug-3403-proceed-outlives-a-restore.md): a true `wick cluster proceed` cleared the lease again after a later restore.
+- [3404](bug-3404-an-archive-that-knows-nothing-vouches.md): an archive that knew nothing passed for a cold start's witness.
+- [3441](bug-3441-a-rehearsal-deleted-its-backup.md): A rehearsal deleted the backup that it was given.
+- [K6](bug-K6-a-service-had-no-archive-by-default.md): by default, a service served on a snapshot and did not know.
+- [K14](bug-K14-an-old-disk-started-with-no-archive.md): an old disk started without the nodes that had joined since.
+- [K17](bug-K17-no-spare-key.md): a masthead was signed with one key for documents.
+- [K27](bug-K27-a-silent-e-is-taken-for-a-plural.md): without quotes `cares` found "car", and *All that match* acted on such matches.
+- [K139](bug-K139-a-reply-that-timed-out-had-no-line.md): a reply whose request timed out had a line in the audit log only if it was saved.
+- [K147](bug-K147-a-distant-link-was-called-slow.md): a fast link that was distant, and used BBR, was called too slow.
+- [U1](bug-U1-a-cell-confirmed-after-it-was-called-silent.md): a cell went on confirming after the authorities had called it silent.
+- [U2](bug-U2-proceed-left-no-note.md): after `proceed`, one old disk lost confirmed writes.
+- [U3](bug-U3-a-unix-socket-has-no-reset.md): a server on a Unix socket took a cut upload for a clean end.
+- [U4](bug-U4-a-log-is-called-a-backup.md): after a restore from the log, both ends read "from a backup".
+- [U8](bug-U8-two-seconds-were-not-always-true.md): The manual promised two seconds, and 2.17 were lost when a leader died first.
+- [3422](bug-3422-an-earlier-program-calls-a-waiting-document-cut.md): an earlier program calls a document that awaits its receipt cut.
