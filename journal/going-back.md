@@ -34,3 +34,7 @@ The first version also copied the log's readers whatever they were, and so would
 - In a sealed newsroom the kept restriction is the desk's. The signed entry that told the source is lost with the other entries, until an editor sets the readers again.
 - The audit log goes back, and so does `seal-stored`.
 - The spool is written after the claim. If its disk fills then, the old cell has stopped, and the restore must be run again.
+
+## Where the proof is kept
+
+The time of the amended backup was first a new field of `conversation-restored`. That changes a record of level 7, which `TestGoldenCalls` rightly refused. It is now an entry of its own, `conversation-amended`, which an earlier release never reads, and whose absence is the safe side. A later stale restore by such a release leaves the entry, so it counts only while the last stale restore has withheld nothing.

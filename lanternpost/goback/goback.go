@@ -83,14 +83,14 @@ func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Repor
 	was := restoresOf(spool)
 	now := restoresOf(later)
 	sameCell := bytes.Equal(spool.Entry(conversation.SaltKey), later.Entry(conversation.SaltKey))
-	follows := sameCell && p.logFollows(was, now)
+	follows := sameCell && p.logFollows(was, now, conversation.AmendedTime(later.Entry(conversation.AmendedKey)))
 	report.Whole = follows && logIsWhole && !p.Stale
-	was.Amended = time.Time{}
+	var amended time.Time
 	if report.Whole {
-		was.Amended = p.Made
+		amended = p.Made
 	}
-	value, _ := json.Marshal(was) // it always encodes
-	spool.PutEntry(conversation.RestoresKey, value)
+	value, _ := json.Marshal(amended) // it always encodes
+	spool.PutEntry(conversation.AmendedKey, value)
 	if follows {
 		keepStaff(spool, later)
 	}
@@ -106,11 +106,11 @@ func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Repor
 
 // logFollows reports that the log's spool comes from the backup's, so that whatever it lacks was deleted.
 // A stale restore between the two may have lost anything, unless it went back to this very backup.
-func (p Plan) logFollows(was, now conversation.Restores) bool {
+func (p Plan) logFollows(was, now conversation.Restores, amended time.Time) bool {
 	if p.Made.IsZero() || p.Made.After(p.LogEnd) {
 		return false
 	}
-	return now.Stale.Equal(was.Stale) || now.Amended.Equal(p.Made)
+	return now.Stale.Equal(was.Stale) || amended.Equal(p.Made) && now.Withheld.Before(now.Stale)
 }
 
 func restoresOf(w *rewrite.Rewrite) (r conversation.Restores) {

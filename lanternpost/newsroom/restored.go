@@ -43,8 +43,12 @@ func (n *Newsroom) catchUp() error {
 // readEra learns how the era stands, before any step is taken. The first node to see a new one saves it.
 func (n *Newsroom) readEra(ctx context.Context) error {
 	last, e, err := n.lastRestore(ctx)
+	var amended intake.Entry
 	if err == nil && last.Era != n.node.Era() {
-		last = n.nextEra(last)
+		amended, err = n.node.Get(ctx, conversation.AmendedKey)
+	}
+	if err == nil && last.Era != n.node.Era() {
+		last = n.nextEra(last, conversation.AmendedTime(amended.Value))
 		e.Value, _ = json.Marshal(last) // it always encodes
 		err = n.node.Swap(ctx, e)
 	}
@@ -53,7 +57,7 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	return err
 }
 
-func (n *Newsroom) nextEra(last conversation.Restores) conversation.Restores {
+func (n *Newsroom) nextEra(last conversation.Restores, amended time.Time) conversation.Restores {
 	next := last
 	next.Era = n.node.Era()
 	if last.Era == 0 { // the cell is new
@@ -65,10 +69,9 @@ func (n *Newsroom) nextEra(last conversation.Restores) conversation.Restores {
 	if from := n.node.Recovered(); from.Stale || from.From != 0 && from.From != last.Era && !slices.Contains(from.Earlier, last.Era) {
 		next.Stale = next.Time
 		next.Suspended = next.Time
-		if !last.Amended.IsZero() && last.Amended.Equal(from.Time) && from.From == last.Era {
+		if !amended.IsZero() && amended.Equal(from.Time) && from.From == last.Era {
 			return next
 		}
-		next.Amended = time.Time{}
 		next.Withheld = next.Time
 		n.cfg.Log.Warn("this cell was restored from a stale copy, so every account is suspended, and no codename brings back what it had: docs/restore.md says what to do")
 	}

@@ -320,8 +320,6 @@ type Restores struct {
 	// Stale is that of the last which may lack what was confirmed. Such a one has Withheld every history and Suspended
 	// every account, unless wick-convert or the log could tell what had been taken away since.
 	Stale, Withheld, Suspended time.Time `json:",omitzero"`
-	// Amended is the time of the backup that the last stale restore went back to, if the log showed it all that was taken away since.
-	Amended time.Time `json:",omitzero"`
 }
 
 // A Visit is a session that has no conversation.

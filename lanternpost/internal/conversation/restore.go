@@ -3,6 +3,7 @@ package conversation
 // A restore takes all records back together, to a state that they really had. So both ends need only be told of it.
 
 import (
+	"encoding/json"
 	"time"
 
 	"example.org/wick/lanternpost/tipline"
@@ -11,6 +12,16 @@ import (
 // Salvaged is the name that wick-convert keeps a conversation to, if it cannot tell who may see it.
 // An administrator can take it, like any other, and the audit log says so.
 const Salvaged = "salvaged"
+
+// AmendedKey is a shared entry with the time of the backup that a restore last went back to, if the log showed it all that was taken away since.
+// Without it a stale restore takes the safe side, as every release does that does not know it.
+const AmendedKey = "conversation-amended"
+
+// AmendedTime reads that entry's value. It is zero if there is none.
+func AmendedTime(value []byte) (backup time.Time) {
+	json.Unmarshal(value, &backup) // what cannot be read is no proof
+	return backup
+}
 
 // enterEra is the first step after a restore.
 func (s *Step) enterEra() {
