@@ -23,6 +23,7 @@ type comparison struct {
 	head, made time.Time // when the log ends, and when the copy does, which is zero if it does not say
 	salvaged   bool      // it is a disk, and no backup
 	hasHead    bool      // that disk has all that the log has
+	forked     bool      // it lacks some, and is not of the cluster that wrote the log's end
 	stale      bool      // the operator says that the log may end too soon
 }
 
@@ -38,10 +39,22 @@ func (c restoreCmd) compare(ctx context.Context, cfg config, r intake.Recovery, 
 	}
 	_, err = rehearseIn(ctx, cfg, r, c.recoverCopy, nil)
 	known.hasHead = err == nil
-	if errors.Is(err, intake.ErrOldCopy) {
-		return known, nil
+	if !errors.Is(err, intake.ErrOldCopy) {
+		return known, err
 	}
+	known.forked, err = c.isForked(ctx, cfg, r)
 	return known, err
+}
+
+// isForked reports that a restore lies between the copy and the log's end. Their times then say nothing of which has what.
+func (c restoreCmd) isForked(ctx context.Context, cfg config, r intake.Recovery) (bool, error) {
+	log, err := rehearseIn(ctx, cfg, r, recoverShowing, nil)
+	if err != nil {
+		return false, err
+	}
+	cfg.node.Archives = nil
+	disk, err := rehearseIn(ctx, cfg, r, c.recoverCopy, nil)
+	return disk.From != log.From, err
 }
 
 // choose reports whether the copy is to be taken in place of the log.
@@ -52,6 +65,8 @@ func (k comparison) choose() (takesCopy bool, why string, _ error) {
 	switch {
 	case k.hasHead:
 		return true, fmt.Sprintf("Taking the salvaged disk, which ends at %s, since it has all that the log has. That ends at %s.", made, head), nil
+	case k.forked:
+		return false, "", fmt.Errorf("the log, which ends at %s, is another cluster's than the salvaged disk, so each may have writes that the other lacks. %s. %s", head, toTakeCopy, toTakeLog)
 	case k.made.IsZero() && k.stale:
 		return false, "", fmt.Errorf("the log ends at %s, and the folder's spool may be later: it has no time, as after a conversion. %s. %s", head, toTakeCopy, toTakeLog)
 	case k.made.IsZero():

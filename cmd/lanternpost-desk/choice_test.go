@@ -11,8 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 // The invariant: the log is never taken over a copy that may be later, nor a copy over a later log, and the choice is always explained.
@@ -87,4 +91,47 @@ func TestACheckFailsOnAFolderThatIsNotForTheDesksUser(t *testing.T) {
 			t.Errorf("%s passes", path)
 		}
 	}
+}
+
+func TestADamagedMarkPassesOnlyWithOtherEvidence(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		layLog(t)
+		cfg := must.Get(loadConfig("old.toml"))(t)
+		put := func(f newsroom.Folder) error { return cfg.guard(f).Put(ctx, "probe", 0, nil) }
+		for _, folder := range []string{"old", "unused"} {
+			must.Succeed(t, errors.Join(os.MkdirAll(folder+"/ma/mark", 0o700), os.WriteFile(folder+"/ma/mark/0", []byte("rotten"), 0o600)))
+			must.Succeed(t, put(newsroom.Folder(folder)))
+		}
+		neighbour := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
+		cfg.node.Key = neighbour.Key
+		if err := put("old"); !errors.Is(err, newsroom.ErrOtherArchive) {
+			t.Errorf("a neighbour's desk gets %v", err)
+		}
+	})
+}
+
+func TestASalvagedDiskDoesNotGiveWayToAnotherClustersLog(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := testservice.Context(t)
+		cfg, head := layLogOfNode(t, func() {})
+		must.Succeed(t, os.RemoveAll(cfg.Dir))
+		must.Get(intake.Recover(ctx, cfg, intake.Recovery{Died: head, Stopped: true}))(t)
+		room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: newsroom.Folder("old")}))(t)
+		must.Succeed(t, errors.Join(room.Archived(ctx), room.Close(), os.RemoveAll("backup/"+archiveBackup)))
+		err := restoreCmd{configArg: configArg{"old.toml"}, Folder: "backup", Stale: true}.Run(ctx)
+		if err == nil || !strings.Contains(err.Error(), "--go-back") || exists("spool/member") {
+			t.Errorf("it gives %v", err)
+		}
+	})
+}
+
+func TestLoadingTheArchivesMakesNoFolder(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		layFolders(t, "old")
+		must.Succeed(t, os.RemoveAll("old"))
+		if _, _, err := loadArchive("old.toml"); err != nil || exists("old") {
+			t.Errorf("it gives %v, and the folder is there: %t", err, exists("old"))
+		}
+	})
 }

@@ -119,5 +119,5 @@ func (c config) archive() (newsroom.Archive, error) { return c.Open() }
 
 // guard is [archive.Guard], for a command. A desk that runs has its own.
 func (c config) guard(store newsroom.Archive) newsroom.Archive {
-	return archive.Guard(store, c.address, c.node.Dir)
+	return archive.Guard(store, c.address, c.node)
 }

@@ -98,6 +98,11 @@ func (c restoreCmd) run(ctx context.Context) error {
 		defer stop()
 		tellOfSilence(asking, store)
 	}
+	if !c.Rehearse {
+		if _, err := cfg.archive(); err != nil { // this makes the folders, which are then given to the desk
+			return err
+		}
+	}
 	if c.ArchiveOnly {
 		return errors.Join(c.mendArchive(ctx, cfg, store), cfg.giveFolderToDesk())
 	}

@@ -28,9 +28,14 @@ func layLog(t *testing.T) (head time.Time) { return layLogAfter(t, func() {}) }
 
 // layLogAfter calls first once the log has begun, and before the backup.
 func layLogAfter(t *testing.T, first func()) (head time.Time) {
+	_, head = layLogOfNode(t, first)
+	return head
+}
+
+func layLogOfNode(t *testing.T, first func()) (cfg intake.Config, head time.Time) {
 	ctx := testservice.Context(t)
 	layFolders(t, "old").Close()
-	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
+	cfg = testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
 	must.Succeed(t, os.WriteFile("service.key", must.Get(os.ReadFile(cfg.Key))(t), 0o600))
 	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: newsroom.Folder("old")}))(t)
 	defer room.Close()
@@ -43,7 +48,7 @@ func layLogAfter(t *testing.T, first func()) (head time.Time) {
 	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Archive().Keep(ctx, []byte("lines")))(t)}))(t)
 	must.Succeed(t, errors.Join(room.Node().Swap(ctx, intake.Entry{Key: archive.KeptPrefix + "1", Value: bundle}), room.Archived(ctx), room.Close()))
 	cfg.Archives = newsroom.Folder("old").Logs()
-	return must.Get(intake.LogHead(ctx, cfg))(t)
+	return cfg, must.Get(intake.LogHead(ctx, cfg))(t)
 }
 
 func TestARestoreTakesTheLogAndNeverGoesStaleUnasked(t *testing.T) {

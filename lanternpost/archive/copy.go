@@ -187,7 +187,7 @@ func (c *copying) all(ctx context.Context, needed []Part, wanted func(Part) bool
 			return errors.Join(g.Wait(), err)
 		}
 		if !seen[part] && wanted(part) {
-			g.Go(func() error { return c.one(ctx, part, false) })
+			g.Go(func() error { return c.one(ctx, c.from, part, false) })
 		}
 	}
 	return g.Wait()
@@ -204,7 +204,14 @@ func (c *copying) mend(ctx context.Context, part Part) error {
 			"If this is a backup, make it in a new folder", ErrLost, c.to))
 		return nil
 	}
-	return c.one(ctx, part, true)
+	places := append(slices.Clone(c.others), c.from)
+	if unlessMissing(err) != nil && !errors.Is(err, ErrLost) { // it has yet to say that it lacks the part
+		places = append(places, c.to)
+	}
+	if len(places) == 1 {
+		return c.one(ctx, c.from, part, true)
+	}
+	return c.one(ctx, timed{Mirror(places...)}, part, true)
 }
 
 // place returns the part without its keys, to compare.
@@ -219,11 +226,7 @@ func (p Part) opens(sealed []byte) bool {
 	return err == nil
 }
 
-func (c *copying) one(ctx context.Context, p Part, needed bool) error {
-	from := c.from
-	if needed && len(c.others) > 0 {
-		from = timed{Mirror(append(slices.Clone(c.others), c.from)...)}
-	}
+func (c *copying) one(ctx context.Context, from Archive, p Part, needed bool) error {
 	sealed, ok, err := c.read(ctx, from, p, needed)
 	if !ok {
 		return err

@@ -68,6 +68,12 @@ func (u user) hasFilled(ctx context.Context, a Archive) (bool, error) {
 	return readMark(ctx, a, signatureName(u.Cell), new(signature))
 }
 
+// isNameless reports that an archive has a mark which names nobody, as one that has rotted does.
+func isNameless(ctx context.Context, a Archive) bool {
+	m, err := findMark(ctx, a)
+	return err == nil && m.Address == ""
+}
+
 // markFilled also writes over a mark and a signature that are there, which makes them young again.
 func (u user) markFilled(ctx context.Context, a Archive) error {
 	if err := writeMark(ctx, a, signatureName(u.Cell), signature{1}); err != nil {

@@ -5,6 +5,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync/atomic"
 
@@ -13,19 +14,21 @@ import (
 )
 
 // Guard returns a, with a check on each of its copies. A copy fails every request, for parts and for the log, while it is another
-// newsroom's, a backup's, or a folder whose disk is not mounted. One with no mark passes, since it is yet to be filled. dir is the spool's.
-func Guard(a Archive, address wick.Address, dir string) Archive {
+// newsroom's, a backup's, or a folder whose disk is not mounted. One with no mark passes, since it is yet to be filled. One whose mark
+// is damaged passes only on other evidence.
+func Guard(a Archive, address wick.Address, node intake.Config) Archive {
 	var copies []Archive
 	for _, one := range Copies(a) {
-		copies = append(copies, &guarded{Archive: one, owner: address.String(), dir: dir})
+		copies = append(copies, &guarded{Archive: one, owner: address.String(), node: node})
 	}
 	return Mirror(copies...)
 }
 
 type guarded struct {
 	Archive
-	owner, dir string
-	verdict    atomic.Int32 // of the latest reading of its mark, which a node repeats every few seconds
+	owner   string
+	node    intake.Config
+	verdict atomic.Int32 // of the latest reading of its mark, which a node repeats every few seconds
 }
 
 // The verdicts.
@@ -56,6 +59,10 @@ func (g *guarded) admit(ctx context.Context) error {
 
 // getMark judges the archive by every answer that it passes on.
 func (g *guarded) getMark(ctx context.Context) ([]byte, error) {
+	if err := g.checkMounted(); err != nil { // whatever mark there is may be an old copy's, under the mount point
+		g.verdict.Store(refused)
+		return nil, err
+	}
 	text, err := g.Archive.Get(ctx, markName, 0)
 	var refusal error
 	switch {
@@ -66,9 +73,8 @@ func (g *guarded) getMark(ctx context.Context) ([]byte, error) {
 			refusal = m.admits(g.owner)
 		}
 	case errors.Is(err, ErrLost): // what is damaged names nobody
-	case unlessMissing(err) == nil:
-		refusal = g.checkMounted()
-	default: // an answer that fails says nothing of whose it is
+		refusal = g.checkNobodyElses(ctx)
+	case unlessMissing(err) != nil: // an answer that fails says nothing of whose it is
 		return nil, err
 	}
 	if refusal != nil {
@@ -77,6 +83,40 @@ func (g *guarded) getMark(ctx context.Context) ([]byte, error) {
 	}
 	g.verdict.Store(passed)
 	return text, err
+}
+
+// checkNobodyElses passes an archive that this node has used, that has the cell's log, or that nobody has used.
+func (g *guarded) checkNobodyElses(ctx context.Context) error {
+	if g.verdict.Load() == passed || g.wasKnown() {
+		return nil
+	}
+	used, err := isUsed(ctx, g.Archive)
+	if err != nil || !used {
+		return err
+	}
+	node := g.node
+	node.ArchiveDirs = nil
+	node.Archives = g.Archive.Logs()
+	if _, err := intake.LogHead(ctx, node); err != nil { // only the newsroom's keys can name that log's objects
+		return errors.Join(fmt.Errorf("%w (%v)", errDamagedMark, err), ErrOtherArchive)
+	}
+	return nil
+}
+
+// isUsed reports that an archive has a document, some history, or a signature that a desk has written.
+func isUsed(ctx context.Context, a Archive) (bool, error) {
+	for p, err := range a.Parts(ctx) {
+		if err != nil || ownName.MatchString(p.Name) {
+			return true, err
+		}
+		if isSignature(p) {
+			var s signature
+			if _, err := readMark(ctx, a, p.Name, &s); err != nil || s.Era != 0 {
+				return true, err
+			}
+		}
+	}
+	return false, nil
 }
 
 func (g *guarded) Get(ctx context.Context, name string, n int) ([]byte, error) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -51,7 +52,7 @@ func TestNothingChangesAnArchiveThatIsNotTheNewsrooms(t *testing.T) {
 		copies := []Archive{own, own}
 		side := random.IntN(2)
 		copies[side] = other
-		a := Guard(Mirror(copies...), ours, t.TempDir())
+		a := Guard(Mirror(copies...), ours, intake.Config{Dir: t.TempDir()})
 		requests := []func() error{
 			func() error { return a.Put(ctx, name, 0, []byte("ours")) },
 			func() error { return a.Delete(ctx, name) },
@@ -82,11 +83,11 @@ func TestAFolderWhoseDiskIsAwayIsNotFilledWhereItIs(t *testing.T) {
 	top := string(folder)
 	defer func(was func(string) string) { mountPoint = was }(mountPoint)
 	mountPoint = func(string) string { return top }
-	running := Guard(folder, ours, dir)
+	running := Guard(folder, ours, intake.Config{Dir: dir})
 	must.Succeed(t, errors.Join(Check(ctx, running), saveKnown(ctx, running, dir)))
 	top = "/"
 	must.Succeed(t, os.RemoveAll(string(folder)+"/ma"))
-	for _, a := range []Archive{running, Guard(folder, ours, dir)} {
+	for _, a := range []Archive{running, Guard(folder, ours, intake.Config{Dir: dir})} {
 		must.Succeed(t, saveKnown(ctx, a, dir))
 		for _, err := range []error{a.Logs()[0].Put(ctx, "log/0/a", nil), a.Put(ctx, "part", 0, nil)} {
 			if err == nil || !strings.Contains(err.Error(), "no longer mounted") {
@@ -96,8 +97,14 @@ func TestAFolderWhoseDiskIsAwayIsNotFilledWhereItIs(t *testing.T) {
 	}
 	top = string(folder) // a new disk
 	must.Succeed(t, running.Put(ctx, "part", 0, nil))
-	top = "/" // it has been moved, with its mark
+	top = "/" // and an old copy lies under the mount point
 	must.Succeed(t, writeMark(ctx, folder, markName, mark{Address: ours.String()}))
+	for _, a := range []Archive{running, Guard(folder, ours, intake.Config{Dir: dir})} {
+		if a.Put(ctx, "part", 0, nil) == nil || saveKnown(ctx, a, dir) != nil || a.Put(ctx, "part", 0, nil) == nil {
+			t.Error("the old copy passes")
+		}
+	}
+	must.Succeed(t, os.Remove(filepath.Join(dir, knownFile))) // it has been moved on purpose
 	must.Succeed(t, running.Put(ctx, "part", 0, nil))
 }
 
@@ -166,6 +173,16 @@ func TestACopyCallsLostOnlyWhatEveryPlaceLacks(t *testing.T) {
 			if _, err := findMark(ctx, emptied); err == nil {
 				t.Errorf("with %03b the emptied one is marked as filled", has)
 			}
+		}
+	}
+}
+
+func TestAPartThatTheArchiveItselfFailsOnIsNotLost(t *testing.T) {
+	cold := failingFolder{markedFolder(t, mark{Address: ours.String()})}
+	for _, to := range []Archive{cold, Mirror(cold, Folder(t.TempDir())), Mirror(Folder(t.TempDir()), cold)} {
+		_, err := Copy(t.Context(), to, markedFolder(t, mark{Address: ours.String(), Backup: true}), Part{Name: Key{1}.Name()})
+		if !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrLost) {
+			t.Errorf("%s gives %v", to, err)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func loadKnown(dir string) (known map[string]string, _ error) {
 }
 
 func (g *guarded) wasKnown() bool {
-	known, _ := loadKnown(g.dir) // a file that cannot be read vouches for none
+	known, _ := loadKnown(g.node.Dir) // a file that cannot be read vouches for none
 	_, was := known[g.String()]
 	return was
 }
@@ -45,9 +45,9 @@ func (g *guarded) checkMounted() error {
 	if _, isFolder := g.Archive.(Folder); !isFolder {
 		return nil
 	}
-	known, err := loadKnown(g.dir)
+	known, err := loadKnown(g.node.Dir)
 	if was := known[g.String()]; was != "" && mountPoint(was) != was {
-		return fmt.Errorf("its disk is no longer mounted at %s: mount that, or a new one. Only to fill the folder where it now is, remove %s", was, filepath.Join(g.dir, knownFile))
+		return fmt.Errorf("its disk is no longer mounted at %s: mount that, or a new one. Only to use the folder where it now is, remove %s", was, filepath.Join(g.node.Dir, knownFile))
 	}
 	return err
 }

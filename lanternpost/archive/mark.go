@@ -45,6 +45,7 @@ var (
 
 	errBackup        = errors.Join(errors.New("the folder or bucket is a backup's copy"), ErrOtherArchive)
 	errOtherNewsroom = errors.New("the folder or bucket is another newsroom's")
+	errDamagedMark   = errors.New("the folder or bucket has a damaged mark, and may be another newsroom's. Only if it is yours, remove mark/0 from a bucket, or ma/mark/0 from a folder")
 	errOtherCell     = errors.New("the folder or bucket has nothing of this cell's. Only to go on without that, put any file at marked-by-N/0 in a bucket, or ma/marked-by-N/0 in a folder, where N is the cell's number")
 )
 

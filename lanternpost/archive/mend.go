@@ -247,7 +247,7 @@ func (m *mending) end(ctx context.Context, reported []Part) error {
 			return failureIn(a, errors.New("it has lost its mark meanwhile"))
 		case filling && m.unreadable > 0: // it lacks what another may still have
 			continue
-		case filling || remark:
+		case filling || remark || isNameless(ctx, a):
 			if err := m.asUser(intake.Entry{}).markFilled(ctx, a); err != nil {
 				return failureIn(a, err)
 			}

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/when"
+	"example.org/wick/lanternpost/archive"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	firstLogged = 7
 	// growsWithin is several beats, and the time to store one.
 	growsWithin = 5 * time.Second
+	// answersWithin is how long an archive has to show that it is up.
+	answersWithin = 4 * time.Second
 )
 
 // checkNoLog fails if the archives have a log that an abandoned upgrade has left. The converted spool would lack its writes, and so never serve.
@@ -24,25 +29,39 @@ func (n *node) checkNoLog(ctx context.Context, level int) error {
 		return nil
 	}
 	if n.desk == nil {
-		return checkNoLogIn(ctx, n.intake)
+		return checkNoLogIn(ctx, ctx, n.intake)
 	}
 	store, _, err := n.desk.Existing()
 	if err != nil || store == nil {
 		return err
 	}
+	var searching errgroup.Group
+	for _, one := range archive.Copies(store) { // each by itself, so that one which is down hides nothing
+		searching.Go(func() error { return n.checkNoLogOf(ctx, one) })
+	}
+	return searching.Wait()
+}
+
+// checkNoLogOf soon gives up on an archive that says nothing, since the cell is stopped meanwhile. One that answers may take its time.
+func (n *node) checkNoLogOf(ctx context.Context, one archive.Archive) error {
+	search, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	archive.NameSilent(search, one, answersWithin, func(archive.Archive) {
+		fmt.Printf("%s has not answered in %v.\n", one, answersWithin)
+		giveUp()
+	})
 	cfg := n.intake
-	for _, log := range store.Logs() { // one at a time, so that one which is down hides nothing
-		cfg.Archives = []intake.Archive{log}
-		if err := checkNoLogIn(ctx, cfg); err != nil {
-			return fmt.Errorf("%s: %w", log, err)
-		}
+	cfg.Archives = one.Logs()
+	if err := checkNoLogIn(ctx, search, cfg); err != nil {
+		return fmt.Errorf("%s: %w", one, err)
 	}
 	return nil
 }
 
 // checkNoLogIn lets a conversion go on beside an archive that is down, since that keeps the original, and the node looks again before it serves.
-func checkNoLogIn(ctx context.Context, cfg intake.Config) error {
-	head, err := intake.LogHead(ctx, cfg)
+// Only its first look ends with first.
+func checkNoLogIn(ctx, first context.Context, cfg intake.Config) error {
+	head, err := intake.LogHead(first, cfg)
 	if errors.Is(err, intake.ErrNoLog) {
 		return nil
 	}

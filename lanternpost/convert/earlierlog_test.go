@@ -1,11 +1,13 @@
 package convert
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -14,6 +16,7 @@ import (
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/lanternpost/archive"
 )
 
 func TestTheLogOfAnAbandonedUpgradeStopsTheNextAndNoFolderIsMade(t *testing.T) {
@@ -35,6 +38,34 @@ func TestTheLogOfAnAbandonedUpgradeStopsTheNextAndNoFolderIsMade(t *testing.T) {
 		must.Succeed(t, errors.Join(os.RemoveAll(dir+"/first/log"), n.checkNoLog(ctx, 6)))
 		if _, err := os.Stat(dir + "/second"); err == nil {
 			t.Error("it has made a folder, which the desk's user may not own")
+		}
+	})
+}
+
+// A silentFolder takes requests, and never answers.
+type silentFolder struct{ archive.Folder }
+
+func (silentFolder) Get(ctx context.Context, _ string, _ int) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (f silentFolder) Logs() []intake.Archive { return []intake.Archive{silentLog{f.Folder.Logs()[0]}} }
+
+type silentLog struct{ intake.Archive }
+
+func (silentLog) List(ctx context.Context, _, _ string) ([]string, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestASilentArchiveIsSoonPassedOver(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n := &node{intake: testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]}
+		began := time.Now()
+		err := n.checkNoLogOf(t.Context(), silentFolder{archive.Folder(t.TempDir())})
+		if took := time.Since(began); err != nil || took != answersWithin {
+			t.Errorf("it gives %v after %v", err, took)
 		}
 	})
 }

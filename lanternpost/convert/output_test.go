@@ -23,7 +23,7 @@ func printTo(t *testing.T, file *os.File) {
 // A node may have other such folders, with older data, and their names give only the day.
 func TestTheFolderOfTheOriginalIsNamed(t *testing.T) {
 	w := fixture.Open(t, fixture.Level6)
-	w.StartBucket()
+	w.KeepBucketDown() // which does not stop a conversion
 	output := filepath.Join(t.TempDir(), "output")
 	printTo(t, must.Get(os.Create(output))(t))
 	must.Succeed(t, (&spoolCmd{deskOf(w, 0)}).Run(t.Context()))

@@ -129,3 +129,15 @@ func TestDamageThatAnotherCellReadsIsMended(t *testing.T) {
 		s.await("alarm before the scrub's own reading", archive.ScrubEvery/2, s.alarmed("no copy"))
 	})
 }
+
+func TestARottenMarkIsMendedInTheNextPass(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := startScrubbed(t, 1, 1)
+		s.pauseNetwork()
+		time.Sleep(3 * scrubEvery) // the first pass writes every mark
+		for _, f := range s.folders {
+			must.Succeed(t, os.WriteFile(string(f)+"/ma/mark/0", []byte("rotten"), 0o600))
+			s.await("its mark", 3*scrubEvery, func() bool { return archive.CheckNamed(t.Context(), f, s.Address) == nil })
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -145,7 +147,8 @@ func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	theirs := newsroom.Folder(t.TempDir())
 	must.Succeed(t, ours.Put(ctx, "mark", 0, []byte("lanternpost\n"))) // as an earlier release wrote it
 	room := startMarked(t, ours)
-	startMarked(t, theirs)
+	neighbour := startMarked(t, theirs)
+	must.Succeed(t, neighbour.Close())
 	if archive.CheckMark(ctx, theirs, room.Dir()) == nil {
 		t.Error("the check passes it")
 	}
@@ -154,6 +157,17 @@ func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	}
 	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: archive.Mirror(theirs, newsroom.Folder(t.TempDir()))}).Rooms[0].Archive().Keep(ctx, []byte("more")); err == nil {
 		t.Error("a new newsroom uses it")
+	}
+	logged := must.Get(theirs.Logs()[0].List(ctx, "log/0/", ""))(t)
+	brief, stop := context.WithTimeout(ctx, time.Minute)
+	defer stop()
+	alone, err := newsroom.Open(brief, newsroom.Config{Intake: testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0], Archive: theirs})
+	if err == nil {
+		_, err = alone.Archive().Keep(ctx, []byte("more"))
+		alone.Close()
+	}
+	if err == nil || !slices.Equal(logged, must.Get(theirs.Logs()[0].List(ctx, "log/0/", ""))(t)) || archive.CheckMark(ctx, theirs, neighbour.Dir()) != nil {
+		t.Error("a new newsroom that has no other uses it")
 	}
 	backup := newsroom.Folder(t.TempDir())
 	must.Get(archive.BackUp(ctx, backup, ours))(t)
