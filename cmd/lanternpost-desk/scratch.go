@@ -59,11 +59,11 @@ func inScratch(cfg config, use func(dir string) error) error {
 	if err == nil {
 		defer lock.Close()
 		syscall.Flock(int(lock.Fd()), syscall.LOCK_EX) // where there are no locks, clearScratch gets none either
-		err = os.WriteFile(filepath.Join(dir, scratchProof), []byte(filepath.Base(dir)), 0o600)
+		err = durable.WriteFile(filepath.Join(dir, scratchProof), []byte(filepath.Base(dir)), 0o600)
 	}
 	work := filepath.Join(dir, scratchWork)
 	if err == nil {
-		err = os.Mkdir(work, 0o700)
+		err = durable.MkdirAll(work, 0o700)
 	}
 	if err == nil {
 		err = use(work)
