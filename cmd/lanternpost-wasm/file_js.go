@@ -30,18 +30,30 @@ type file struct {
 }
 
 func (f *file) inspect() (*source.Document, error) {
-	// A browser may give a file that has gone the size 0, and then nothing would read it.
-	if f.size == 0 {
-		if _, err := browser.Await(f.blob.Call("arrayBuffer")); err != nil {
-			return nil, source.Changed(f.path)
-		}
+	if !f.hasItsSize() {
+		return nil, source.Changed(f.path)
 	}
-	document, err := source.NewDocument(path.Base(f.path), f.size, f)
+	document, err := source.NewChangeable(path.Base(f.path), f.size, f, f.hasItsSize)
 	if err != nil {
 		return nil, err
 	}
 	// A search that could not read the file would say that it found nothing.
 	return document, f.failed
+}
+
+// hasItsSize reads the file to its end. Firefox keeps the size from the choosing and ends every slice
+// there, whatever has been written since, and a browser may give a file that has gone the size 0.
+func (f *file) hasItsSize() bool {
+	reader := f.blob.Call("stream").Call("getReader")
+	for read := int64(0); read <= f.size; {
+		next, err := browser.Await(reader.Call("read"))
+		if err != nil || next.Get("done").Bool() {
+			return err == nil && read == f.size
+		}
+		read += int64(next.Get("value").Length())
+	}
+	browser.Await(reader.Call("cancel"))
+	return false
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -62,7 +74,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-// fetch fails if the file has been changed or removed since it was chosen.
+// fetch fails if the file has been removed since it was chosen, and in Chromium if it has been changed.
 func (f *file) fetch(start int64) error {
 	size := int(min(windowSize, f.size-start))
 	buffer, err := browser.Await(f.blob.Call("slice", start, start+int64(size)).Call("arrayBuffer"))

@@ -86,6 +86,25 @@ test("nothing that a source has chosen is dropped without a word", { timeout }, 
     await tab.write("A draft.");
   });
 
+  await t.test("a message and its document outlast a second tab during their review, and do not come back once sent", async () => {
+    async function yieldToAnotherTab() {
+      const second = await browser.open(site.link);
+      await second.press("Use it here");
+      await second.see("Welcome back");
+      await second.page.close();
+      await tab.press("Use it here");
+      await tab.unlock(codename);
+    }
+    await tab.fill("#text", "My long story.");
+    await tab.choose(write("memo.txt"));
+    await yieldToAnotherTab();
+    assert.deepEqual(await held(), ["My long story.", "memo.txt"]);
+    await tab.press("Send");
+    await tab.press("Send it as it is");
+    await tab.see("Received in full");
+    assert.deepEqual(await held(), [""]);
+  });
+
   await t.test("a thread opens at the first reply since the source wrote", async () => {
     const id = await stage.editor.find("A tip.");
     for (const word of ["First.", "Second.", "Third."]) await stage.editor.reply(id, `${word} ${"And more words. ".repeat(60)}`);
@@ -116,6 +135,25 @@ test("nothing that a source has chosen is dropped without a word", { timeout }, 
     } finally {
       desk.kill("SIGCONT");
     }
+  });
+
+  await t.test("Firefox, which reads a changed file without complaint, sends only what was chosen and checked", async () => {
+    tab = await (await Browser.launch(stage, "firefox")).open(site.link);
+    await tab.begin(() => {});
+    await add("#file", write("grown.txt", "x".repeat(1000)));
+    await tab.page.$eval("#file", ({ files }) => files[0].size);
+    write("grown.txt", "y".repeat(1001));
+    await tab.press("Send");
+    await tab.see("grown.txt has changed since it was checked", 20_000);
+    for (const after of ["y".repeat(600_000), "x".repeat(600_001)]) {
+      await tab.choose(write("long.txt", "x".repeat(600_000)));
+      write("long.txt", after);
+      await tab.press("Send it as it is");
+      await tab.see("has changed since it was checked", 20_000);
+      await tab.press("Do not send it");
+      await tab.field("#items");
+    }
+    assert.doesNotMatch(await tab.text(), /Received in full/);
   });
 
   await t.test("no page had an error", () => assert.deepEqual(stage.complaints, []));

@@ -75,11 +75,15 @@ func testALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
 // confirm presses the button on the page that asks whether to delete.
 func (c *client) confirm(asking string, parts ...string) {
 	c.t.Helper()
+	c.want(200, "POST", "/bulk", confirming(asking), parts...)
+}
+
+func confirming(asking string) url.Values {
 	form := url.Values{"do": {"delete"}}
 	for _, field := range regexp.MustCompile(`type="hidden" name="(\w+)" value="([^"]*)"`).FindAllStringSubmatch(asking, -1) {
 		form.Add(field[1], field[2])
 	}
-	c.want(200, "POST", "/bulk", form, parts...)
+	return form
 }
 
 func TestDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {

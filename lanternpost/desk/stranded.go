@@ -169,8 +169,8 @@ func (d *Desk) reassign(v *visit, h screens.HandOver) (t screens.Tally, err erro
 		t, err = v.onEach(picks, func(ctx context.Context, p screens.Pick) error { return d.room.HandOver(ctx, p.ID, p.Version, h.Heir) })
 		return err
 	})
-	if err == errUnconfirmed { // an error takes the tally's place
-		err = screens.Refusal(screens.StatusUntold, fmt.Sprintf("Handed over: %d of %d. %s", t.Done, len(picks), errUnconfirmed))
+	if err == errUnconfirmed || err == nil && d.room.Archived(v.ctx) != nil { // a repeat finds none of what it handed over before
+		err = unconfirmedAfter("Handed over: %d of %d.", t.Done, len(picks))
 	}
 	return t, err
 }

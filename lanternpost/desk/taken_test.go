@@ -294,6 +294,41 @@ func testAHandOverIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
 	folder.Down.Store(true)
 	ada.want(202, "POST", "/people", url.Values{"stranded": {"bo"}, "heir": {"ada"}}, "Handed over: 1 of 1", "would undo it")
 	ada.want(200, "GET", api, nil)
+	ada.await("/", "No editor can see 1 restricted conversation", false)
+	ada.want(202, "POST", "/people", url.Values{"stranded": {"bo"}, "heir": {"ada"}}, "Handed over: 0 of 0", "would undo it")
+}
+
+func TestARepeatedDeletionOfManyIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		folder := newFailingFolder(t)
+		c := openCellsOn(t, 1, 1, folder)
+		ada := c.program("ada", true)
+		form := url.Values{"do": {"delete"}}
+		for range 2 {
+			id := c.Begin().ID
+			form.Add("id", ada.ticked("/c/"+id.String(), id, "delete").Get("id"))
+		}
+		form = confirming(ada.want(200, "POST", "/bulk", form))
+		folder.Down.Store(true)
+		ada.want(202, "POST", "/bulk", form, "Deleted: 2 of 2", "would undo it")
+		ada.want(202, "POST", "/bulk", form, "Deleted: 0 of 2", "would undo it")
+	})
+}
+
+func TestAPurgeIsNotConfirmedUntilTheArchiveHasIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		folder := newFailingFolder(t)
+		c := openCellsOn(t, 1, 1, folder)
+		ada := c.program("ada", true)
+		ada.await("/?view=silent", c.Begin().ID.String(), true)
+		purge := Purge{Window: Window{Since: time.Now().Add(-time.Minute), Until: time.Now().Add(time.Minute)}}
+		folder.Down.Store(true)
+		ada.want(202, "POST", "/api/purge", purge, "deleted: 1", "would undo it")
+		ada.want(202, "POST", "/api/purge", purge, "deleted: 0", "would undo it")
+		folder.Down.Store(false)
+		testnet.Eventually(t, "the log has caught up", func() bool { return c.Rooms[0].Archived(t.Context()) == nil })
+		ada.want(200, "POST", "/api/purge", purge)
+	})
 }
 
 // The log ends well before the cell does, so the restore is stale.
