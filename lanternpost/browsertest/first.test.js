@@ -41,6 +41,7 @@ test("a source's first minute", { timeout }, async (t) => {
     assert(await tab.isInSight("a.primary"));
     await page.reload();
     await tab.see("Throw away the codename that you were given");
+    assert(await startsInSight(".notice"), "the warning begins out of sight");
     assert(await tab.isInSight("button.primary"));
     await picture("reloaded");
     await page.reload();
@@ -100,18 +101,26 @@ test("a source's first minute", { timeout }, async (t) => {
   });
 
   let codename;
-  await t.test("beside the codename's screens, 130 words lead to Send, and each button is in view, with a greeting and teams that come meanwhile", async () => {
+  await t.test("130 words, and 40 on the codename's screens, lead to Send, and each button is in view, with a greeting and teams that come meanwhile", async () => {
     const words = [];
-    async function read(screen, last) {
+    const noting = [];
+    async function read(screen, last, count = words) {
       assert(await tab.isInSight(last), `${last} is out of sight on ${screen}`);
-      words.push(...(await tab.wordsUpTo(last)));
+      count.push(...(await tab.wordsUpTo(last)));
       await picture(screen);
       await tab.audit(`first-${screen}`);
     }
     await read("1-welcome", "button.primary");
     await whileTheDeskHangs(async () => {
       await tab.press("Begin a conversation");
-      codename = await tab.typeCodenameBack();
+      await tab.see("This is your codename");
+      codename = (await tab.all(".words li")).join(" ");
+      assert.doesNotMatch(await tab.text(), /Example Courier/);
+      await read("1-codename", "a.primary", noting);
+      await tab.press("I have noted it");
+      await tab.fill("#codename", codename);
+      await read("1-check", "button.primary", noting);
+      await tab.press("Continue");
       await tab.field("[data-wait]");
       words.push(...(await tab.wordsUpTo("main .card")));
       assert(await tab.isInSight("main .card button"));
@@ -128,6 +137,7 @@ test("a source's first minute", { timeout }, async (t) => {
     assert(await tab.isInSight(".teams label:last-of-type"), "the last team is out of sight");
     await read("4-teams", "#compose .primary");
     t.diagnostic(`${words.length} words: ${words.join(" ")}`);
+    assert(noting.length <= 40, `${noting.length} words for the codename: ${noting.join(" ")}`);
     assert(words.length <= 130, `${words.length} words: ${words.join(" ")}`);
     assert.match(words.join(" "), /Never use a work device.*secret codename.*talking to you first.*Who is to read.*Sport.*Leave out anything/);
     assert.doesNotMatch(words.join(" "), /proxy|pacing|sealed|internet address/i);
@@ -283,6 +293,22 @@ test("a source's first minute", { timeout }, async (t) => {
     await picture("11-void");
     assert.doesNotMatch(await tab.text(), /^Send$|Add documents/m);
     assert.equal(await page.$eval("#text", (box) => box.checkVisibility() && box.value), "Here is the memo.");
+  });
+
+  await t.test("the warning of a codename that another tab has displaced starts in sight", async () => {
+    await tab.press("Lock");
+    await tab.see("Welcome back");
+    await tab.press("Erase from this browser");
+    await tab.press("Begin a conversation");
+    await tab.see("This is your codename");
+    const second = await browser.open(site.link);
+    await second.press("Use it here");
+    await second.begin(() => {});
+    await second.page.close();
+    await tab.press("Use it here");
+    await tab.see("does not open this conversation, throw it away");
+    assert(await startsInSight(".notice"), "the warning begins out of sight");
+    assert(await tab.isInSight("#main .primary"));
   });
 
   await t.test("no page had an error", () => assert.deepEqual(stage.complaints, []));

@@ -131,7 +131,7 @@ func testAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T)
 	connect := s.ResumeOffline()
 	s.Say("for the lawyers")
 	connect()
-	mara.say(s)
+	mara.sayWith(lanternpost.ErrMissing, s)
 	if slices.ContainsFunc(mara.history(s)[1:], func(e lanternpost.Entry) bool { return e.Kind == lanternpost.FromSource }) {
 		t.Fatal("the tip is saved for a team that is not shown it")
 	}
@@ -142,7 +142,7 @@ func testAnEarlierRestrictedSourceSendsNothingToATeamThatIsShutOut(t *testing.T)
 		t.Errorf("writing gives %v", err)
 	}
 	mara.chooses(s, 0)
-	mara.say(s, "for you, then")
+	mara.sayWith(lanternpost.ErrMissing, s, "for you, then")
 	mara.reads(s, "plain an old tip", "for you, then")
 	omar.reads(s, "404")
 }

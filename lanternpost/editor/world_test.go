@@ -131,11 +131,18 @@ func (w *world) tip(team uint16, texts ...string) *rig.Source {
 }
 
 func (w *world) say(s *rig.Source, texts ...string) {
+	w.t.Helper()
+	w.sayWith(nil, s, texts...)
+}
+
+// sayWith is say with the error that waiting must give, for a story that holds a message back.
+func (w *world) sayWith(want error, s *rig.Source, texts ...string) {
+	w.t.Helper()
 	for _, text := range texts {
 		s.Say(text)
 	}
-	if err := s.WaitSent(w.t.Context()); err != lanternpost.ErrMissing { // some stories hold an earlier message back
-		must.Succeed(w.t, err)
+	if err := s.WaitSent(w.t.Context()); err != want {
+		w.t.Fatalf("waiting gives %v, want %v", err, want)
 	}
 }
 

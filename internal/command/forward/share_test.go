@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/rigs/virtual"
 )
 
 func TestUploadsThatAreNotReadShareOneWindow(t *testing.T) {
@@ -56,6 +57,33 @@ func TestUploadsThatAreNotReadShareOneWindow(t *testing.T) {
 	if failed == uploads-1 {
 		t.Error("the upload that was left did not go on")
 	}
+}
+
+func TestEvenASmallWriteWaitsWhileNothingLeaves(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := testservice.Start(t, testnet.Options{}, intake.Config{})
+		session := must.Get(s.Dial(wick.Config{Network: s.Network}))(t)
+		s.Stop(0)
+		var side streamSide
+		for range 24 {
+			side = streamSide{must.Get(session.OpenStream(t.Context(), wick.Bulk))(t)}
+			must.Get(side.Stream.Write(make([]byte, protocol.BulkWindow/12)))(t)
+		}
+		written := make(chan error)
+		go func() {
+			_, err := io.WriteString(side, "more")
+			written <- err
+		}()
+		select {
+		case err := <-written:
+			t.Fatalf("an upload that was over its share took more, and gave %v", err)
+		case <-time.After(4 * rarestLook):
+		}
+		side.Reset()
+		if <-written == nil {
+			t.Error("a write to a stream that was reset succeeded")
+		}
+	})
 }
 
 func TestAnUploadThatIsOverItsShareDoesNotStandStill(t *testing.T) {

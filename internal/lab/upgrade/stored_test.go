@@ -223,11 +223,11 @@ func expected(t *testing.T, w stored, was, now fixture.Answers) fixture.Answers 
 		}
 	}
 	// A program that reads an entry again calls its signer former if she has left the conversation since, as ann has this one.
-	if restricted, reads := was[path("restricted")+"?from=0"].(object); reads && w.Sealed {
-		for i, entry := range page(now, "restricted")["entries"].([]any) {
-			if entry := entry.(object); entry["seal"] == "former" && (i == 2 || i == 3) { // her audience entry, and its share
-				restricted["entries"].([]any)[i].(object)["seal"] = "former"
-			}
+	if restricted, reads := was[path("restricted")+"?from=0"].(object); reads && w.Sealed && w.restored {
+		entries := restricted["entries"].([]any)
+		entries[2].(object)["seal"] = "former" // her audience entry
+		if w.level >= 7 {
+			entries[3].(object)["seal"] = "former" // its share
 		}
 	}
 	if w.level >= 5 {

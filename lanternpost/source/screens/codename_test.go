@@ -19,6 +19,36 @@ func (v visitor) wantNo(page, text string) {
 	}
 }
 
+func TestOlderTabsDoNoHarmToAnOpenConversationAndTheNextHasAnotherCodename(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		address := r.Address.String()
+		v := visit(t, r, t.TempDir(), address)
+		v.press("begin", "address", address)
+		codename := v.now().Entrance.Codename
+		v.press("check", "codename", string(codename))
+		v.press("send", "text", "a tip")
+		for _, form := range [][]string{
+			{"restart"}, {"retry"}, {"reconnect"}, {"find", "another", "yes"}, {"begin", "address", address},
+			{"return", "address", address, "codename", string(lanternpost.NewCodename())}, {"direct"},
+			{"show", "screen", "earlier"}, {"show", "screen", "void"}, {"show", "screen", "welcome"}, {"show", "screen", "check"},
+		} {
+			v.wantNo(v.press(form[0], form[1:]...), "This is your codename")
+			v.want(v.Page(t.Context(), ""), `formaction="lock"`, "Your message")
+			v.want(v.Thread(t.Context(), ""), "a tip")
+		}
+		v.want(v.press("lock"), "Welcome back")
+		v.want(v.press("show", "screen", "check"), "Welcome back")
+		v.want(v.press("unlock", "address", address, "codename", string(codename)), `formaction="lock"`)
+
+		v.press("erase")
+		v.want(v.press("begin", "address", address), "This is your codename")
+		if v.now().Entrance.Codename == codename {
+			t.Error("a new conversation has the erased one's codename")
+		}
+	})
+}
+
 func TestNothingIsKeptOrSentBeforeTheCodenameIsTypedBack(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		r := rig.Start(t, 1, 0, newsroom.Config{})
