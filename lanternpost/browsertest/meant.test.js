@@ -196,7 +196,7 @@ async function backIsAStepBack(stage) {
   await page.locator("html[lang=fr] #text").waitFor();
   const second = await context.newPage();
   await second.goto(site.link);
-  await see(second, "that you were still checking is lost");
+  await see(second, "writing or checking there waits");
   await press(second, "Use it here");
   await page.locator("html[lang=fr] #other-tab").waitFor();
 }
