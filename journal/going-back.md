@@ -18,7 +18,8 @@ Package `goback` compares the two states, and needs no record of the acts. It ed
 ## The rules
 
 - A choice is always kept. So is a deletion, and a change of readers that shuts somebody out, unless `--undo` names the conversation.
-- A conversation that the log lacks was deleted only if the log follows from the backup: it ends later, and no stale restore lies between, but for going back to this very backup. Otherwise it is kept to the name `salvaged`.
+- A conversation that the log lacks was deleted only if the log's spool once had it: that comes from the backup's, or the conversation began before the two parted (3481). Otherwise it is kept to the name `salvaged`.
+- A session ends if the log shows that it had ended or was replaced, if a choice is kept, or if the log has lost the conversation (3482).
 - Histories are spared only if the log also has its end. That takes `--died`, or most authorities having last heard the cell within ten seconds of that end. An archive that was put back by less than that passes.
 - Accounts come from the log, so a removed editor stays removed. All are still suspended, since going back may follow a theft.
 
@@ -30,6 +31,7 @@ The first version also copied the log's readers whatever they were, and so would
 
 ## What is left
 
+- After going back too far and then less far, nothing tells a conversation that began between the two backups and was deleted from one that the first restore lost. Both are kept to `salvaged`. A list of what each restore gave up would tell, but it has no bound.
 - An undeleted conversation has the backup's readers. The log has lost any later restriction with the rest, and the command says so.
 - In a sealed newsroom the kept restriction is the desk's. The signed entry that told the source is lost with the other entries, until an editor sets the readers again.
 - The audit log goes back, and so does `seal-stored`.
@@ -37,4 +39,6 @@ The first version also copied the log's readers whatever they were, and so would
 
 ## Where the proof is kept
 
-The time of the amended backup was first a new field of `conversation-restored`. That changes a record of level 7, which `TestGoldenCalls` rightly refused. It is now an entry of its own, `conversation-amended`, which an earlier release never reads, and whose absence is the safe side. A later stale restore by such a release leaves the entry, so it counts only while the last stale restore has withheld nothing.
+The time of the amended backup was first a new field of `conversation-restored`. That changes a record of level 7, which `TestGoldenCalls` rightly refused. It is now an entry of its own, `conversation-amended`, which an earlier release never reads, and whose absence is the safe side. It only spares the histories.
+
+Which spool comes from which is in another entry, `conversation-line`: for each stale restore, how far its copy had come. The desk writes it, so it covers every kind of restore. Without it the line seems shorter, which is the safe side.

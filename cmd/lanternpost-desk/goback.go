@@ -52,7 +52,7 @@ func (c restoreCmd) goBack(ctx context.Context, cfg config, r intake.Recovery, h
 	list("These conversations stay deleted", report.Deleted)
 	list("These have a document that stays deleted", report.Shredded)
 	list("These keep the readers that they were given since", report.Restricted)
-	list(`The log cannot show who may read these, so they are kept to an editor named "salvaged"`, report.Hidden)
+	list(`The log cannot show whether these were deleted, or who may read them, so they are kept to an editor named "salvaged"`, report.Hidden)
 	list("These are back, with the readers that the backup has, and their codenames bring back no history", report.Undeleted)
 	if len(report.Deleted)+len(report.Shredded)+len(report.Restricted) > 0 {
 		fmt.Println("To undo any of that, move the new spool away, and run this again with --undo and the IDs.")
@@ -60,7 +60,10 @@ func (c restoreCmd) goBack(ctx context.Context, cfg config, r intake.Recovery, h
 	if report.Whole {
 		return got, "Sources' choices are kept. Every account is suspended: docs/restore.md says what to do.", nil
 	}
-	fmt.Printf("Nothing shows that the log has all that happened since the backup. It ends at %s: --died is your word that the cell stopped then.\n", head.UTC().Format(time.RFC3339))
+	fmt.Println("Nothing shows that the log has all that happened since the backup.")
+	if report.Unvouched {
+		fmt.Printf("It ends at %s: --died is your word that the cell stopped then.\n", head.UTC().Format(time.RFC3339))
+	}
 	return got, "", nil
 }
 

@@ -40,6 +40,8 @@ type Report struct {
 	Undeleted []tipline.ID
 	// Whole says that the log showed everything, so that no other history is withheld.
 	Whole bool
+	// Unvouched says that it would have, had anybody vouched for its end.
+	Unvouched bool
 }
 
 // Amend reads the backup, and returns an [intake.Recovery.Amend]. The report is complete once the recovery has succeeded.
@@ -83,8 +85,11 @@ func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Repor
 	was := restoresOf(spool)
 	now := restoresOf(later)
 	sameCell := bytes.Equal(spool.Entry(conversation.SaltKey), later.Entry(conversation.SaltKey))
-	follows := sameCell && p.logFollows(was, now, conversation.AmendedTime(later.Entry(conversation.AmendedKey)))
-	report.Whole = follows && logIsWhole && !p.Stale
+	shared := lineOf(spool, p.Made).Shared(lineOf(later, p.LogEnd))
+	follows := sameCell && !p.Made.IsZero() && !shared.Before(p.Made)
+	lostNothing := follows && now.Withheld.Equal(was.Withheld) && !p.Stale
+	report.Whole = lostNothing && logIsWhole
+	report.Unvouched = lostNothing && !logIsWhole
 	var amended time.Time
 	if report.Whole {
 		amended = p.Made
@@ -97,20 +102,16 @@ func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Repor
 	if !sameCell || p.Made.After(p.LogEnd) { // the log has nothing that came after the backup
 		return nil
 	}
-	k := keeper{spool: spool, undo: p.Undo, follows: follows, report: report}
+	k := keeper{spool: spool, undo: p.Undo, follows: follows, shared: shared, report: report}
 	if err := k.read(later); err != nil {
 		return err
 	}
 	return spool.EachSession(k.conversation)
 }
 
-// logFollows reports that the log's spool comes from the backup's, so that whatever it lacks was deleted.
-// A stale restore between the two may have lost anything, unless it went back to this very backup.
-func (p Plan) logFollows(was, now conversation.Restores, amended time.Time) bool {
-	if p.Made.IsZero() || p.Made.After(p.LogEnd) {
-		return false
-	}
-	return now.Stale.Equal(was.Stale) || amended.Equal(p.Made) && now.Withheld.Before(now.Stale)
+// lineOf returns the past of a spool that ends at some time.
+func lineOf(w *rewrite.Rewrite, end time.Time) conversation.Line {
+	return conversation.ReadLine(w.Entry(conversation.LineKey)).Then(conversation.Stretch{Stale: restoresOf(w).Stale, Until: end})
 }
 
 func restoresOf(w *rewrite.Rewrite) (r conversation.Restores) {

@@ -2,6 +2,7 @@ package goback
 
 import (
 	"slices"
+	"time"
 
 	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
@@ -17,10 +18,12 @@ const (
 
 // A keeper takes from each conversation of the backup what the log's has lost.
 type keeper struct {
-	spool   *rewrite.Rewrite
-	undo    []tipline.ID
-	follows bool // see [Plan.logFollows]
-	report  *Report
+	spool  *rewrite.Rewrite
+	undo   []tipline.ID
+	report *Report
+	// The log's spool and the backup's have the same past until shared. If it follows, that is all of the backup's.
+	shared  time.Time
+	follows bool
 
 	// These are the log's, by box.
 	heads    map[rewrite.ID][]byte
@@ -60,7 +63,7 @@ func (k *keeper) conversation(stored *rewrite.Stored) error {
 	changed := true
 	var err error
 	switch {
-	case !undone && (later.Stage == conversation.Deleting || absent && k.follows):
+	case !undone && (later.Stage == conversation.Deleting || absent && k.logOnceHad(&h)):
 		s.Stage = conversation.Deleting
 		s.Over = true
 		k.report.Deleted = append(k.report.Deleted, h.ID)
@@ -85,21 +88,34 @@ func (k *keeper) conversation(stored *rewrite.Stored) error {
 	return err
 }
 
-// withhold takes the safe side for a conversation whose source may have made any choice.
+// logOnceHad reports that the log can lack a conversation only by its deletion.
+func (k *keeper) logOnceHad(h *conversation.Head) bool {
+	opened := h.Opened
+	if opened.Equal(conversation.DayOf(opened)) { // it has lost its time of day
+		opened = opened.AddDate(0, 0, 1)
+	}
+	return k.follows || !h.Opened.IsZero() && opened.Before(k.shared)
+}
+
+// withhold takes the safe side for a conversation whose source may have made any choice, on any device.
 func withhold(s *conversation.Step) {
+	s.Over = true
 	if !s.NoHistory {
 		s.NoHistory = true
 		s.Note(conversation.NoteDoubted)
 	}
 }
 
+// choose keeps what the source has done since. A session that it has left behind ends, since replies may wait in it.
 func choose(s *conversation.Step, later *conversation.Head) (changed bool) {
+	changed = !s.Over && (later.Over || later.Session != s.Session)
 	for _, option := range offline.Options {
 		if later.HasChosen(option) && !s.HasChosen(option) {
 			offline.Choose(s, option)
 			changed = true
 		}
 	}
+	s.Over = s.Over || changed
 	return changed
 }
 

@@ -46,6 +46,7 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	var amended intake.Entry
 	if err == nil && last.Era != n.node.Era() {
 		amended, err = n.node.Get(ctx, conversation.AmendedKey)
+		err = errors.Join(err, n.endStretch(ctx, last))
 	}
 	if err == nil && last.Era != n.node.Era() {
 		last = n.nextEra(last, conversation.AmendedTime(amended.Value))
@@ -55,6 +56,21 @@ func (n *Newsroom) readEra(ctx context.Context) error {
 	n.restores = last
 	n.uncompared.Store(last.Uncompared)
 	return err
+}
+
+// endStretch saves how far a stale copy had come, so that going back can tell what was deleted from what that lost.
+func (n *Newsroom) endStretch(ctx context.Context, last conversation.Restores) error {
+	from := n.node.Recovered()
+	if last.Era == 0 || !from.Stale || from.From != last.Era {
+		return nil
+	}
+	e, err := n.node.Get(ctx, conversation.LineKey)
+	if err != nil {
+		return err
+	}
+	e.Key = conversation.LineKey
+	e.Value, _ = json.Marshal(conversation.ReadLine(e.Value).Then(conversation.Stretch{Stale: last.Stale, Until: from.Time})) // it always encodes
+	return n.node.Swap(ctx, e)
 }
 
 func (n *Newsroom) nextEra(last conversation.Restores, amended time.Time) conversation.Restores {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -133,9 +134,14 @@ func (w *stored) restoreWith(t *testing.T, flags ...string) {
 		}
 		converted = convertBackupWithKills(t, w.this, w.Etc(0), "desk.toml", backup, w.flags()...)
 	}
+	asks := w.level < peer.Level && !slices.Contains(flags, "--go-back")
 	for cell := range fixture.Cells {
 		said, err := w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted)...)
-		if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(said); died != nil { // its log is whole, or this release has never served it
+		neverServed := err != nil && strings.Contains(said, "the archives have no log of this cell")
+		if neverServed != asks {
+			t.Errorf("the restore should ask whether this release has served: %t. It says: %s", asks, said)
+		}
+		if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(said); died != nil && (w.level == peer.Level || neverServed) { // or its log is whole
 			said, err = w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted, "--died", died[1])...)
 		}
 		if err != nil || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
