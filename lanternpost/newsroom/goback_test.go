@@ -142,7 +142,9 @@ func testADeletionOutlasts(t *testing.T, first string) {
 		must.Succeed(t, r.Rooms[0].Archived(ctx))
 		return r.BackUpToGoBack(0)
 	}
-	monday, tuesday, wednesday := backUp(), backUp(), backUp()
+	monday := backUp()
+	tuesday := backUp()
+	wednesday := backUp()
 	must.Succeed(t, errors.Join(r.Rooms[0].Delete(ctx, sources[0].ID), r.Rooms[0].Archived(ctx)))
 	for _, s := range sources {
 		s.Close()
