@@ -12,6 +12,7 @@ import (
 const timerSlack = time.Millisecond
 
 // slackenTimers applies to every thread, now and later. A program that links C is left as it is.
+// The whole process waits until each thread has answered, so call it before any can be stuck in a disk.
 func slackenTimers() {
 	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
