@@ -25,10 +25,12 @@ func TestTimersAreSlackenedBeforeTheNodeOpens(t *testing.T) {
 	slack := func() int { return must.Get(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0))(t) }
 	ended, end := context.WithCancel(t.Context())
 	end()
-	if Bound(ended, nil); slack() != 1 {
+	Bound(ended, nil)
+	if slack() != 1 {
 		t.Error("every thread was stopped after the node had opened")
 	}
-	if Opening(ended)(); slack() != int(timerSlack) {
+	Opening(ended)()
+	if slack() != int(timerSlack) {
 		t.Errorf("the node opened with a slack of %d ns", slack())
 	}
 }
