@@ -157,7 +157,9 @@ func TestTheProxyKeepsASessionWhileItIsUsed(t *testing.T) {
 	must.Succeed(t, <-ended)
 
 	files := must.Get(filepath.Glob(filepath.Join(command.Dir, "*")))(t)
-	files = slices.DeleteFunc(files, func(path string) bool { return must.Get(os.Stat(path))(t).Size() == 0 }) // the lock
+	files = slices.DeleteFunc(files, func(path string) bool {
+		return filepath.Base(path) == "lock" && must.Get(os.Stat(path))(t).Size() == 0
+	})
 	if len(files) != 1 || bytes.Contains(must.Get(os.ReadFile(files[0]))(t), []byte("wick1")) {
 		t.Errorf("it has left %v", files)
 	}
