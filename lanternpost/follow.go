@@ -138,7 +138,7 @@ func (c *Conversation) Reconnect(ctx context.Context) error {
 // reopen begins a new run, if this one's session has stopped for want of a disk, or a move has left it with none.
 func (c *Conversation) reopen(ctx context.Context) error {
 	stopped := func() bool {
-		err := c.Session().Err()
+		err := c.Session().Update(ctx, func(*wick.Tx) error { return nil }) // Err would give only why it first ended
 		return errors.Is(err, wick.ErrNotSaved) || errors.Is(err, wick.ErrClosed)
 	}
 	if !stopped() {
