@@ -45,6 +45,9 @@ type Message struct {
 	Cancellable bool
 }
 
+// cannotFetch is the caution for an editor's file that no other device will be offered.
+const cannotFetch = "This app cannot fetch files, and your codename brings back no history on another device. If you need this one, ask the editors to offer it again once you are at a computer"
+
 // draw returns the messages, and the notices that are about none of them.
 func draw(f timeline.Facts) (messages []Message, notices []string) {
 	var before []string
@@ -85,7 +88,7 @@ func messageOf(item timeline.Item) Message {
 		Doubted: item.Doubted, Cancellable: item.Dismissible,
 	}
 	m.Text = strings.ToValidUTF8(cmp.Or(item.Name, item.Text), "\uFFFD") // Objective-C makes nil of any other string
-	if item.Mine || !item.File.Offered {
+	if !item.File.Fetchable {
 		m.Detail = item.State
 	}
 	switch {

@@ -6,6 +6,7 @@ package mobile
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source/timeline"
+	"example.org/wick/lanternpost/words"
 )
 
 const tryPrefix = "try-"
@@ -59,6 +62,9 @@ func (r *Reader) awaitWelcome(secret lanternpost.Secret, try string) error {
 	closed := opened.Close()
 	if err == nil {
 		return closed
+	}
+	if unknown, denied := errors.AsType[*lanternpost.UnknownError](err); denied {
+		err = fmt.Errorf("%w\n%s", err, timeline.WhyUnknown(words.English, unknown))
 	}
 	if keep, unread := lanternpost.Irreplaceable(try, secret); !keep && unread == nil {
 		err = errors.Join(err, lanternpost.Erase(try))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -166,5 +167,58 @@ func TestAPhoneReconnectsOnceItCanSaveAgain(t *testing.T) {
 		must.Succeed(t, p.Reconnect())
 		must.Get(p.Send("1", "a tip"))(t)
 		p.await(t, mobile.Connected, "saved a tip")
+	})
+}
+
+func TestAPhoneReconnectsAfterAReconnectionThatItCouldNotSave(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		p := newPhone(t, r, filepath.Join(t.TempDir(), "here"))
+		codename := p.begin(t)
+		must.Succeed(t, newPhone(t, r, t.TempDir()).resume(t, codename).Close())
+		p.await(t, mobile.Over)
+		must.Succeed(t, os.Rename(p.dir, p.dir+"-away"))
+		if p.Reconnect() == nil {
+			t.Fatal("it has reconnected with no folder")
+		}
+		must.Succeed(t, os.RemoveAll(p.dir))
+		must.Succeed(t, os.Rename(p.dir+"-away", p.dir))
+		must.Succeed(t, p.Reconnect())
+		p.await(t, mobile.Connected)
+	})
+}
+
+func TestAPhoneIsToldOfAVoidingAndWhatWasLostStaysMissing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		r := rig.Start(t, 1, 0, newsroom.Config{})
+		p := newPhone(t, r, t.TempDir())
+		codename := lanternpost.Codename(p.begin(t))
+		secret := codename.Secret(r.Address.String())
+		must.Get(p.Send("", "lost"))(t)
+		p.await(t, mobile.Connected, "saved lost")
+		must.Succeed(t, r.Rooms[0].Delete(ctx, r.Find(codename)))
+		p.await(t, mobile.Over, "saved lost")
+		other := r.Open(lanternpost.Config{Secret: secret, Fresh: true})
+		other.Say("kept")
+		must.Succeed(t, other.WaitSent(ctx))
+		other.Close()
+		must.Succeed(t, p.Reconnect())
+		p.await(t, mobile.Connected, "missing lost", "saved kept")
+
+		other = r.Open(lanternpost.Config{Secret: secret, Return: true})
+		must.Succeed(t, other.WaitReady(ctx))
+		must.Succeed(t, other.Void(ctx))
+		p.await(t, mobile.Over, "missing lost", "saved kept")
+		for range 2 { // a second denial changes nothing
+			must.Succeed(t, p.Reconnect())
+			time.Sleep(20 * time.Second)
+			if _, reason := p.standing(); !strings.HasPrefix(reason, "Your codename is void") {
+				t.Errorf("it is told %q", reason)
+			}
+			if shown := p.shown(); shown[0].State != mobile.Missing || shown[1].State != mobile.Saved {
+				t.Errorf("it shows %+v", shown)
+			}
+		}
 	})
 }

@@ -66,7 +66,7 @@ func (c *Conversation) look(last view) (v view) {
 		v.connected = last.connected
 	}
 	var notices []string
-	v.messages, notices = draw(timeline.Facts{History: history, Status: status, Masthead: masthead, Now: now, Connected: v.connected})
+	v.messages, notices = draw(timeline.Facts{History: history, Status: status, Masthead: masthead, Now: now, Connected: v.connected, CannotFetch: cannotFetch})
 	warnings := timeline.DescribeReaders(words.English, status.Readers).Warnings
 	v.reason = sentences(slices.Concat([]string{v.reason}, notices, warnings)...)
 	return v
@@ -75,7 +75,7 @@ func (c *Conversation) look(last view) (v view) {
 func stateOf(s lanternpost.Status, outdated bool) (state, reason string) {
 	switch session := s.Session; {
 	case s.Unknown != nil:
-		return Over, s.Unknown.Error()
+		return Over, denial(s.Unknown)
 	case timeline.Over(session, s.Err):
 		return Over, text(s.Err)
 	case outdated:
@@ -84,4 +84,12 @@ func stateOf(s lanternpost.Status, outdated bool) (state, reason string) {
 		return Connected, ""
 	}
 	return Connecting, text(s.Session.Trouble)
+}
+
+// denial says why the newsroom has no conversation under the codename.
+func denial(unknown *lanternpost.UnknownError) string {
+	if unknown.Voided {
+		return sentences(timeline.Void.In(words.English), timeline.VoidElsewhere.In(words.English))
+	}
+	return sentences(unknown.Error(), timeline.WhyUnknown(words.English, unknown))
 }

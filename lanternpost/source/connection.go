@@ -16,9 +16,9 @@ func (o *opened) connection(l *words.Language, status lanternpost.Status, coming
 	switch {
 	case errors.Is(status.Err, wick.ErrNotSaved):
 	case status.Voided: // and it is about to be erased
-		return Connection{Tone: Waiting, Title: l.Say("Your codename is void")}
+		return Connection{Tone: Waiting, Title: timeline.Void.In(l)}
 	case status.Unknown != nil && status.Unknown.Voided:
-		return Connection{Tone: Bad, Void: true, Title: l.Say("Your codename is void"), Advice: ErrVoidElsewhere.In(l)}
+		return Connection{Tone: Bad, Void: true, Title: timeline.Void.In(l), Advice: ErrVoidElsewhere.In(l)}
 	case status.Unknown != nil && o.asked.Load():
 		return forgotten(l, status.Unknown)
 	case o.conversation.Outdated() && !c.Over:
@@ -33,12 +33,8 @@ func (o *opened) connection(l *words.Language, status lanternpost.Status, coming
 
 // forgotten is for a reconnection that has found no conversation. The next thing that the source sends begins one.
 func forgotten(l *words.Language, unknown *lanternpost.UnknownError) Connection {
-	why := l.Say("The editors may have deleted it, or your codename may have been voided on another device.")
-	if !unknown.Restored.IsZero() {
-		why += " " + l.Say("It may also have been lost on {day}, when the newsroom was restored.", l.Day(unknown.Restored.UTC()))
-	}
 	next := l.Say("If you send anything now, a new conversation begins under this codename, and it works again for anyone who has it. If you do not want that, erase this conversation, and begin with a new codename.")
-	return Connection{Tone: Bad, Gone: true, Title: l.Say("Connected to the newsroom, which has no conversation under your codename"), Advice: why + " " + next}
+	return Connection{Tone: Bad, Gone: true, Title: l.Say("Connected to the newsroom, which has no conversation under your codename"), Advice: timeline.WhyUnknown(l, unknown) + " " + next}
 }
 
 func connection(l *words.Language, status wick.Status, err error) Connection {

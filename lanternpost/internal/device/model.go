@@ -87,6 +87,7 @@ type Head struct {
 	// Entries before the position Held never go by themselves.
 	Held int `json:",omitempty"`
 	// Absent has the entries that the newsroom lacks, and Unconfirmed those of the source's on which it could not be asked.
+	// Under a void codename all are Absent, and Unconfirmed has those that the newsroom had until then.
 	Absent, Unconfirmed Set `json:",omitempty"`
 
 	Chat       uint32 // the present session's stream

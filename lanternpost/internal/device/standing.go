@@ -61,12 +61,12 @@ func (d *Device) Standing(e Entry) Standing {
 }
 
 // Reported is the standing that the person is told. A void codename leads to no entry, but a voiding deletes nothing:
-// editors may have all that has left this device, and nobody can be asked.
+// editors may have all that has left this device, and nobody can be asked. What was lost before the voiding stays lost.
 func (d *Device) Reported(e Entry) Standing {
 	standing := d.Standing(e)
 	switch {
 	case d.Denial == nil || !d.Denial.Voided:
-	case standing == Lost:
+	case standing == Lost && d.Unconfirmed.Has(e.Position):
 		return Unconfirmed
 	case standing == Undelivered && (e.Document == nil || e.Document.Offered):
 		return Uncertain

@@ -265,12 +265,12 @@ func (d *Device) deny(at Place, u format.Unknown) {
 	d.Stage = Unknown
 	d.endPreview()
 	u.Voided = u.Voided || d.Denial != nil && d.Denial.Voided // editors may have deleted it since
+	d.Unconfirmed = d.presumedKept(u)
 	d.Denial = &u
 	d.Restore = nil
 	d.Gap = nil
 	d.Held = d.Entries
 	d.Early = false
-	d.Unconfirmed = nil
 	for position := range d.Entries {
 		d.Absent.add(position)
 	}
@@ -281,4 +281,18 @@ func (d *Device) deny(at Place, u format.Unknown) {
 	d.stopDownloads()
 	d.Choices[format.NoHistory] = Choice{Wanted: d.Choices[format.NoHistory].Wanted}
 	d.returnToVoid()
+}
+
+// presumedKept returns the saved entries that editors may be taken to have in spite of a denial: after a voiding,
+// those of which this device had no doubt. It is for before the denial is noted.
+func (d *Device) presumedKept(u format.Unknown) (kept Set) {
+	if !u.Voided {
+		return nil
+	}
+	for position := range d.Entries {
+		if e := d.Entry(position); e.Saved && !d.Reported(e).Missing() {
+			kept.add(position)
+		}
+	}
+	return kept
 }

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -86,7 +87,7 @@ func withNotices(l *words.Language, f Facts, described []Item) (items []Item) {
 			item.Caution = strings.TrimPrefix(item.Caution+". "+l.Say("This may be an earlier reply, shown twice after an upgrade"), ". ")
 		}
 		if (status.Withheld || status.Withholding) && (item.File.Fetchable || item.File.Fetching) {
-			item.Caution = strings.TrimPrefix(item.Caution+". "+l.Say("Only this device can fetch it, since your codename brings back no history"), ". ")
+			item.Caution = strings.TrimPrefix(item.Caution+". "+cmp.Or(f.CannotFetch, l.Say("Only this device can fetch it, since your codename brings back no history")), ". ")
 		}
 		if !e.Seal.Good() {
 			item = verdictItem(l, e, status.Readers)

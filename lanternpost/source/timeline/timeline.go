@@ -19,6 +19,8 @@ type Facts struct {
 	Masthead lanternpost.Masthead
 	// Connected is since when the connection has been good. It is Now if that is not so.
 	Now, Connected time.Time
+	// CannotFetch is for a program that fetches no files. It takes the place of the caution that only this device can.
+	CannotFetch string
 }
 
 // Items returns the entries that are to be shown, in order, and the notices among them.
