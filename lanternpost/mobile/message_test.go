@@ -12,7 +12,9 @@ import (
 func TestAPhoneSaysWhatHasBecomeOfAnEditorsFile(t *testing.T) {
 	file := func(standing lanternpost.Standing, deleted bool) lanternpost.Entry {
 		e := lanternpost.Entry{Kind: lanternpost.FromEditor, Standing: standing, Document: &lanternpost.Document{}}
-		e.Document.Name, e.Document.Size, e.Document.Deleted = "form.bin", 99, deleted
+		e.Document.Name = "form.bin"
+		e.Document.Size = 99
+		e.Document.Deleted = deleted
 		return e
 	}
 	history := []lanternpost.Entry{file(lanternpost.Arrived, false), file(lanternpost.Forgotten, false), file(lanternpost.Failed, true)}
