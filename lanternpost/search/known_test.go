@@ -12,3 +12,10 @@ func TestAnAmountWithPlainSpacesIsFoundOnlyWhole(t *testing.T) {
 	}
 	wantMissed(t, Parse("1200"), "1 200 000")
 }
+
+func TestAPlanIsNoPlane(t *testing.T) {
+	if known.Bug(t, "K27", "is found") {
+		return
+	}
+	wantMissed(t, Parse("plan"), "the planes have landed")
+}
