@@ -9,3 +9,5 @@
 **Test.** `TestWithNoDeskASendingStopsAndFormsComeBack`.
 
 **Cost.** While no desk answers, a sign-in that has been ended elsewhere can still read and stop this computer's replies to many.
+
+That cost was a hole, and 3463 has replaced this fix.

@@ -63,6 +63,29 @@ test("what an editor was shown", { timeout }, async (t) => {
     await until("what came live to be read", async () => (await robin(`conversations/${first.id}`)).unread === 0);
   });
 
+  await t.test("a hidden tab marks nothing as read, and a receipt that fails is sent again", async () => {
+    const unread = async () => (await robin(`conversations/${first.id}`)).unread;
+    await page.route("**/c/*?*shown=*", async (route) => { // the tab is hidden while its refresh is on the way
+      await ines(`conversations/${first.id}/messages`, { id: "2", text: "A second note", note: true });
+      await until("the note", unread);
+      await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true, configurable: true }));
+      await route.continue();
+    }, { times: 1 });
+    await see("A second note");
+    await page.waitForTimeout(500);
+    assert.equal(await unread(), 1);
+    await page.evaluate(() => {
+      const real = window.fetch;
+      window.fetch = (address, options) => {
+        if (!String(address).includes("/shown?")) return real(address, options);
+        window.fetch = real;
+        return Promise.reject(new Error("cut"));
+      };
+      delete document.hidden;
+    });
+    await until("the second receipt", async () => (await unread()) === 0);
+  });
+
   await t.test("“All that match” comes with its count, and spares a row that was unticked", async () => {
     await page.goto(robin.pages);
     await page.mouse.move(0, 0);

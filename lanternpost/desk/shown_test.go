@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost/desk/screens"
@@ -212,5 +213,65 @@ func TestTheAuditLogAndAnExportSayWhatCameOfAnAct(t *testing.T) {
 		if !strings.Contains(export.String(), "ada (not known to have reached the source") {
 			t.Errorf("the export is %q", export.String())
 		}
+	})
+}
+
+// markAllRead marks all that match as read, from a page that was drawn before something happens. Its rows are ticked, or stand for those of a later page.
+func markAllRead(ada *client, ticked bool, meanwhile func()) {
+	form := url.Values{"all": {"on"}, "do": {"read"}}
+	for _, field := range reachFields.FindAllStringSubmatch(ada.want(200, "GET", "/", nil), -1) {
+		if ticked || field[1] == "drawn" || field[1] == "counted" {
+			form.Add(field[1], field[2])
+		}
+	}
+	meanwhile()
+	time.Sleep(time.Second)
+	ada.want(200, "POST", "/bulk", form)
+}
+
+func testAllThatMatchLeavesALaterNoteUnread(t *testing.T, ticked bool) {
+	virtual.Test(t, func(t *testing.T) {
+		c := openCells(t, 1, 1)
+		ada := c.program("ada", true)
+		bo := c.program("bo", false)
+		_, api := c.tip(c.Begin(), "a tip")
+		ada.await("/", "Inbox <span>1</span>", true)
+		markAllRead(ada, ticked, func() {
+			bo.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "a trap", "note": true})
+		})
+		if strings.Contains(ada.want(200, "GET", api, nil), `"unread":0`) {
+			t.Error("the note is marked as read")
+		}
+	})
+}
+
+func TestAllThatMatchLeavesALaterNoteUnread(t *testing.T) {
+	testAllThatMatchLeavesALaterNoteUnread(t, true)
+}
+
+func TestAllThatMatchLeavesALaterNoteUnreadBeyondItsPage(t *testing.T) {
+	if known.Bug(t, "3462", "the note is marked as read") {
+		return
+	}
+	testAllThatMatchLeavesALaterNoteUnread(t, false)
+}
+
+func TestAllThatMatchLeavesUnreadWhatHasLeftSpamSince(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := openCells(t, 1, 1)
+		ada := c.program("ada", true)
+		bo := c.program("bo", false)
+		_, tip := c.tip(c.Begin(), "a tip")
+		_, flood := c.tip(c.Begin(), "pills")
+		_, more := c.tip(c.Begin(), "watches")
+		bo.want(204, "PATCH", bo.asSeen(tip), map[string]any{"spam": true})
+		ada.await("/", "Inbox <span>2</span>", true)
+		markAllRead(ada, false, func() {
+			time.Sleep(130 * time.Second) // each editor's sign-in has put the desks a minute ahead of the cell
+			bo.want(204, "PATCH", bo.asSeen(tip), map[string]any{"spam": false})
+			bo.want(204, "PATCH", bo.asSeen(flood), map[string]any{"spam": true})
+		})
+		ada.want(200, "GET", tip, nil, `"unread":1`)
+		ada.want(200, "GET", more, nil, `"unread":0`)
 	})
 }

@@ -18,14 +18,13 @@ import (
 // whoLasts is how long the program goes by a desk's word on whose a token is. A desk checks it again in every other call.
 const whoLasts = time.Second
 
-// ownerWait is how long a desk may keep an editor from stopping what this computer is sending.
-const ownerWait = 2 * time.Second
-
 type logins struct {
 	// latest is the last token that a desk has vouched for.
 	latest atomic.Pointer[login]
-	// vouched has each sign-in of the folder's editor until a desk says that it has ended: a screens.Person by its token.
+	// vouched has each sign-in of the folder's editor until a desk says that it has ended. Such a token opens nothing: see [Program.Stopper].
 	vouched sync.Map
+	// stops has each waitingStop.
+	stops sync.Map
 	// displaced is set once this run has left its identity at the desks. It is the time of the request that it found there, or zero.
 	displaced atomic.Pointer[time.Time]
 }
@@ -46,7 +45,7 @@ func (p *Program) adopt(token string, editor screens.Person) error {
 	if err := p.checkOwner(editor.ID); err != nil {
 		return err
 	}
-	p.logins.vouched.Store(token, editor)
+	p.logins.vouched.Store(token, true)
 	earlier := p.logins.latest.Swap(&login{token, editor, time.Now()})
 	if earlier == nil {
 		p.keysDue.raise()
@@ -99,22 +98,6 @@ func (p *Program) Who(ctx context.Context) (screens.Person, error) {
 		return screens.Person{}, err
 	}
 	return editor, nil
-}
-
-// Owner implements [screens.Private].
-func (p *Program) Owner(ctx context.Context) (screens.Person, error) {
-	last, vouched := p.logins.vouched.Load(screens.CallerOf(ctx).Token)
-	if !vouched {
-		return p.Who(ctx)
-	}
-	ctx, cancel := context.WithCancel(ctx) // a deadline would count against a desk on a slow link
-	defer cancel()
-	defer time.AfterFunc(ownerWait, cancel).Stop()
-	editor, err := p.Who(ctx)
-	if err != nil && screens.Explain(err, p.cfg.Log).Status == http.StatusServiceUnavailable {
-		return last.(screens.Person), nil
-	}
-	return editor, err
 }
 
 func (p *Program) signedIn(l screens.Login, err error) (screens.Login, error) {

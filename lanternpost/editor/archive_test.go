@@ -117,7 +117,7 @@ func testARestrictionIsNotConfirmedWhileTheArchiveIsDown(t *testing.T) {
 		mara.call(status, "PATCH", path(s)+"?version="+seen.String(), object{"editors": []string{"mara"}, "label": "port"})
 	}
 	store.Down.Store(true)
-	restrict(202)
+	mara.call(202, "PATCH", path(s), object{"editors": []string{"mara"}, "label": "port"})
 	restrict(202) // as a script repeats it, with the version that it was shown
 	store.Down.Store(false)
 	w.awaits("the archive is back", func() bool { return w.Rooms[0].Archived(t.Context()) == nil })

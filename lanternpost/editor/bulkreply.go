@@ -107,7 +107,9 @@ func (p *Program) Vet(ctx context.Context, ids []lanternpost.ID) ([]screens.Reci
 	if err != nil {
 		return nil, err
 	}
-	p.backlog.await(ctx)
+	if !p.backlog.await(ctx) {
+		p.refresh(ctx, slices.DeleteFunc(slices.Clone(ids), visible.denies)...)
+	}
 	recipients := make([]screens.Recipient, len(ids))
 	for i, id := range ids {
 		r := &recipients[i]
@@ -243,6 +245,9 @@ func (p *Program) CloseBulkReply(id string) error {
 // keepReplying sends the copies that wait, whenever the editor is signed in. It fails only if the disk does.
 func (p *Program) keepReplying(ctx context.Context) error {
 	for ctx.Err() == nil {
+		if err := p.settleStops(ctx); err != nil {
+			return err
+		}
 		pause := time.Hour
 		for _, b := range p.folder.secrets().BulkReplies {
 			if !b.running() {
@@ -303,7 +308,7 @@ func (r *round) passesOver(i int) bool {
 	_, silent := r.silent.Load(r.cellOf(i))
 	s := r.folder.secrets()
 	now := s.bulkReply(r.ID)
-	return silent || now < 0 || s.BulkReplies[now].Closed
+	return silent || now < 0 || s.BulkReplies[now].Closed || r.stopWaits(r.ID)
 }
 
 // try counts a try of some copies, makes it, and saves what came of it.

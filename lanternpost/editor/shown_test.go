@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
@@ -137,10 +138,10 @@ func TestWithNoDeskASendingStopsAndFormsComeBack(t *testing.T) {
 		b := mara.bulk("POST", "", object{"id": "1", "text": "thanks", "conversations": []lanternpost.ID{sources[0].ID}})
 		link.cut.Store(true)
 		time.Sleep(2 * whoLasts)
-		location, _ := mara.submit("POST", "/replies/"+b.ID, url.Values{"stop": {"1"}})
-		if location == "" || !strings.Contains(mara.browse(location), whyStopped) {
-			t.Fatalf("the sending goes on: %+v", mara.program.BulkReplies())
+		if _, page := mara.submit("POST", "/replies/"+b.ID, url.Values{"stop": {"1"}}); !strings.Contains(page, "No further copy goes") {
+			t.Fatalf("the stop is answered with %s", page)
 		}
+		mara.call(503, "GET", "/api/replies/"+b.ID, nil)
 		token := mara.token
 		mara.token = "a stranger's"
 		mara.call(503, "GET", "/api/replies/"+b.ID, nil)
@@ -153,6 +154,12 @@ func TestWithNoDeskASendingStopsAndFormsComeBack(t *testing.T) {
 			if _, page := mara.submit("POST", route, form); !strings.Contains(page, "what I typed</textarea>") {
 				t.Errorf("%s does not give its text back", route)
 			}
+		}
+		link.silentCell.Store(false)
+		link.cut.Store(false)
+		time.Sleep(time.Minute)
+		if !strings.Contains(mara.browse("/replies/"+b.ID), whyStopped) || mara.program.BulkReplies()[0].Sent != 0 {
+			t.Fatalf("the sending went on: %+v", mara.program.BulkReplies())
 		}
 	})
 }
@@ -266,6 +273,45 @@ func TestAnEditorWithoutThePastIsToldBeforeWritingToMany(t *testing.T) {
 		_, page := omar.submit("POST", "/bulk", url.Values{"do": {"reply"}, "id": valuesIn(omar.browse("/"), "id")})
 		if !strings.Contains(page, "None of these can be answered") {
 			t.Errorf("the page is %s", page)
+		}
+	})
+}
+
+func TestASignInThatHasEndedReadsAndStopsNothingWhileNoDeskAnswers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		mara, link, sources := onAPoorLink(t, "one")
+		link.silentCell.Store(true)
+		b := mara.bulk("POST", "", object{"id": "1", "text": "thanks", "conversations": []lanternpost.ID{sources[0].ID}})
+		token := mara.token
+		mara.token = "ended elsewhere"
+		mara.program.logins.vouched.Store(mara.token, true)
+		link.cut.Store(true)
+		mara.call(503, "GET", "/api/replies/"+b.ID, nil)
+		mara.call(503, "DELETE", "/api/replies/"+b.ID, nil)
+		mara.token = token
+		link.silentCell.Store(false)
+		link.cut.Store(false)
+		time.Sleep(time.Minute)
+		if got := mara.program.BulkReplies()[0]; got.Sent != 1 || got.Closed {
+			t.Errorf("the report is %+v", got)
+		}
+	})
+}
+
+func TestACopyThatWaitedSparesAConversationThatHasChanged(t *testing.T) {
+	if known.Bug(t, "3464", "the copy has gone") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		mara, link, sources := onAPoorLink(t, "one")
+		link.silentCell.Store(true)
+		mara.bulk("POST", "", object{"id": "1", "text": "thanks", "conversations": []lanternpost.ID{sources[0].ID}})
+		sources[0].Say("do not write to me here")
+		time.Sleep(10 * time.Second)
+		link.silentCell.Store(false)
+		time.Sleep(time.Minute)
+		if mara.program.BulkReplies()[0].Sent != 0 {
+			t.Error("the copy has gone")
 		}
 	})
 }

@@ -6,10 +6,34 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 )
+
+func TestAReplyThatStillWaitsIsCalledHidden(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w, mara := sealed(t)
+		omar := mara.hire("omar", true)
+		s := omar.sharedTip("mara", "omar")
+		w.say(s, "I will")
+		s.Close()
+		waiting := func() int {
+			answer := string(mara.call(200, "GET", path(s), nil))
+			return strings.Count(answer, `"delivery":"waiting"`) + strings.Count(answer, `"delivery":"queued"`)
+		}
+		for i := 0; i < 20 && waiting() == 0; i++ { // until the source's reply blocks are spent
+			omar.reply(s, strings.Repeat("meet me on Friday ", 500)+strings.Repeat("!", i))
+			time.Sleep(time.Second)
+		}
+		mara.hire("omar", true)
+		got := strings.Count(mara.browse("/c/"+s.ID.String()), "Hidden from the source")
+		if want := waiting(); got != want || want == 0 {
+			t.Errorf("%d replies are called hidden, and %d wait", got, want)
+		}
+	})
+}
 
 func TestEditorsAreToldOfAReplyThatTheSourceHides(t *testing.T) {
 	virtual.Test(t, testEditorsAreToldOfAReplyThatTheSourceHides)
@@ -28,8 +52,8 @@ func testEditorsAreToldOfAReplyThatTheSourceHides(t *testing.T) {
 		t.Error("a reply is called hidden while its writer has the conversation")
 	}
 	omar = mara.hire("omar", true)
-	if strings.Count(mara.browse(page), "idden from the source") != 1 {
-		t.Error("the reply that waits is not the only one that is called hidden")
+	if shown := mara.browse(page); strings.Count(shown, "Perhaps hidden from the source") != 1 || strings.Contains(shown, "Hidden from the source") {
+		t.Error("the reply that has left is not the only one that is in doubt")
 	}
 	s.Resume()
 	w.awaits("the source has saved it", func() bool {

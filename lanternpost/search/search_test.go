@@ -139,3 +139,16 @@ func TestANarrowedSearchTakesNoOtherEnding(t *testing.T) {
 		t.Error("it misses its own word")
 	}
 }
+
+func TestANumberWithDotsOrCommasThatIsNoAmountIsFoundByItsGroups(t *testing.T) {
+	t.Parallel()
+	for typed, text := range map[string]string{
+		"0441234567": "044.123.45.67", "02 765 43 21": "02.765.43.21", "85073003328": "85.07.30-033.28", "612345678": "+34.612.345.678",
+		"987-6543": "555.987.6543", "102": "101,102,103", "172.168": "172.168.100.25", "10.100": "10.100.200.150",
+	} {
+		wantFound(t, typed, text)
+		wantFound(t, text, text)
+	}
+	wantMissed(t, Parse("100000"), "100,000,000")
+	wantMissed(t, Parse("1234"), "1,234,567")
+}

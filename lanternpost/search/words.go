@@ -79,12 +79,16 @@ func compounds(text string) iter.Seq[string] {
 	var folded strings.Builder
 	folded.Grow(len(text))
 	table := commonCharacters()
+	var number figure // the latest
 	for at, r := range text {
 		switch {
 		case (r == '²' || r == '³') && endsInUnit(folded.String()):
 			folded.WriteString(joint + strings.TrimSpace(table[r]))
 		case endsInDigit(folded.String()) && strings.ContainsRune(groupers, r):
-			folded.WriteString(foldGrouper(folded.String(), text[:at], r, text[at+utf8.RuneLen(r):]))
+			if at >= number.end {
+				number = figureAt(text, at)
+			}
+			folded.WriteString(number.foldGrouper(folded.String(), at, text[at+utf8.RuneLen(r):]))
 		case int(r) < len(table):
 			folded.WriteString(table[r])
 		default:
@@ -186,30 +190,6 @@ func leadingNumber(compounds []string) int {
 
 func endsInDigit(folded string) bool {
 	return folded != "" && '0' <= folded[len(folded)-1] && folded[len(folded)-1] <= '9'
-}
-
-// foldGrouper returns what a grouper after a digit folds to, given the text before it, folded and as written, and the rest.
-// Thousands are one word, so 1,200,000 is not 1200. A plain space may stand between two numbers, and so is a joint, as is a
-// comma in India's groups of two. Any other parts two words, so 1.5 is not 15.
-func foldGrouper(folded, before string, grouper rune, rest string) string {
-	beyond := strings.TrimLeftFunc(rest, unicode.IsDigit)
-	digits := utf8.RuneCountInString(rest[:len(rest)-len(beyond)])
-	group := before[len(strings.TrimRightFunc(before, unicode.IsDigit)):]
-	switch {
-	case digits == 3 && grouper != ' ' && utf8.RuneCountInString(group) <= 3:
-		return ""
-	case digits == 3 || digits == 2 && strings.HasPrefix(beyond, ",") && grouper != '.':
-		return joint
-	case (digits == 1 || digits == 2) && (grouper == '.' || grouper == ',') && endsInAmount(folded):
-		return " " + cents
-	}
-	return " "
-}
-
-// endsInAmount reports that a text ends in so many digits that its cents would make a long number of them.
-func endsInAmount(folded string) bool {
-	amount := folded[len(strings.TrimRight(folded, "0123456789"+joint)):]
-	return len(joined(amount)) >= shortestNumber-2
 }
 
 // inFours returns the groups in which the number of an account or a card is printed, or nil for any other word.

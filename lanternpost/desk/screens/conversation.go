@@ -91,7 +91,7 @@ type conversationPage struct {
 	Resume int
 	// ShowsDoubted says that the editor has asked for the text of every former entry, and Unassigned that a restriction has just dropped the assignee.
 	ShowsDoubted, Unassigned bool
-	// Receipt, if set, is the address of an image. A browser fetches that once it has the page, which marks the conversation as read.
+	// Receipt, if set, is the address that marks the conversation as read. desk.js fetches it once the page is in sight. With no scripts it is an image.
 	Receipt string
 }
 

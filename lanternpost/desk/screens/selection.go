@@ -67,6 +67,18 @@ func (s *Screens) allThatMatch(v *visit, q Query) (chosen selection, err error) 
 			continue
 		}
 		p := PickOf(r.Summary)
+		if field := tickOf(form, r.ID.String()); field != "" {
+			p, err = parsePick(field)
+			if err != nil {
+				return chosen, err
+			}
+			chosen.Picks = append(chosen.Picks, p)
+			continue
+		}
+		if form.Get("do") == "read" && p.Version.Changed > drawn.Active { // any other act is refused by its version
+			chosen.Spared[sparedUnshown]++
+			continue
+		}
 		p.Version.Changed = min(p.Version.Changed, drawn.Active) // the page showed no later one
 		chosen.Picks = append(chosen.Picks, p)
 	}
@@ -124,8 +136,17 @@ func withoutUnshown(form url.Values, rows []Row) []Row {
 
 // unticked reports that a conversation's row was on the page, with no tick.
 func unticked(form url.Values, id string) bool {
-	isIts := func(pick string) bool { return strings.HasPrefix(pick, id) }
-	return strings.Contains(form.Get("shown"), id) && !slices.ContainsFunc(form["id"], isIts)
+	return strings.Contains(form.Get("shown"), id) && tickOf(form, id) == ""
+}
+
+// tickOf returns a conversation's pick as its row on the page had it, if that was ticked.
+func tickOf(form url.Values, id string) string {
+	for _, field := range form["id"] {
+		if strings.HasPrefix(field, id) {
+			return field
+		}
+	}
+	return ""
 }
 
 // mayMatchAbove reports that a query may have a row that is newer than a place. A row moves there when its source writes.

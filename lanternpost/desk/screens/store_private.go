@@ -9,8 +9,8 @@ import (
 
 // Private is what the editors' program keeps for its editor on that computer. A desk has none.
 type Private interface {
-	// Owner is [Accounts.Who]. If no desk answers soon, it goes by a desk's last word on the caller's sign-in.
-	Owner(context.Context) (Person, error)
+	// Stopper is [Accounts.Who], for a request to stop a bulk reply. If no desk answers soon it fails, and the sending waits until one has judged the caller.
+	Stopper(ctx context.Context, reply string) (Person, error)
 
 	// Vet says of each conversation whether it can be sent a copy of a bulk reply.
 	Vet(context.Context, []tipline.ID) ([]Recipient, error)

@@ -21,8 +21,8 @@ import (
 type access int
 
 const (
-	anyone access = iota
-	owner         // editors, for what is on this computer alone: it is served while no desk answers
+	anyone   access = iota
+	stoppers        // editors, for stopping a bulk reply, which cannot wait long for a desk
 	editors
 	admins
 	operators // administrators, and whoever has the desk's key
@@ -154,8 +154,8 @@ func (s *Screens) serve(who access, fn func(*visit) error) http.Handler {
 
 func (s *Screens) who(v *visit, who access) (*Person, error) {
 	ask := s.store.Who
-	if who == owner && s.cfg.Private != nil {
-		ask = s.cfg.Private.Owner
+	if who == stoppers && s.cfg.Private != nil {
+		ask = func(ctx context.Context) (Person, error) { return s.cfg.Private.Stopper(ctx, v.r.PathValue("reply")) }
 	}
 	editor, err := ask(v.ctx)
 	if err != nil {

@@ -121,6 +121,22 @@ function tidy(root) {
 // rowsOf returns what a page's rows say, but for their ages.
 const rowsOf = (page) => [...page.querySelectorAll("#rows :is(input, .name, .tags)")].map((part) => part.value ?? part.textContent).join();
 
+let receipt = "";
+/**
+ * acknowledge marks what a page has brought as read, once the tab is in sight. It tries until the desk has answered, or there is a later receipt.
+ * @param {Document} page
+ */
+async function acknowledge(page) {
+  const address = page.getElementById("receipt")?.dataset.receipt;
+  if (!address || address === receipt) return;
+  receipt = address;
+  const isFinal = (/** @type {Error} */ error) => error.cause === 404 || error.cause === 409;
+  while (receipt === address) {
+    if (!document.hidden && await ask(address, { keepalive: true }).then(() => true, isFinal)) return;
+    await pause(document.hidden ? 250 : 2000);
+  }
+}
+
 async function refresh() {
   const address = new URL(location), last = [...document.querySelectorAll(".message")].at(-1);
   if (last) address.searchParams.set("shown", last.dataset.position);
@@ -132,6 +148,7 @@ async function refresh() {
     const id = region.getAttribute("id"); // a form's .id is its field of that name, if it has one
     if (!(choosing && region.dataset.live === "still")) patch(region, fresh.getElementById(id));
   }
+  acknowledge(fresh);
   // A form in which the editor has begun to choose keeps its version, but not its count of entries, since the new ones are shown.
   const frozen = $("#restricting:not([data-live]) [name=version]");
   if (frozen) frozen.value = frozen.value.replace(/_.*/, fresh.getElementById(frozen.id).value.match(/_.*/)[0]);
@@ -346,6 +363,7 @@ function offerNotices(button) {
 }
 
 tidy(document);
+acknowledge(document);
 if ($("#notify")) {
   offerNotices($("#notify"));
   watchForTips();
