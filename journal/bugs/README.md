@@ -917,3 +917,34 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [U4](bug-U4-a-log-is-called-a-backup.md): after a restore from the log, both ends read "from a backup".
 - [U8](bug-U8-two-seconds-were-not-always-true.md): The manual promised two seconds, and 2.17 were lost when a leader died first.
 - [3422](bug-3422-an-earlier-program-calls-a-waiting-document-cut.md): an earlier program calls a document that awaits its receipt cut.
+- [3381](bug-3381-scrolled-back-from-the-button.md): a phone's page scrolled back from its button after a screen that had a way back.
+- [3421](bug-3421-firefox-cuts-a-grown-file.md): Firefox sent a file that had grown cut short, with a receipt.
+- [3423](bug-3423-firefox-sends-unchecked-bytes.md): Firefox sent bytes that the review had never seen.
+- [3424](bug-3424-purge-without-the-archives.md): a purge was answered as done for deletions that no archive had.
+- [3425](bug-3425-repeated-hand-over.md): a repeated hand-over was answered as done while an archive was down.
+- [3426](bug-3426-second-tab-during-a-review.md): a second tab destroyed a message that was under review.
+- [3442](bug-3442-the-recipe-restored-the-mistake.md): The recipe for two clusters restored the mistake.
+- [3443](bug-3443-an-unread-part-was-called-lost.md): A restore called a part lost that its archive only failed on.
+- [3444](bug-3444-a-rotten-mark-passed-for-ours.md): A neighbour's bucket with a rotten mark was taken over.
+- [3445](bug-3445-an-old-copy-under-the-mount-point.md): An unmounted folder passed if an old copy lay under the mount point.
+- [3446](bug-3446-a-rotten-mark-was-not-mended.md): One rotten mark of two was not mended.
+- [3447](bug-3447-a-backup-made-the-mirror-for-root.md): A backup made a new mirror's folder for root.
+- [3448](bug-3448-the-converter-waited-in-silence.md): The converter waited 80 s for each silent archive.
+- [3461](bug-3461-search-misses-numbers-with-dots.md): A search no longer found numbers that are written with dots.
+- [3462](bug-3462-all-that-match-swallows-a-note.md): *All that match* swallowed a later note, and replied in spite of it.
+- [3463](bug-3463-ended-sign-in-works-with-no-desk.md): A removed editor's sign-in worked again at her program while no desk answered.
+- [3464](bug-3464-reply-to-many-ignores-a-change.md): On a slow link a reply to many went to a conversation that had changed.
+- [3465](bug-3465-shown-message-stays-unread.md): A message that was shown stayed unread if its receipt failed once.
+- [3466](bug-3466-hidden-tab-marks-a-tip-as-read.md): A hidden tab marked a tip as read.
+- [3467](bug-3467-all-that-match-marks-a-rescued-tip.md): *All that match* marked as read a tip that it had neither shown nor counted.
+- [3481](bug-3481-a-second-going-back-undeletes.md): a second going back undid deletions and voidings that nobody named.
+- [3482](bug-3482-going-back-revives-a-session.md): going back revived a session that was replaced, and showed it a withheld reply.
+- [3483](bug-3483-a-slow-link-restarts-a-desk.md): a desk on a slow link is sent many times what it lacks, and restarts.
+- [3501](bug-3501-a-dead-mount-holds-up-a-desk.md): a folder archive whose mount is dead holds up chat, and the desk can neither stop nor start.
+- [3502](bug-3502-damage-in-a-log-that-is-not-cached.md): damage in the log's files is not found while the kernel does not cache that block.
+- [3503](bug-3503-a-start-beside-a-frozen-folder.md): a desk that started while a folder archive took no writes froze altogether.
+- [3504](bug-3504-a-moved-database-was-not-overwritten.md): the database that a lone desk had moved off a bad sector was not overwritten.
+- [3521](bug-3521-reconnect-on-a-full-disk.md): One `reconnect` on a full disk, after a session had ended, and it never worked again.
+- [3522](bug-3522-voiding-made-the-lost-saved.md): After a voiding elsewhere, a phone called `saved` a message that it knew to be lost.
+- [3523](bug-3523-phone-not-told-of-a-voiding.md): A phone was never told that its codename is void.
+- [3524](bug-3524-phone-silent-on-a-lost-file.md): A phone did not say that an editor's file is lost.
