@@ -52,5 +52,15 @@ It also finds the loss when an archive is left out and the desks do not stay off
 - With three authorities it needs `--desks-are-off` while one is down, or is of an earlier release.
 - A node that hears the authorities no longer asks the leader for a lease every 3 s. Losing one authority of three is no break: with one cut off together with a desk, the longest gap between notes was 0.33 to 0.45 s in three runs, and 0.19 to 0.24 s once both archives were down too.
 
-**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can a folder whose whole disk was copied (3271).
+**What it does not do.** `--force`, a wrong `--desks-are-off` and a `proceed` on replaced desks can still leave an old desk confirming, until its successor is in the view. So can a folder whose whole disk was copied (3271), and the bugs below.
 What a cell confirmed with no archive, before it fell silent, is on its disks alone. The restore is stale if that went on for over ten seconds.
+
+## What the second outside test found (3541 to 3548)
+
+Each loss takes more than one fault, and in each a *lack* passes for proof: of a name in an old record (3541, 3545), of a claim in an emptied bucket (3546), of a later beat in a folder that went back (3544), of an answer (3543), or of news since the operator spoke (3542). The models miss them because their archives are a fixed pair that never forgets.
+
+Most come from one choice: after a break, **any one** archive clears the lease. So a restore must know every archive that the cell may have, tell each from a copy, and trust each to keep its claim. The fixes of 3271, 3401 and 3404 each patched one of those, and each left a case.
+
+**The change to try** is the option that was not built: after a break or a cold start, *every* archive must answer, or else an operator vouches for that one stretch. One claim, in any archive that the restore shares with the cell, then fences it. That should end 3541, 3544, 3545, 3546, 3261 and 3271, and the record's lists of archives and folders could go. It costs a wait for an operator when a dead archive meets a power cut. So `proceed` must first work whenever a node waits (3547, 3548), and only for the stretch at hand (3542).
+
+It is not built, modelled or attacked: there was no time to test a new rule, so only 3543 was mended.

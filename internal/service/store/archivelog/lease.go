@@ -11,7 +11,7 @@ const (
 	// Outwait is how long a recovery sees the log stand still, or its claim stand, before its last reading.
 	// A lease may run from a beat that was never stored, so it is a beat longer, with slack.
 	Outwait = LeaseFor + BeatEvery + BeatEvery/2
-	// OutwaitStall is for a forced recovery of a cell that is still heard. A stall is either a break, or over in time
+	// OutwaitStall is for a forced recovery of a cell that may still run. A stall is either a break, or over in time
 	// for the cell to meet the claim within this. model/stalls_test.go searches that.
 	OutwaitStall = 10 * time.Second
 )

@@ -79,14 +79,14 @@ func foldersOf(archives []archive) (births []int64) {
 }
 
 // awaitFence comes between the claim and the last reading. Only a break after the claim makes every node meet it.
-// A forced recovery waits for that as well, but goes on without it.
+// A forced recovery waits for that as well, but goes on without it once it has outwaited a stall.
 func (r *recovery) awaitFence(ctx context.Context) error {
 	if r.claimed == (archivelog.Era{}) || r.fenced {
 		return nil
 	}
 	r.fenced = true
 	err := r.awaitQuiet(ctx)
-	if r.Mode == archivelog.Force && err != nil && !errors.Is(err, archivelog.ErrUnproven) {
+	if r.Mode == archivelog.Force {
 		sleep(ctx, time.Until(r.claimedAt.Add(archivelog.OutwaitStall)))
 	}
 	if err == nil || r.Mode == archivelog.Force {

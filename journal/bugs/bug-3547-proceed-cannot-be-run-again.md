@@ -1,0 +1,9 @@
+# 3547: once a desk has started, `proceed` cannot clear its lease
+
+**Found by** the second outside test of the lease and the cold start.
+
+**How it showed.** Both archives are down, and a lone desk is started by `proceed`. Its clock is stepped 10 s ahead, or the authorities return only after the command has failed. It confirms nothing until an archive returns, in two runs of each. `proceed` says that no node waits, and `/readyz` passes. The way out is to restart the desk, and run `proceed` again. At 84cdfc99 chat goes on after the step.
+
+**The cause.** `Proceed` returns `ErrNoneWaits` unless a node waits to *start*. Since 3402 and 3403 a node that has started can need the word too.
+
+**Open. The fix to try.** Report a lease that is not cleared as a wait, with `orProceed`, and let `Proceed` vouch for it.

@@ -1,0 +1,9 @@
+# 3548: `proceed` says that no node waits while the desks are still starting
+
+**Found by** the second outside test of the lease and the cold start.
+
+**How it showed.** `two-of-three-return` failed on seed 10992, on five overloaded processors. Its one `proceed`, at 4 s, got "no node waits for this", and the desks logged their wait only later. The cell waited to the end, with 3,195 messages undelivered. Under less load the same seed passed.
+
+**The cause.** By the logs and by reading: `Proceed` surveys the nodes once, and takes one that has not yet said what it waits for as one that needs nothing.
+
+**Open. The fix to try.** Have `Proceed` wait for nodes that are still starting before it says that none waits. The scenario stays as it is.
