@@ -7,3 +7,5 @@
 **The cause.** `Proceed` calls `vouchFor` for a minute, and each call names whatever stretch of hearing is under way. The fix of 3403 only moved the kept word from the node to the command.
 
 **Open. The fix to try.** Vouch only for a stretch that began less than `QuietFor` after the command did. Otherwise fail, and let the command be run again, which needs 3547.
+
+**The test.** `TestARunningProceedVouchesForNoStretchThatBeginsLongAfterIt` is marked.

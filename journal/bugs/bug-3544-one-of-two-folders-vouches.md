@@ -7,3 +7,5 @@
 **The cause.** `askHeads` in `replica/head.go` doubts a folder only if some archive is not a folder. It is what is left of 3404.
 
 **Open. The fix to try.** Let no folder vouch while another archive is silent. Or only none on the spool's own file system.
+
+**The test.** `TestOneOfTwoFoldersVouchesForNoDisk` is marked.

@@ -7,3 +7,5 @@
 **The cause.** `commit` in `archiver/run.go` records the births of only those folders that this process has listed. The half hour only makes a snapshot due (3541). It is what is left of 3401.
 
 **Open. The fix to try.** Keep the last record's birth for a folder that has not been listed yet. Or record it as unknown, which takes the operator's word.
+
+**The test.** `TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart` is marked.

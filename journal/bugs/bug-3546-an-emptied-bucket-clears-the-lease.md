@@ -7,3 +7,5 @@
 **The cause.** `lookForClaim` in `archiver/lease.go` takes a listing with no objection for one with no claim. The desk also refills the bucket, which then looks sound. It is 3404's mistake, in the lease.
 
 **Open. The fix to try.** After a break, clear only by an archive that has since shown this cell's own log from before the break. One that was found empty counts only once every archive has answered.
+
+**The test.** `TestAnEmptiedBucketClearsNoLease` is marked.

@@ -7,3 +7,5 @@
 **The cause.** `Proceed` returns `ErrNoneWaits` unless a node waits to *start*. Since 3402 and 3403 a node that has started can need the word too.
 
 **Open. The fix to try.** Report a lease that is not cleared as a wait, with `orProceed`, and let `Proceed` vouch for it.
+
+**The test.** `TestProceedClearsTheLeaseOfANodeThatHasStarted` is marked.

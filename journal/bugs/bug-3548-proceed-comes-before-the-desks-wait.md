@@ -7,3 +7,5 @@
 **The cause.** By the logs and by reading: `Proceed` surveys the nodes once, and takes one that has not yet said what it waits for as one that needs nothing.
 
 **Open. The fix to try.** Have `Proceed` wait for nodes that are still starting before it says that none waits. The scenario stays as it is.
+
+**The test.** `TestProceedWaitsForANodeThatIsStillStarting` is marked.
