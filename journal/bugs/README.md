@@ -948,3 +948,13 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [3522](bug-3522-voiding-made-the-lost-saved.md): After a voiding elsewhere, a phone called `saved` a message that it knew to be lost.
 - [3523](bug-3523-phone-not-told-of-a-voiding.md): A phone was never told that its codename is void.
 - [3524](bug-3524-phone-silent-on-a-lost-file.md): A phone did not say that an editor's file is lost.
+- [3541](bug-3541-a-restore-goes-by-the-last-snapshot.md): a restore knows the cell's archives only as of the log's last snapshot.
+- [3542](bug-3542-a-running-proceed-outlives-a-restore.md): a `proceed` that is still running vouches for a cell that has been replaced meanwhile.
+- [3543](bug-3543-a-forced-restore-with-no-authority.md): a forced restore that could not reach the authorities waited only 4.5 s.
+- [3544](bug-3544-one-of-two-folders-vouches.md): with two folders, the one that went back with the machine vouches while the other is unmounted.
+- [3545](bug-3545-a-folder-that-is-away-is-forgotten.md): a folder that is away when the desk starts drops out of the record, so its copy passes for it.
+- [3546](bug-3546-an-emptied-bucket-clears-the-lease.md): an emptied bucket clears a replaced desk's lease.
+- [3547](bug-3547-proceed-cannot-be-run-again.md): once a desk has started, `proceed` cannot clear its lease.
+- [3548](bug-3548-proceed-comes-before-the-desks-wait.md): `proceed` says that no node waits while the desks are still starting.
+- [3551](bug-3551-a-stop-that-waits-is-dropped.md): a reply to many goes after its editor was told that it would stop.
+- [3552](bug-3552-a-second-tab-chooses-a-held-back-file-again.md): a second tab chooses again a file that the source had held back.

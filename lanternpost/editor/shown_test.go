@@ -315,3 +315,26 @@ func TestACopyThatWaitedSparesAConversationThatHasChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestAStopThatWaitsOutlastsItsSignIn(t *testing.T) {
+	if known.Bug(t, "3551", "the copy has gone") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		mara, link, sources := onAPoorLink(t, "one")
+		link.silentCell.Store(true)
+		b := mara.bulk("POST", "", object{"id": "1", "text": "a mistake", "conversations": []lanternpost.ID{sources[0].ID}})
+		token := mara.token
+		mara.token = "ends before a desk is reached"
+		mara.program.logins.vouched.Store(mara.token, true)
+		link.cut.Store(true)
+		mara.call(503, "DELETE", "/api/replies/"+b.ID, nil) // which says that the sending will stop
+		mara.token = token
+		link.silentCell.Store(false)
+		link.cut.Store(false)
+		time.Sleep(time.Minute)
+		if mara.program.BulkReplies()[0].Sent > 0 {
+			t.Error("the copy has gone")
+		}
+	})
+}
