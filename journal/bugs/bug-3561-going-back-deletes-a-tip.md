@@ -1,0 +1,9 @@
+# 3561: going back deleted a tip that nobody had deleted
+
+**Found by** the second outside test of going back.
+
+**How it showed.** A source was connected at Monday's backup and wrote before Tuesday's. The operator went back to Monday, `purge` deleted the empty conversation, and going back to Tuesday deleted it again, with its tip.
+
+**Cause.** The fix of 3481 took a conversation that began before the two spools parted, and that the log lacks, as deleted. What the log deleted was shorter than what the backup has.
+
+**Open.** It is in the known issues.

@@ -1,0 +1,9 @@
+# 3563: going back let in an editor whom the backup shuts out
+
+**Found by** the second outside test of going back.
+
+**How it showed.** The readers were ann and bo at the backup, and then ann and eve. After going back, eve read the tip.
+
+**Cause.** The log's readers were copied whole if they left anybody out, and its teams always.
+
+**Open.** It is in the known issues.
