@@ -86,15 +86,16 @@ test("nothing that a source has chosen is dropped without a word", { timeout }, 
     await tab.write("A draft.");
   });
 
+  async function yieldToAnotherTab() {
+    const second = await browser.open(site.link);
+    await second.press("Use it here");
+    await second.see("Welcome back");
+    await second.page.close();
+    await tab.press("Use it here");
+    await tab.unlock(codename);
+  }
+
   await t.test("a message and its document outlast a second tab during their review, and do not come back once sent", async () => {
-    async function yieldToAnotherTab() {
-      const second = await browser.open(site.link);
-      await second.press("Use it here");
-      await second.see("Welcome back");
-      await second.page.close();
-      await tab.press("Use it here");
-      await tab.unlock(codename);
-    }
     await tab.fill("#text", "My long story.");
     await tab.choose(write("memo.txt"));
     await yieldToAnotherTab();
@@ -103,6 +104,22 @@ test("nothing that a source has chosen is dropped without a word", { timeout }, 
     await tab.press("Send it as it is");
     await tab.see("Received in full");
     assert.deepEqual(await held(), [""]);
+  });
+
+  await t.test("only the files that still wait are chosen again after a second tab", async () => {
+    for (const name of ["b.txt", "a.txt", "other/b.txt", "c.txt"]) await add("#file", write(name));
+    await tab.press("Send");
+    await tab.press("Decide on each file");
+    await tab.see("Document 1 of 4");
+    await tab.press("Send it as it is");
+    await tab.see("Document 2 of 4");
+    await tab.press("Do not send it");
+    await tab.see("Document 3 of 4");
+    await yieldToAnotherTab();
+    const chosen = await tab.page.$eval("#file", ({ files }) => Promise.all([...files].map((file) => file.text())));
+    await tab.press("Leave these out");
+    await tab.write("That is all.");
+    assert.deepEqual(chosen, ["other/b.txt", "c.txt"]);
   });
 
   await t.test("a thread opens at the first reply since the source wrote", async () => {
