@@ -23,8 +23,6 @@ type logins struct {
 	latest atomic.Pointer[login]
 	// vouched has each sign-in of the folder's editor until a desk says that it has ended. Such a token opens nothing: see [Program.Stopper].
 	vouched sync.Map
-	// stops has each waitingStop.
-	stops sync.Map
 	// displaced is set once this run has left its identity at the desks. It is the time of the request that it found there, or zero.
 	displaced atomic.Pointer[time.Time]
 }

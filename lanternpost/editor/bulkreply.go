@@ -234,20 +234,13 @@ func (p *Program) CloseBulkReply(id string) error {
 	defer eventually(context.Background(), 2*time.Second, func() bool { return !p.tryingCopies.Load() }) // so that mostly it is
 	return local(p.editBulkReply(id, func(b *bulkReply) {
 		b.Closed = true
-		for i, c := range b.Copies {
-			if c.waits() {
-				b.Copies[i].Why = whyStopped
-			}
-		}
+		b.stop()
 	}))
 }
 
 // keepReplying sends the copies that wait, whenever the editor is signed in. It fails only if the disk does.
 func (p *Program) keepReplying(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := p.settleStops(ctx); err != nil {
-			return err
-		}
 		pause := time.Hour
 		for _, b := range p.folder.secrets().BulkReplies {
 			if !b.running() {
@@ -308,7 +301,7 @@ func (r *round) passesOver(i int) bool {
 	_, silent := r.silent.Load(r.cellOf(i))
 	s := r.folder.secrets()
 	now := s.bulkReply(r.ID)
-	return silent || now < 0 || s.BulkReplies[now].Closed || r.stopWaits(r.ID)
+	return silent || now < 0 || !s.BulkReplies[now].Copies[i].waits()
 }
 
 // try counts a try of some copies, makes it, and saves what came of it.

@@ -277,22 +277,26 @@ func TestAnEditorWithoutThePastIsToldBeforeWritingToMany(t *testing.T) {
 	})
 }
 
-func TestASignInThatHasEndedReadsAndStopsNothingWhileNoDeskAnswers(t *testing.T) {
+func TestASignInThatHasEndedReadsNothingWhileNoDeskAnswers(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		mara, link, sources := onAPoorLink(t, "one")
 		link.silentCell.Store(true)
 		b := mara.bulk("POST", "", object{"id": "1", "text": "thanks", "conversations": []lanternpost.ID{sources[0].ID}})
 		token := mara.token
 		mara.token = "ended elsewhere"
-		mara.program.logins.vouched.Store(mara.token, true)
 		link.cut.Store(true)
+		mara.call(503, "DELETE", "/api/replies/"+b.ID, nil)
+		if mara.program.BulkReplies()[0].Done {
+			t.Error("a token that no desk has vouched for has stopped the sending")
+		}
+		mara.program.logins.vouched.Store(mara.token, true)
 		mara.call(503, "GET", "/api/replies/"+b.ID, nil)
 		mara.call(503, "DELETE", "/api/replies/"+b.ID, nil)
 		mara.token = token
 		link.silentCell.Store(false)
 		link.cut.Store(false)
 		time.Sleep(time.Minute)
-		if got := mara.program.BulkReplies()[0]; got.Sent != 1 || got.Closed {
+		if got := mara.program.BulkReplies()[0]; got.Sent != 0 || !got.Done || !got.NeedsEditor() {
 			t.Errorf("the report is %+v", got)
 		}
 	})
@@ -316,10 +320,7 @@ func TestACopyThatWaitedSparesAConversationThatHasChanged(t *testing.T) {
 	})
 }
 
-func TestAStopThatWaitsOutlastsItsSignIn(t *testing.T) {
-	if known.Bug(t, "3551", "the copy has gone") {
-		return
-	}
+func TestAStopWithNoDeskOutlastsItsSignIn(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		mara, link, sources := onAPoorLink(t, "one")
 		link.silentCell.Store(true)

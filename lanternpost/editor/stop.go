@@ -1,7 +1,7 @@
 package editor
 
-// Only a desk can say that a sign-in still counts. So a stop that no desk has vouched for is not made, but waits, and
-// the sending, which needs a desk too, waits behind it.
+// Only a desk can say that a sign-in still counts. While none answers, one that counted when last checked may stop a sending,
+// since a copy cannot be called back. It is shown nothing.
 
 import (
 	"context"
@@ -14,9 +14,7 @@ import (
 // stopWait is how long a desk may keep an editor from stopping what this computer is sending.
 const stopWait = 2 * time.Second
 
-var errStopWaits = screens.Refusal(http.StatusServiceUnavailable, "No desk answers. No further copy goes until one has checked your sign-in, and then the sending stops. Keep this program running until then.")
-
-type waitingStop struct{ reply, token string }
+var errStoppedUnchecked = screens.Refusal(http.StatusServiceUnavailable, "The sending is stopped. No further copy goes. No desk answers, so the report cannot be shown yet.")
 
 // Stopper implements [screens.Private].
 func (p *Program) Stopper(ctx context.Context, reply string) (screens.Person, error) {
@@ -35,35 +33,18 @@ func (p *Program) Stopper(ctx context.Context, reply string) (screens.Person, er
 	if i := s.bulkReply(reply); i < 0 || !s.BulkReplies[i].running() {
 		return editor, err
 	}
-	p.logins.stops.Store(waitingStop{reply, token}, true)
-	p.bulkDue.raise()
-	return editor, errStopWaits
+	// It is left open, so that the inbox shows the next valid sign-in who was missed.
+	if err := p.editBulkReply(reply, (*bulkReply).stop); err != nil {
+		return editor, local(err)
+	}
+	return editor, errStoppedUnchecked
 }
 
-func (p *Program) stopWaits(reply string) bool {
-	for stop := range p.logins.stops.Range {
-		if stop.(waitingStop).reply == reply {
-			return true
+// stop gives up the copies that wait.
+func (b *bulkReply) stop() {
+	for i, c := range b.Copies {
+		if c.waits() {
+			b.Copies[i].Why = whyStopped
 		}
 	}
-	return false
-}
-
-// settleStops makes those whose sign-in a desk vouches for, and drops those whose sign-in it refuses. It fails only if the disk does.
-func (p *Program) settleStops(ctx context.Context) error {
-	for key := range p.logins.stops.Range {
-		stop := key.(waitingStop)
-		limited, cancel := context.WithTimeout(screens.WithCaller(ctx, screens.Caller{Token: stop.token}), screens.Patience)
-		_, err := p.desks.Who(limited)
-		cancel()
-		if err == nil {
-			if err := p.CloseBulkReply(stop.reply); err != nil {
-				return err
-			}
-		}
-		if err == nil || err == screens.ErrSignedOut {
-			p.logins.stops.Delete(stop)
-		}
-	}
-	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 // Private is what the editors' program keeps for its editor on that computer. A desk has none.
 type Private interface {
-	// Stopper is [Accounts.Who], for a request to stop a bulk reply. If no desk answers soon it fails, and the sending waits until one has judged the caller.
+	// Stopper is [Accounts.Who], for a request to stop a bulk reply. If no desk answers soon it fails, but stops the sending for a sign-in that counted when last checked.
 	Stopper(ctx context.Context, reply string) (Person, error)
 
 	// Vet says of each conversation whether it can be sent a copy of a bulk reply.
