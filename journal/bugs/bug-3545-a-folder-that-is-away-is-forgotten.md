@@ -6,6 +6,8 @@
 
 **The cause.** `commit` in `archiver/run.go` records the births of only those folders that this process has listed. The half hour only makes a snapshot due (3541). It is what is left of 3401.
 
-**Open. The fix to try.** Keep the last record's birth for a folder that has not been listed yet. Or record it as unknown, which takes the operator's word.
+**The fix.** The restore asks for `--desks-are-off` if the record names a folder and lacks its birth (`checkAllClaimable`). What the desks record is unchanged. A record of 84cdfc99 names no archive, and a file system that keeps no births gives none, so neither is caught.
 
-**The test.** `TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart` is marked.
+**The test.** `TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart`.
+
+**The cost.** The real folder takes the flag too, if the log's last snapshot was made before a desk had listed it.

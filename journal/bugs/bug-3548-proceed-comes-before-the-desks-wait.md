@@ -6,6 +6,8 @@
 
 **The cause.** By the logs and by reading: `Proceed` surveys the nodes once, and takes one that has not yet said what it waits for as one that needs nothing.
 
-**Open. The fix to try.** Have `Proceed` wait for nodes that are still starting before it says that none waits. The scenario stays as it is.
+**The fix.** `Proceed` says that no node waits only when a leader serves. Otherwise it asks again for up to 30 s, and then says that the nodes are down, still starting, or wait for something else. That counts towards the command's minute, so 3542 is no wider. The scenario stays as it is.
 
-**The test.** `TestProceedWaitsForANodeThatIsStillStarting` is marked.
+**The test.** `TestProceedWaitsForANodeThatIsStillStarting`.
+
+**The cost.** Where no leader serves and no node asks for the word, the command takes 30 s to fail.

@@ -49,9 +49,6 @@ type bornFolder struct {
 func (f bornFolder) Born(context.Context) (int64, error) { return f.born, nil }
 
 func TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart(t *testing.T) {
-	if known.Bug(t, "3545", "the restore gives <nil>") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		archives := twoArchives()
 		folder := archives[0]
@@ -152,9 +149,6 @@ func TestProceedClearsTheLeaseOfANodeThatHasStarted(t *testing.T) {
 }
 
 func TestProceedWaitsForANodeThatIsStillStarting(t *testing.T) {
-	if known.Bug(t, "3548", replica.ErrNoneWaits.Error()) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c, admin := stoppedWithNoArchive(t)
 		c.nodes[0].launch()

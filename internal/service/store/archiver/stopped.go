@@ -54,6 +54,11 @@ func (r *recovery) checkAllClaimable(listings []archivelog.Listing) error {
 			return fmt.Errorf("%w: it wrote to a folder that is not here, or only as a copy, and so will get no claim", archivelog.ErrUnproven)
 		}
 	}
+	for _, in := range r.archives {
+		if born := in.born.Load(); born != 0 && !slices.Contains(was.Folders, born) && slices.Contains(was.Archives, in.String()) {
+			return fmt.Errorf("%w: %v was out of its nodes' reach, and may be here only as a copy", archivelog.ErrUnproven, in)
+		}
+	}
 	for _, name := range was.Archives {
 		if !slices.Contains(namesOf(r.archives), name) {
 			return fmt.Errorf("%w: it also wrote to %s, which will get no claim", archivelog.ErrUnproven, name)

@@ -24,6 +24,8 @@ const (
 
 	// proceedFor is how long an operator's word holds: for a start, an election and a note that fails.
 	proceedFor = time.Minute
+	// startPatience is how much of that the command may spend on waiting for nodes to start.
+	startPatience = proceedFor / 2
 
 	orProceed = "If that cannot be mended, see that each missing node is switched off, that no disk here was put back to a copy or a snapshot, " +
 		"and that no restore has replaced the cell. Then run `wick cluster proceed INTAKE_FILE`"
@@ -31,6 +33,8 @@ const (
 
 // ErrNoneWaits means that [Admin.Proceed] found nothing to do.
 var ErrNoneWaits = errors.New("no node waits for this, so nothing was changed: see `wick cluster status`")
+
+var errNoneAsked = errors.New("the nodes are down, still starting, or wait for something else, so nothing was changed: see `wick cluster status`")
 
 // An operatorsWord is what a node was last told by [Admin.Proceed].
 type operatorsWord struct {
@@ -94,15 +98,30 @@ func (a *Admin) vouchFor(ctx context.Context, address string) bool {
 	return err == nil && answer.Confirms
 }
 
+// awaitAsking returns the reports once a node asks for the word. One that is still starting may be silent, or not have said
+// what it waits for, so only a leader that serves shows that none will ask.
+func (a *Admin) awaitAsking(ctx context.Context) (map[string]report, error) {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < startPatience; time.Sleep(2 * pollEvery) {
+		reports := a.survey(ctx)
+		if slices.ContainsFunc(inOrder(reports), func(r report) bool { return strings.Contains(r.Waiting, orProceed) }) {
+			return reports, nil
+		}
+		if chief := leaderOf(0, reports); chief.Leader && chief.Waiting == "" {
+			return nil, ErrNoneWaits
+		}
+	}
+	return nil, errNoneAsked
+}
+
 // Proceed gives the operator's word to the nodes that answer. It returns once their leader can confirm a write.
 func (a *Admin) Proceed(ctx context.Context) error {
-	reports := a.survey(ctx)
-	if !slices.ContainsFunc(inOrder(reports), func(r report) bool { return strings.Contains(r.Waiting, orProceed) }) {
-		return ErrNoneWaits
-	}
-	off, _ := silentNodes(copiesOf(newestCluster(reports), reports), reports)
 	ctx, cancel := context.WithTimeout(ctx, proceedFor)
 	defer cancel()
+	reports, err := a.awaitAsking(ctx)
+	if err != nil {
+		return err
+	}
+	off, _ := silentNodes(copiesOf(newestCluster(reports), reports), reports)
 	for address := range reports {
 		if _, err := proceedMethod.Ask(ctx, a.peers.Apart(address), off); err != nil {
 			return fmt.Errorf("telling %s: %w", address, err)
