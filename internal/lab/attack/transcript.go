@@ -104,6 +104,8 @@ func (s *search) guessGateways(read []transcript) (float64, error) {
 			samples = append(samples, sample{block[firstHopSize:], gateway%2 == 0})
 		}
 	}
+	// A source keeps to two gateways, so in the order of their sources the half that it learns from may lack one.
+	rand.Shuffle(len(samples), func(i, j int) { samples[i], samples[j] = samples[j], samples[i] })
 	return learnAndGuess(samples), nil
 }
 
