@@ -18,7 +18,8 @@ Package `goback` compares the two states, and needs no record of the acts. It ed
 ## The rules
 
 - A choice is always kept. So is a deletion, and a change of readers that shuts somebody out, unless `--undo` names the conversation.
-- A conversation that the log lacks was deleted only if the log's spool once had it: that comes from the backup's, or the conversation began before the two parted (3481). Otherwise it is kept to the name `salvaged`.
+- What the log lacks was deleted only if its spool comes from the backup's. Otherwise going back refuses, and `--undo` decides (3561, 3562, 3565). A rehearsal finds that out before the claim.
+- Only readers whom both admit are kept (3563).
 - A session ends if the log shows that it had ended or was replaced, if a choice is kept, or if the log has lost the conversation (3482).
 - Histories are spared only if the log also has its end. That takes `--died`, or most authorities having last heard the cell within ten seconds of that end. An archive that was put back by less than that passes.
 - Accounts come from the log, so a removed editor stays removed. All are still suspended, since going back may follow a theft.
@@ -29,9 +30,11 @@ The first version trusted the head of a conversation that the log had as being d
 
 The first version also copied the log's readers whatever they were, and so would have kept a thief's lifting of a restriction.
 
+The second version guessed across an earlier stale restore, by when a conversation began. That deleted tips, and brought a document back. `conversation-line` stays only as the proof of descent: without it, going back twice to one backup would refuse every deletion.
+
 ## What is left
 
-- After going back too far and then less far, nothing tells a conversation that began between the two backups and was deleted from one that the first restore lost. Both are kept to `salvaged`. A list of what each restore gave up would tell, but it has no bound.
+- After going back too far and then less far, nothing tells a conversation that began between the two backups and was deleted from one that the first restore lost. The operator must name both with `--undo`, and delete again. No option keeps one deleted. A list of what each restore gave up would tell, but it has no bound.
 - An undeleted conversation has the backup's readers. The log has lost any later restriction with the rest, and the command says so.
 - In a sealed newsroom the kept restriction is the desk's. The signed entry that told the source is lost with the other entries, until an editor sets the readers again.
 - The audit log goes back, and so does `seal-stored`.

@@ -17,6 +17,7 @@ import (
 const (
 	undoAll     = "all"
 	undoAllHint = "If the log is damaged, add --undo all, which undoes every deletion and restriction, and withholds every history"
+	doubtHint   = "To bring them back as the backup has them, add --undo and their IDs. Then delete, and restrict, again whatever had been"
 	// mostNamed is how many conversations of one kind are listed. A flood may have left thousands.
 	mostNamed = 100
 )
@@ -38,7 +39,7 @@ func (c restoreCmd) goBackOrRecover(ctx context.Context, cfg config, store newsr
 
 func (c restoreCmd) goBack(ctx context.Context, cfg config, r intake.Recovery, head time.Time) (got intake.Recovered, outcome string, err error) {
 	var report goback.Report
-	if err := c.planGoingBack(cfg, &r, head, &report); err != nil {
+	if err := c.planGoingBack(ctx, cfg, &r, head, &report); err != nil {
 		return got, "", err
 	}
 	fmt.Printf("Taking the spool in %s, as --go-back says, and reading the log for what was taken away since.\n", c.Folder)
@@ -51,8 +52,8 @@ func (c restoreCmd) goBack(ctx context.Context, cfg config, r intake.Recovery, h
 	}
 	list("These conversations stay deleted", report.Deleted)
 	list("These have a document that stays deleted", report.Shredded)
-	list("These keep the readers that they were given since", report.Restricted)
-	list(`The log cannot show whether these were deleted, or who may read them, so they are kept to an editor named "salvaged"`, report.Hidden)
+	list("These stay closed to those who were shut out since", report.Restricted)
+	list(`The log and the backup do not agree on who may read these, so they are kept to an editor named "salvaged"`, report.Hidden)
 	list("These are back, with the readers that the backup has, and their codenames bring back no history", report.Undeleted)
 	if len(report.Deleted)+len(report.Shredded)+len(report.Restricted) > 0 {
 		fmt.Println("To undo any of that, move the new spool away, and run this again with --undo and the IDs.")
@@ -68,8 +69,8 @@ func (c restoreCmd) goBack(ctx context.Context, cfg config, r intake.Recovery, h
 }
 
 // planGoingBack sets r's Amend, and its Died if the operator has given that.
-func (c restoreCmd) planGoingBack(cfg config, r *intake.Recovery, head time.Time, report *goback.Report) (err error) {
-	plan := goback.Plan{Node: cfg.node, LogEnd: head, Stale: c.Stale, Undo: make([]tipline.ID, len(c.Undo))}
+func (c restoreCmd) planGoingBack(ctx context.Context, cfg config, r *intake.Recovery, head time.Time, report *goback.Report) (err error) {
+	plan := goback.Plan{Node: cfg.node, Root: r.Root, LogEnd: head, Stale: c.Stale, Undo: make([]tipline.ID, len(c.Undo))}
 	for i, id := range c.Undo {
 		if plan.Undo[i].UnmarshalText([]byte(id)) != nil {
 			return fmt.Errorf("--undo takes conversations' IDs, as the audit log has them, or %s: %q is neither", undoAll, id)
@@ -90,8 +91,16 @@ func (c restoreCmd) planGoingBack(cfg config, r *intake.Recovery, head time.Time
 		return err
 	}
 	defer backup.Close()
-	r.Amend, err = plan.Amend(backup, report)
-	return err
+	r.Amend, err = plan.Amend(ctx, backup, report)
+	var doubt *goback.DoubtError
+	if errors.As(err, &doubt) {
+		list("These, or documents in them, were either deleted or lost by an earlier restore", doubt.Conversations)
+		return fmt.Errorf("%w\n%s", doubt, doubtHint)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\n%s", err, undoAllHint)
+	}
+	return nil
 }
 
 func list(what string, ids []tipline.ID) {

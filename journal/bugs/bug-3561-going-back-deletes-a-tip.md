@@ -6,4 +6,8 @@
 
 **Cause.** The fix of 3481 took a conversation that began before the two spools parted, and that the log lacks, as deleted. What the log deleted was shorter than what the backup has.
 
-**Open.** It is in the known issues.
+**Fix.** Where the log does not follow from the backup, going back refuses if the log lacks a conversation or a document, names those, and leaves them to `--undo`. `logOnceHad` is gone.
+
+**Test.** `TestADeletionOutlastsEveryRestoreBeforeGoingBack`, to an earlier backup.
+
+**Cost.** Going back reads the log twice, so that a refusal comes before the claim. After going back too far, the operator must name what is to come back.

@@ -6,4 +6,8 @@
 
 **Cause.** Going back looked only for the log's record of a shredded document, and the first going back had lost that.
 
-**Open.** It is in the known issues.
+**Fix.** Where the log does not follow from the backup, going back refuses if the log lacks a conversation or a document, names those, and leaves them to `--undo`. `logOnceHad` is gone.
+
+**Test.** `TestGoingBackDoesNotGuessWhetherADocumentWasDeleted`.
+
+**Cost.** As for 3561.

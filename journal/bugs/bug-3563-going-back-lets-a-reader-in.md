@@ -6,4 +6,8 @@
 
 **Cause.** The log's readers were copied whole if they left anybody out, and its teams always.
 
-**Open.** It is in the known issues.
+**Fix.** Only the editors and teams that both admit are kept. If there are none, the conversation is kept to `salvaged`. This also mends 3333.
+
+**Test.** `TestGoingBackLetsInNoReaderWhomTheBackupLacks`. None has teams.
+
+**Cost.** A reader who was let in since must be let in again.

@@ -6,4 +6,8 @@
 
 **Cause.** Sending again discards the half. Its record looks like a deletion, which was applied though the log did not follow from the backup.
 
-**Open.** It is in the known issues.
+**Fix.** Where the log does not follow from the backup, going back refuses if the log lacks a conversation or a document, names those, and leaves them to `--undo`. `logOnceHad` is gone. A document counts only if the log has it as whole as the backup does.
+
+**Test.** That of 3562 has the refusal for a document. None sends one again.
+
+**Cost.** As for 3561.

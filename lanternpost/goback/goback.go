@@ -1,11 +1,12 @@
 // Package goback takes a newsroom's cell back to a backup, and keeps what its log shows to have been taken away since.
 //
 // It promises that a source's choice is never undone, and a deletion or a restriction only where the operator says so.
-// It compares two states, so it needs no record of the acts. Where the log cannot tell, it takes the safe side.
+// It compares two states, so it needs no record of the acts. Where the log cannot tell a deletion from a loss, it refuses.
 package goback
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ import (
 // A Plan says what to go back to.
 type Plan struct {
 	Node intake.Config
+	// Root is [intake.Recovery.Root].
+	Root string
 	// Made is when the backup was, in whole seconds, or zero if it does not say. LogEnd is [intake.LogHead].
 	Made, LogEnd time.Time
 	// Undo names the conversations whose deletions and restrictions are to be undone.
@@ -32,9 +35,9 @@ type Plan struct {
 
 // A Report says what was kept as the log has it.
 type Report struct {
-	// Deleted are deleted again, Shredded have lost a document again, and Restricted have the log's readers.
+	// Deleted are deleted again, Shredded have lost a document again, and Restricted keep only the readers that the log has too.
 	Deleted, Shredded, Restricted []tipline.ID
-	// Hidden are in doubt, since the log is not known to follow from the backup, and lacks them or has other readers. They are kept to the name "salvaged".
+	// Hidden have no reader on whom the log and the backup are known to agree. They are kept to the name "salvaged".
 	Hidden []tipline.ID
 	// Undeleted are back by [Plan.Undo]. The log has lost their choices and restrictions, so their histories are withheld.
 	Undeleted []tipline.ID
@@ -44,8 +47,9 @@ type Report struct {
 	Unvouched bool
 }
 
-// Amend reads the backup, and returns an [intake.Recovery.Amend]. The report is complete once the recovery has succeeded.
-func (p Plan) Amend(backup io.Reader, report *Report) (amend func(io.Reader) (func(io.Writer, bool) error, error), _ error) {
+// Amend reads the backup and the log, and returns an [intake.Recovery.Amend] or a [DoubtError]. It changes nothing.
+// The report is complete once the recovery has succeeded.
+func (p Plan) Amend(ctx context.Context, backup io.Reader, report *Report) (amend func(io.Reader) (func(io.Writer, bool) error, error), _ error) {
 	spool, write, err := rewrite.ReadCopy(p.Node, backup)
 	if err != nil {
 		return nil, err
@@ -54,8 +58,11 @@ func (p Plan) Amend(backup io.Reader, report *Report) (amend func(io.Reader) (fu
 	if err := p.checkUndo(spool); err != nil {
 		return nil, err
 	}
+	if err := p.rehearse(ctx, spool); err != nil {
+		return nil, err
+	}
 	return func(log io.Reader) (func(io.Writer, bool) error, error) {
-		later, err := rewrite.ReadLog(p.Node, log)
+		later, err := p.readLog(spool, log)
 		return func(out io.Writer, logIsWhole bool) error {
 			if err := p.keep(spool, later, logIsWhole, report); err != nil {
 				return err
@@ -84,9 +91,7 @@ func (p Plan) checkUndo(spool *rewrite.Rewrite) error {
 func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Report) error {
 	was := restoresOf(spool)
 	now := restoresOf(later)
-	sameCell := bytes.Equal(spool.Entry(conversation.SaltKey), later.Entry(conversation.SaltKey))
-	shared := lineOf(spool, p.Made).Shared(lineOf(later, p.LogEnd))
-	follows := sameCell && !p.Made.IsZero() && !shared.Before(p.Made)
+	follows := p.leadsTo(spool, later)
 	lostNothing := follows && now.Withheld.Equal(was.Withheld) && !p.Stale
 	report.Whole = lostNothing && logIsWhole
 	report.Unvouched = lostNothing && !logIsWhole
@@ -99,14 +104,25 @@ func (p Plan) keep(spool, later *rewrite.Rewrite, logIsWhole bool, report *Repor
 	if follows {
 		keepStaff(spool, later)
 	}
-	if !sameCell || p.Made.After(p.LogEnd) { // the log has nothing that came after the backup
+	if !p.isBefore(spool, later) {
 		return nil
 	}
-	k := keeper{spool: spool, undo: p.Undo, follows: follows, shared: shared, report: report}
+	k := keeper{spool: spool, undo: p.Undo, follows: follows, report: report}
 	if err := k.read(later); err != nil {
 		return err
 	}
 	return spool.EachSession(k.conversation)
+}
+
+// isBefore reports that the log may have something that came after the backup.
+func (p Plan) isBefore(spool, later *rewrite.Rewrite) bool {
+	return bytes.Equal(spool.Entry(conversation.SaltKey), later.Entry(conversation.SaltKey)) && !p.Made.After(p.LogEnd)
+}
+
+// leadsTo reports that the log's spool comes from the backup's, so that what it lacks was deleted.
+func (p Plan) leadsTo(spool, later *rewrite.Rewrite) bool {
+	shared := lineOf(spool, p.Made).Shared(lineOf(later, p.LogEnd))
+	return p.isBefore(spool, later) && !p.Made.IsZero() && !shared.Before(p.Made)
 }
 
 // lineOf returns the past of a spool that ends at some time.

@@ -2,12 +2,12 @@ package goback
 
 import (
 	"slices"
-	"time"
 
 	"example.org/wick/internal/command/rewrite"
 	"example.org/wick/lanternpost/internal/conversation"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/offline"
+	"example.org/wick/lanternpost/internal/readers"
 	"example.org/wick/lanternpost/tipline"
 )
 
@@ -21,8 +21,7 @@ type keeper struct {
 	spool  *rewrite.Rewrite
 	undo   []tipline.ID
 	report *Report
-	// The log's spool and the backup's have the same past until shared. If it follows, that is all of the backup's.
-	shared  time.Time
+	// follows says that the log's spool comes from the backup's. If not, undo has every conversation that is in doubt.
 	follows bool
 
 	// These are the log's, by box.
@@ -63,7 +62,7 @@ func (k *keeper) conversation(stored *rewrite.Stored) error {
 	changed := true
 	var err error
 	switch {
-	case !undone && (later.Stage == conversation.Deleting || absent && k.logOnceHad(&h)):
+	case !undone && (later.Stage == conversation.Deleting || absent):
 		s.Stage = conversation.Deleting
 		s.Over = true
 		k.report.Deleted = append(k.report.Deleted, h.ID)
@@ -88,15 +87,6 @@ func (k *keeper) conversation(stored *rewrite.Stored) error {
 	return err
 }
 
-// logOnceHad reports that the log can lack a conversation only by its deletion.
-func (k *keeper) logOnceHad(h *conversation.Head) bool {
-	opened := h.Opened
-	if opened.Equal(conversation.DayOf(opened)) { // it has lost its time of day
-		opened = opened.AddDate(0, 0, 1)
-	}
-	return k.follows || !h.Opened.IsZero() && opened.Before(k.shared)
-}
-
 // withhold takes the safe side for a conversation whose source may have made any choice, on any device.
 func withhold(s *conversation.Step) {
 	s.Over = true
@@ -119,25 +109,44 @@ func choose(s *conversation.Step, later *conversation.Head) (changed bool) {
 	return changed
 }
 
-// restrict gives the conversation the log's readers, if those leave anybody out. A change that only lets editors in is given up.
+// restrict keeps the conversation to those whom both the backup and the log admit.
 func (k *keeper) restrict(s *conversation.Step, later *conversation.Head) (changed bool) {
-	shutOut := func(editor string) bool { return !later.Admits(editor) }
-	narrower := later.Restricted() && (!s.Restricted() || slices.ContainsFunc(s.Editors, shutOut))
-	if !narrower && slices.Equal(s.Teams, later.Teams) {
+	editors := s.Editors
+	if later.Restricted() {
+		editors = slices.DeleteFunc(slices.Clone(later.Editors), func(editor string) bool { return !s.Admits(editor) })
+	}
+	teams, teamsMeet := commonTeams(s.Teams, later.Teams)
+	nobody := !teamsMeet || later.Restricted() && len(editors) == 0
+	if !nobody && len(editors) == len(s.Editors) && slices.Equal(s.Teams, teams) {
 		return false
 	}
-	if !k.follows { // nothing says which is the later
+	if k.follows {
+		s.Teams = teams
+	}
+	if nobody || !k.follows { // then nothing says which is the later
 		s.Restrict([]string{conversation.Salvaged})
 		k.report.Hidden = append(k.report.Hidden, s.ID)
 		return true
 	}
-	s.Teams = later.Teams
-	if narrower {
-		s.Editors = later.Editors
-	}
-	s.Restrict(s.Editors) // which gives it a new version
+	s.Restrict(editors) // which gives it a new version
 	k.report.Restricted = append(k.report.Restricted, s.ID)
 	return true
+}
+
+// commonTeams returns the teams that both admit. If there are none, it returns the backup's.
+func commonTeams(backup, later []uint16) (_ []uint16, meet bool) {
+	everyone := func(teams []uint16) bool { return len(teams) == 0 || slices.Contains(teams, readers.AllEditors) }
+	if everyone(backup) {
+		return later, true
+	}
+	if everyone(later) {
+		return backup, true
+	}
+	both := slices.DeleteFunc(slices.Clone(backup), func(team uint16) bool { return !slices.Contains(later, team) })
+	if len(both) == 0 {
+		return backup, false
+	}
+	return both, true
 }
 
 func (k *keeper) shred(s *conversation.Step, stored *rewrite.Stored) (changed bool, _ error) {

@@ -107,7 +107,7 @@ func testGoingBackDeletesNothingThatTheLogLostInAnotherWay(t *testing.T, bare bo
 	second := r.Begin()
 	second.Say("tip")
 	must.Succeed(t, errors.Join(second.WaitSent(ctx), r.Rooms[0].Archived(ctx)))
-	newer := r.BackUpToGoBack(0)
+	newer := r.BackUpToTry(0)
 	first.Close()
 	second.Close()
 	if bare {
@@ -116,7 +116,8 @@ func testGoingBackDeletesNothingThatTheLogLostInAnotherWay(t *testing.T, bare bo
 		older()
 	}
 	must.Succeed(t, r.Rooms[0].Archived(ctx))
-	if report := newer(); report.Whole || len(report.Deleted) > 0 {
+	wantDoubt(t, r, newer, second.ID)
+	if report := must.Get(newer(second.ID))(t); report.Whole || len(report.Deleted) > 0 {
 		t.Errorf("it reports %+v", report)
 	}
 	watch(t, r.Rooms[0])
@@ -143,7 +144,8 @@ func testADeletionOutlasts(t *testing.T, first string) {
 		return r.BackUpToGoBack(0)
 	}
 	monday := backUp()
-	tuesday := backUp()
+	backUp()
+	tuesday := r.BackUpToTry(0)
 	wednesday := backUp()
 	must.Succeed(t, errors.Join(r.Rooms[0].Delete(ctx, sources[0].ID), r.Rooms[0].Archived(ctx)))
 	for _, s := range sources {
@@ -160,14 +162,71 @@ func testADeletionOutlasts(t *testing.T, first string) {
 	watch(t, r.Rooms[0])
 	time.Sleep(5 * time.Second) // the last of its records goes
 	must.Succeed(t, r.Rooms[0].Archived(ctx))
-	report := tuesday()
-	if !slices.Equal(report.Deleted, []lanternpost.ID{sources[0].ID}) || len(report.Hidden) > 0 || report.Unvouched || report.Whole != (first == "to a later backup") {
+	if first == "to an earlier backup" {
+		wantDoubt(t, r, tuesday, sources[0].ID)
+	} else if report := must.Get(tuesday())(t); !slices.Equal(report.Deleted, []lanternpost.ID{sources[0].ID}) || len(report.Hidden) > 0 || report.Unvouched || report.Whole != (first == "to a later backup") {
 		t.Errorf("it reports %+v", report)
 	}
 	watch(t, r.Rooms[0])
 	if _, err := comeBack(t, r, sources[0]); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("its codename gives %v", err)
 	}
+}
+
+// wantDoubt wants a refusal that names one conversation, and after which the old spool still serves.
+func wantDoubt(t *testing.T, r *rig.Rig, try func(...lanternpost.ID) (goback.Report, error), id lanternpost.ID) {
+	t.Helper()
+	report, err := try()
+	var doubt *goback.DoubtError
+	if !errors.As(err, &doubt) || !slices.Equal(doubt.Conversations, []lanternpost.ID{id}) {
+		t.Fatalf("it reports %+v, and %v", report, err)
+	}
+	ctx := testservice.Context(t)
+	s := r.Begin()
+	s.Say("another tip")
+	must.Succeed(t, errors.Join(s.WaitSent(ctx), r.Rooms[0].Archived(ctx)))
+	s.Close()
+}
+
+func TestGoingBackDoesNotGuessWhetherADocumentWasDeleted(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := testservice.Context(t)
+		r, _ := startLogged(t, 1)
+		s := tips(t, r, 1)[0]
+		must.Succeed(t, r.Rooms[0].Archived(ctx))
+		monday := r.BackUpToGoBack(0)
+		time.Sleep(2 * time.Second)
+		must.Get(s.Upload(ctx, "", "ledger.txt", strings.NewReader("the figures")))(t)
+		must.Succeed(t, errors.Join(s.WaitSent(ctx), r.Rooms[0].Archived(ctx)))
+		s.Close()
+		tuesday := r.BackUpToTry(0)
+		must.Succeed(t, errors.Join(r.Rooms[0].DeleteDocument(ctx, s.ID, 1), r.Rooms[0].Archived(ctx)))
+		monday()
+		must.Succeed(t, r.Rooms[0].Archived(ctx))
+		wantDoubt(t, r, tuesday, s.ID)
+	})
+}
+
+func TestGoingBackLetsInNoReaderWhomTheBackupLacks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := testservice.Context(t)
+		r, _ := startLogged(t, 1)
+		sources := tips(t, r, 2)
+		keepTo := func(s *rig.Source, editors ...string) {
+			must.Succeed(t, errors.Join(r.Rooms[0].Change(ctx, s.ID, newsroom.Change{Editors: &editors}), r.Rooms[0].Archived(ctx)))
+		}
+		keepTo(sources[0], "ana", "bo")
+		keepTo(sources[1], "ana")
+		goBack := r.BackUpToGoBack(0)
+		keepTo(sources[0], "ana", "eve")
+		keepTo(sources[1], "eve")
+		goBack()
+		for i, want := range []string{"ana", "salvaged"} {
+			if got := must.Get(r.Rooms[0].Look(ctx, sources[i].ID))(t).Editors; !slices.Equal(got, []string{want}) {
+				t.Errorf("a conversation is kept to %q, and not %q", got, want)
+			}
+		}
+	})
 }
 
 func TestGoingBackRevivesNoSessionThatWasReplaced(t *testing.T) {

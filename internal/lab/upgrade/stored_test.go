@@ -144,6 +144,9 @@ func (w *stored) restoreWith(t *testing.T, flags ...string) {
 		if died := regexp.MustCompile(`--died (\S+Z)`).FindStringSubmatch(said); died != nil && (w.level == peer.Level || neverServed) { // or its log is whole
 			said, err = w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted, "--died", died[1])...)
 		}
+		if doubted := regexp.MustCompile(`earlier restore \(1\):\s+(\w+)`).FindStringSubmatch(said); doubted != nil {
+			said, err = w.Run(w.Etc(cell), "lanternpost-desk", append(restore, converted, "--undo", doubted[1])...)
+		}
 		if err != nil || !strings.Contains(said, fmt.Sprintf("Cell %d: restored", cell)) {
 			t.Errorf("the restore says: %s", said)
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"example.org/wick/intake"
@@ -46,14 +47,30 @@ func (r *Rig) BackUp(node int) (restore func()) {
 
 // BackUpToGoBack makes a backup. goBack goes back to that with the log's help, but for the conversations that it names.
 func (r *Rig) BackUpToGoBack(node int) (goBack func(undo ...tipline.ID) goback.Report) {
+	try := r.BackUpToTry(node)
+	return func(undo ...tipline.ID) goback.Report { return must.Get(try(undo...))(r.t) }
+}
+
+// BackUpToTry is BackUpToGoBack, for a restore that may be refused. The node then starts again on its old spool.
+func (r *Rig) BackUpToTry(node int) (try func(undo ...tipline.ID) (goback.Report, error)) {
 	backup := r.copySpool(node)
-	return func(undo ...tipline.ID) (report goback.Report) {
+	return func(undo ...tipline.ID) (report goback.Report, err error) {
 		r.Stop(node)
 		plan := goback.Plan{Node: r.logged(node), Undo: undo}
 		plan.Made = must.Get(archiver.TimeOfCopy(must.Get(spoolconfig.Of(plan.Node))(r.t), bytes.NewReader(backup)))(r.t)
 		plan.LogEnd = must.Get(intake.LogHead(r.t.Context(), plan.Node))(r.t)
-		r.restore(node, intake.Recovery{Died: plan.LogEnd, Amend: must.Get(plan.Amend(bytes.NewReader(backup), &report))(r.t)})
-		return report
+		aside := filepath.Join(r.t.TempDir(), "spool")
+		must.Succeed(r.t, os.Rename(r.Dir(node), aside))
+		amend, err := plan.Amend(r.t.Context(), bytes.NewReader(backup), &report)
+		if err == nil {
+			_, err = intake.Recover(r.t.Context(), plan.Node, intake.Recovery{Force: true, Died: plan.LogEnd, Amend: amend})
+		}
+		if err != nil {
+			must.Succeed(r.t, os.RemoveAll(r.Dir(node)))
+			must.Succeed(r.t, os.Rename(aside, r.Dir(node)))
+		}
+		r.Restart(node)
+		return report, err
 	}
 }
 
