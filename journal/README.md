@@ -269,6 +269,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [a-stranger](a-stranger.md): the developers' manual, followed by someone who had not written it.
 - [planning](planning.md): the runs behind `wick network plan`, and where it is rough.
 - [phones](phones.md): the mobile package, and a changed network.
+- [the-losses](the-losses.md): what was mended after 84cdfc99, what four waves of outside tests found, and the tests that are less strict.
 - [a-running-desks-word](a-running-desks-word.md): two desks that restart together look like two that went back, so they wait.
 - [one-rule-for-the-lease](one-rule-for-the-lease.md): a lapsed lease begins again only on an archive's word, and a restore proves that the cell has stopped.
 - [the-list-without-notes](the-list-without-notes.md): deleting absence notes is safe with two more rules, but does not end every wait. Modelled, and not built.

@@ -958,3 +958,10 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [3548](bug-3548-proceed-comes-before-the-desks-wait.md): `proceed` says that no node waits while the desks are still starting.
 - [3551](bug-3551-a-stop-that-waits-is-dropped.md): a reply to many goes after its editor was told that it would stop.
 - [3552](bug-3552-a-second-tab-chooses-a-held-back-file-again.md): a second tab chooses again a file that the source had held back.
+- [3561](bug-3561-going-back-deletes-a-tip.md): going back deleted a tip that nobody had deleted.
+- [3562](bug-3562-a-deleted-document-comes-back.md): going back too far and then less far brought a deleted document back.
+- [3563](bug-3563-going-back-lets-a-reader-in.md): going back let in an editor whom the backup shuts out.
+- [3564](bug-3564-restore-without-a-failed-folder.md): `restore --without` cannot leave out a folder whose disk has failed.
+- [3565](bug-3565-going-back-deletes-a-resent-document.md): going back deleted a whole document because its source had sent it again.
+- [3571](bug-3571-the-control-of-alone-failed-by-chance.md): a control of the attack `alone` failed by chance.
+- [3581](bug-3581-the-advice-of-going-back-lifts-a-restriction.md): the advice of a refused going back lifts a restriction that the log still has.
