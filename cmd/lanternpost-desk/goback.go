@@ -54,7 +54,7 @@ func (c restoreCmd) goBack(ctx context.Context, cfg config, r intake.Recovery, h
 	list("These have a document that stays deleted", report.Shredded)
 	list("These stay closed to those who were shut out since", report.Restricted)
 	list(`The log and the backup do not agree on who may read these, so they are kept to an editor named "salvaged"`, report.Hidden)
-	list("These are back, with the readers that the backup has, and their codenames bring back no history", report.Undeleted)
+	list("These are back, with no reader that the backup lacks, and their codenames bring back no history", report.Undeleted)
 	if len(report.Deleted)+len(report.Shredded)+len(report.Restricted) > 0 {
 		fmt.Println("To undo any of that, move the new spool away, and run this again with --undo and the IDs.")
 	}

@@ -81,6 +81,9 @@ func (k *keeper) conversation(stored *rewrite.Stored) error {
 		changed = k.restrict(s, &later) || changed
 		changed = choose(s, &later) || changed
 	}
+	if undone && known && !k.follows { // the operator may have named it only to settle a doubt
+		changed = k.restrict(s, &later) || changed
+	}
 	if changed {
 		s.Save()
 	}

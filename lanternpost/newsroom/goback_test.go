@@ -207,6 +207,29 @@ func TestGoingBackDoesNotGuessWhetherADocumentWasDeleted(t *testing.T) {
 	})
 }
 
+func TestSettlingADoubtLiftsNoRestriction(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx := testservice.Context(t)
+		r, _ := startLogged(t, 1)
+		s := tips(t, r, 1)[0]
+		must.Succeed(t, r.Rooms[0].Archived(ctx))
+		monday := r.BackUpToGoBack(0)
+		time.Sleep(2 * time.Second)
+		must.Get(s.Upload(ctx, "", "ledger.txt", strings.NewReader("the figures")))(t)
+		must.Succeed(t, errors.Join(s.WaitSent(ctx), r.Rooms[0].Archived(ctx)))
+		s.Close()
+		tuesday := r.BackUpToTry(0)
+		must.Succeed(t, errors.Join(r.Rooms[0].Change(ctx, s.ID, newsroom.Change{Editors: &[]string{"ana"}}), r.Rooms[0].Archived(ctx)))
+		monday()
+		must.Succeed(t, r.Rooms[0].Archived(ctx))
+		wantDoubt(t, r, tuesday, s.ID)
+		report := must.Get(tuesday(s.ID))(t)
+		if got := must.Get(r.Rooms[0].Look(ctx, s.ID))(t).Editors; len(got) == 0 || !slices.Contains(report.Hidden, s.ID) {
+			t.Errorf("it is kept to %q, and the report is %+v", got, report)
+		}
+	})
+}
+
 func TestGoingBackLetsInNoReaderWhomTheBackupLacks(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		ctx := testservice.Context(t)
