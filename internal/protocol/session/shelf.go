@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/sphinx"
 )
@@ -132,26 +133,60 @@ func (s *Intake) unparkFrom(aead cipher.AEAD, row Row) (whole bool) {
 	return whole
 }
 
-// inherit looks through copies of the session's row until it has found the whole bequest. If some of that is
-// lost, the source is sent a snapshot, and so replaces it.
-func (s *Intake) inherit(now time.Time, bequest supply.Set, rows iter.Seq[Row]) {
-	if len(bequest) == 0 {
+// inherit looks for the bequest. If some of that is missing, the source is sent a snapshot, and so replaces it.
+func (s *Intake) inherit(now time.Time, rows iter.Seq[Row]) {
+	s.look(now, rows)
+	if !s.stock.Awaits() {
 		return
-	}
-	aead := s.shelfKey()
-	for row := range rows {
-		stocked, whole := s.stock.Inherit(bequest, openRow(aead, row))
-		s.emit(Event{Kind: Stocked}, stocked...)
-		shelving{s, s.life, stocked}.park()
-		if whole {
-			return
-		}
 	}
 	s.restocked = true
 	s.owe(now)
-	if s.stock.Len() < s.stock.Full()/2 {
-		s.receiptMiss = missUrgent
-		s.reserve.lift()
+	if s.stock.Len() >= s.stock.Full()/2 {
+		s.stock.Forgo()
+		return
+	}
+	s.receiptMiss = missUrgent
+	s.reserve.lift()
+}
+
+// look goes through copies of the session's row until it has found the whole bequest.
+func (s *Intake) look(now time.Time, rows iter.Seq[Row]) {
+	if !s.stock.Awaits() {
+		return
+	}
+	s.lookedAt = now
+	aead := s.shelfKey()
+	for row := range rows {
+		stocked := s.stock.Inherit(openRow(aead, row))
+		s.emit(Event{Kind: Stocked}, stocked...)
+		shelving{s, s.life, stocked}.park()
+		if !s.stock.Awaits() {
+			return
+		}
+	}
+}
+
+// lookAt returns when to look again for a row that was late, or zero. Only a session with bytes to send does: a
+// whole cell may have lost its rows for good. The gaps grow with the time since the takeover, up to a round trip.
+func (s *Intake) lookAt(net supply.Network) time.Time {
+	if !s.stock.Awaits() || s.Streams.Idle() || s.config.Shelf == nil {
+		return time.Time{}
+	}
+	gap := max(s.lookedAt.Sub(s.since), slack/2)
+	return s.lookedAt.Add(min(gap, max(unloaded(net), slack)))
+}
+
+// lookAgain does so, if it is time.
+func (s *Intake) lookAgain(now time.Time, net supply.Network) {
+	if s.cause != Running || !when.Due(s.lookAt(net), now) {
+		return
+	}
+	had := s.stock.Len()
+	s.look(now, s.config.Shelf(s.id, 0, supply.Places(s.config.Capacity)))
+	if s.stock.Len() > had {
+		s.reserve = reserve{} // the source may never have heard that they were missing
+		s.Streams.Restart()
+		s.sentIn = nil
 	}
 }
 

@@ -43,6 +43,16 @@ func (s *Set) Add(from, to Number) {
 	*s = slices.Replace(runs, i, j, run{from, to})
 }
 
+// remove takes out the numbers in [from, to).
+func (s *Set) remove(from, to Number) {
+	var rest Set
+	for _, r := range *s {
+		rest.Add(r.from, min(r.to, from))
+		rest.Add(max(r.from, to), r.to)
+	}
+	*s = rest
+}
+
 // coarsen fills the lowest gaps until at most limit runs are left.
 func (s *Set) coarsen(limit int) {
 	if extra := len(*s) - limit; extra > 0 {

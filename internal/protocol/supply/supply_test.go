@@ -96,9 +96,10 @@ func (p *pair) save(lease int) (shelved int) {
 func (p *pair) takeOver(t *testing.T) []Number {
 	p.stock = NewStock(p.stock.capacity)
 	state := wire.NewReader(p.state)
-	stocked, whole := p.stock.Inherit(p.stock.Restore(state), slices.Collect(maps.Values(p.row)))
-	if state.Err() != nil || !whole {
-		t.Fatal(state.Err(), whole)
+	p.stock.Restore(state)
+	stocked := p.stock.Inherit(slices.Collect(maps.Values(p.row)))
+	if state.Err() != nil || p.stock.Awaits() {
+		t.Fatal(state.Err(), p.stock.awaited)
 	}
 	return slices.Sorted(slices.Values(stocked))
 }
@@ -246,7 +247,8 @@ func FuzzRestore(f *testing.F) {
 			row = append(row, Placed{Place: place, Number: Number(number), Expiry: p.net.Expiry().Unix(), Block: new(sphinx.Block)})
 		}
 		p := newPair(4)
-		stocked, _ := p.stock.Inherit(p.stock.Restore(wire.NewReader(state)), row)
+		p.stock.Restore(wire.NewReader(state))
+		stocked := p.stock.Inherit(row)
 		slices.Sort(stocked)
 		if len(stocked) > 4 || len(slices.Compact(stocked)) != p.stock.Len() {
 			t.Fatalf("restored %v", stocked)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.org/wick/internal/rigs/golden"
@@ -186,6 +187,33 @@ func TestARowIsPutTogetherFromTheLatestOfEachPlace(t *testing.T) {
 	if len(rows) != 3 || rows[0] != "abcd" || rows[2] != "AXYd" {
 		t.Errorf("the copies are %q", rows)
 	}
+}
+
+func TestAnAnswerThatIsTooLateForOneLookServesTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell := newCell(t, 2)
+		cell[0].away.Store(true)
+		cell[1].put(servedID[0], "abcd")
+		cell[0].Shelf.cfg.Others = func() []peer.Send {
+			return []peer.Send{func(ctx context.Context, method string, request []byte) ([]byte, error) {
+				if !await(ctx, time.After(4*fetchTimeout)) {
+					return nil, ctx.Err()
+				}
+				return cell[1].cfg.Methods.Send(ctx, method, request)
+			}}
+		}
+		began := time.Now()
+		for row := range cell[0].Rows(t.Context(), servedID, 0, 4) {
+			if spell(row) != "" {
+				t.Errorf("the first look found %q", spell(row))
+			}
+		}
+		if took := time.Since(began); took > fetchTimeout {
+			t.Errorf("it took %v", took)
+		}
+		time.Sleep(callTimeout)
+		cell[0].want(t, servedID[0], "abcd")
+	})
 }
 
 func TestANodeThatWasAwayCatchesUp(t *testing.T) {
