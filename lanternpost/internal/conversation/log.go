@@ -18,6 +18,8 @@ import (
 const (
 	// A page is full at pageSize. Each message writes the open page again, so a larger one would cost the disk more.
 	pageSize = 1 << 10
+	// What one step files is written once whatever its size, and so shares a page, up to stepPageSize.
+	stepPageSize = 16 << 10
 	// A run is no longer than maxRun messages, nor than one long message, so that it always fits the chat's window.
 	maxRun = 256
 	// recordCost is what a run counts for besides its texts: about what the spool would keep for a record of its own.
@@ -126,7 +128,7 @@ func (s *Step) closePage(end int) {
 // file adds a run to the log, and returns its entries. A document keeps the number that its source gave it.
 func (s *Step) file(r Run) []tipline.Entry {
 	p := s.openPage()
-	if end, size := p.Measure(); size >= pageSize {
+	if end, size := p.Measure(); size >= stepPageSize {
 		s.closePage(end)
 	}
 	position := s.Entries
@@ -152,13 +154,17 @@ func (s *Step) note(text string) {
 	s.file(Run{Kind: tipline.Note, Author: ownAuthor, Texts: [][]byte{[]byte(text)}})
 }
 
-// saveOpenPage saves the open page, if the step has used it. A conversation at rest, all folded, has none.
+// saveOpenPage saves the open page, if the step has used it, and closes it if it is full. A conversation at rest, all folded, has none.
 func (s *Step) saveOpenPage() {
-	switch {
-	case s.open == nil:
-	case s.Over && len(s.open.Runs) == 0:
+	if s.open == nil {
+		return
+	}
+	if end, size := s.open.Measure(); size >= pageSize {
+		s.closePage(end)
+	}
+	if s.Over && len(s.open.Runs) == 0 {
 		s.tx.Delete(OpenKey)
-	default:
+	} else {
 		s.tx.Put(OpenKey, s.open.Encode())
 	}
 }
