@@ -15,6 +15,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost/filing"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/tipline"
@@ -80,7 +81,8 @@ func (h *Head) marksMoved() int {
 	return written - len(h.Recent)/markSize
 }
 
-func (s *Step) marks() iter.Seq[mark] {
+// marks yields the head's, and those of the records that are wanted.
+func (s *Step) marks(wanted func(record int) bool) iter.Seq[mark] {
 	return func(yield func(mark) bool) {
 		b := s.Recent
 		for record := 0; ; record++ {
@@ -92,9 +94,56 @@ func (s *Step) marks() iter.Seq[mark] {
 			if record*marksPerRecord >= s.marksMoved() {
 				return
 			}
-			b = s.tx.Get(marksKey(record))
+			if wanted(record) {
+				b = s.tx.Get(marksKey(record))
+			}
 		}
 	}
+}
+
+// A MarkIndex has the start of each id in a conversation's records of marks, so that a new message need read none of those. It is only
+// kept in memory, and never changes. Marks are only added, so an index of what has been saved stays true within its era.
+type MarkIndex struct {
+	era     uint32
+	moved   int        // see marksMoved
+	records [][]uint32 // by the record's number
+}
+
+// Len returns about how many marks it has.
+func (x MarkIndex) Len() int { return x.moved }
+
+// MarkIndexes has the indexes that saved steps have left: see [Effects].
+type MarkIndexes interface {
+	Of(box wick.SessionID) MarkIndex
+}
+
+// markIndex returns one that is up to date. It reads only the records that have been added to since the last.
+func (s *Step) markIndex() MarkIndex {
+	var x MarkIndex
+	moved := s.marksMoved()
+	if s.MarkIndex != nil {
+		x = *s.MarkIndex
+	} else if moved > 0 && s.world.Indexes != nil {
+		x = s.world.Indexes.Of(s.world.Box)
+	}
+	if x.era != s.Era || x.moved > moved {
+		x = MarkIndex{era: s.Era}
+	}
+	if x.moved == moved {
+		return x
+	}
+	x.records = slices.Clone(x.records[:x.moved/marksPerRecord])
+	for record := len(x.records); record*marksPerRecord < moved; record++ {
+		stored := s.tx.Get(marksKey(record))
+		starts := make([]uint32, len(stored)/markSize)
+		for i := range starts {
+			starts[i] = binary.BigEndian.Uint32(stored[i*markSize:])
+		}
+		x.records = append(x.records, starts)
+	}
+	x.moved = moved
+	s.MarkIndex = new(x)
+	return x
 }
 
 // markOf returns the mark that a message is to have, if it is filed next.
@@ -105,7 +154,9 @@ func (h *Head) markOf(m Message) mark {
 
 // findMessage returns the position of the message that has a mark's id, or -1. It gives [filing.ErrIDTaken] unless that is m itself.
 func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
-	for found := range s.marks() {
+	index := s.markIndex()
+	start := binary.BigEndian.Uint32(wanted.id[:])
+	for found := range s.marks(func(record int) bool { return slices.Contains(index.records[record], start) }) {
 		switch {
 		case found.id != wanted.id:
 		case found.entry == wanted.entry:
@@ -123,7 +174,7 @@ func (s *Step) findMessage(m Message, wanted mark) (position int, err error) {
 // it could be: those whose marks have no ID, and those that a restore has lost.
 func (s *Step) endOfReply(id format.EntryID) int {
 	end := s.RestoredAt
-	for m := range s.marks() {
+	for m := range s.marks(func(int) bool { return true }) {
 		if m.entry == id {
 			return m.position + 1
 		}

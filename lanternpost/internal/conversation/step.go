@@ -69,6 +69,8 @@ type World struct {
 	Sealing func() *tipline.Sealing
 	// Keys, if set, is the key list.
 	Keys Keys
+	// Indexes, if set, saves reading a long conversation's marks.
+	Indexes MarkIndexes
 }
 
 // Effects are what a step leaves to its caller, once it is saved.
@@ -87,6 +89,8 @@ type Effects struct {
 	Fetch, Move bool
 	// Download asks for a load of an editor's file, for [Step.Feed].
 	Download *Download
+	// MarkIndex, if set, is for [World.Indexes]. It is true only once the step is saved.
+	MarkIndex *MarkIndex
 }
 
 // Written says where on the chat a reply ends.
