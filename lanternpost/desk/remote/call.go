@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,13 +32,16 @@ type Client struct {
 	desks     []string
 	current   atomic.Int64 // among desks
 	checking  atomic.Bool  // see checkDesk
+
+	mu     sync.Mutex
+	queues map[queueName]*queue // see share.go
 }
 
 // NewClient returns a client of one desk or more, each such as "https://desk1.example.org:8443".
 func NewClient(transport http.RoundTripper, desks []string) *Client {
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	client := &http.Client{Transport: transport, CheckRedirect: stay}
-	return &Client{http: client, downloads: client, desks: desks}
+	return &Client{http: client, downloads: client, desks: desks, queues: map[queueName]*queue{}}
 }
 
 // WithDownloads gives documents and files a transport of their own, and returns c. It comes before any call.
@@ -72,12 +76,19 @@ func (m method[Q, A]) stream(ctx context.Context, c *Client, q Q) (value A, rest
 		}
 		return bytes.NewReader(request)
 	}
+	return m.atEachDesk(ctx, c, func(desk string) (A, io.ReadCloser, error) { return m.ask(ctx, c, desk, body()) })
+}
+
+// A try is one request of one desk.
+type try[A any] func(desk string) (value A, rest io.ReadCloser, err error)
+
+func (m method[Q, A]) atEachDesk(ctx context.Context, c *Client, ask try[A]) (value A, rest io.ReadCloser, err error) {
 	var unknown error // a desk may have served the call, so no later refusal is the whole truth
 	first := c.current.Load()
 	count := int64(len(c.desks))
 	for i := range count {
 		desk := (first + i) % count
-		value, rest, err = m.askPatiently(ctx, c, c.desks[desk], body)
+		value, rest, err = m.askPatiently(ctx, c.desks[desk], ask)
 		problem, answered := errors.AsType[screens.Problem](err)
 		otherRelease := answered && problem.Status == http.StatusNotImplemented // it has done nothing, and the next may know the call
 		switch {
@@ -135,12 +146,12 @@ func (t tail) Close() error {
 }
 
 // askPatiently asks again when a busy desk says, for as long as the answer could come within the method's limit.
-func (m method[Q, A]) askPatiently(ctx context.Context, c *Client, desk string, body func() io.Reader) (A, io.ReadCloser, error) {
+func (m method[Q, A]) askPatiently(ctx context.Context, desk string, ask try[A]) (A, io.ReadCloser, error) {
 	waiting, cancel := context.WithTimeout(ctx, m.limit)
 	defer cancel()
 	until, _ := waiting.Deadline()
 	for {
-		value, rest, err := m.ask(ctx, c, desk, body())
+		value, rest, err := ask(desk)
 		after := screens.RetryAfter(err)
 		if after == 0 || time.Until(until) < after+slack {
 			return value, rest, err
@@ -152,11 +163,9 @@ func (m method[Q, A]) askPatiently(ctx context.Context, c *Client, desk string, 
 // ask makes one request of one desk.
 func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request io.Reader) (value A, _ io.ReadCloser, err error) {
 	ctx, watchdog, cancel := watched(ctx, m.limit)
-	response, err := c.post(ctx, strings.TrimSuffix(desk, "/")+Path+edition+m.name, request)
+	response, err := c.post(ctx, desk, m.name, request)
 	if err != nil {
-		if context.Cause(ctx) == errStalled || ctx.Err() == context.DeadlineExceeded {
-			err = errStalled
-		}
+		err = stalledOr(ctx, err)
 		cancel()
 		return value, nil, err
 	}
@@ -164,20 +173,25 @@ func (m method[Q, A]) ask(ctx context.Context, c *Client, desk string, request i
 		response.Body.Close()
 		cancel()
 	}}
-	if response.StatusCode == http.StatusOK {
-		watchdog.body = response.Body
-		value, rest.Reader, err = readAnswer[A](watchdog)
-	} else {
-		err = fmt.Errorf("%s gave the status %d", desk, response.StatusCode)
-	}
+	watchdog.body = response.Body
+	value, rest.Reader, err = readAnswer[A](watchdog)
 	if err != nil {
 		rest.Close()
 	}
 	return value, rest, err
 }
 
-func (c *Client) post(ctx context.Context, address string, body io.Reader) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
+// stalledOr returns the error of a request, unless that has run out of time.
+func stalledOr(ctx context.Context, err error) error {
+	if context.Cause(ctx) == errStalled || ctx.Err() == context.DeadlineExceeded {
+		return errStalled
+	}
+	return err
+}
+
+// post returns a response only if it has an answer.
+func (c *Client) post(ctx context.Context, desk, name string, body io.Reader) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(desk, "/")+Path+edition+name, body)
 	if err != nil {
 		return nil, err
 	}
@@ -187,10 +201,16 @@ func (c *Client) post(ctx context.Context, address string, body io.Reader) (*htt
 	if ticket := screens.CallerOf(ctx).Ticket; ticket != "" {
 		r.Header.Set(ticketHeader, ticket)
 	}
-	if strings.HasSuffix(address, edition+document.name) || strings.HasSuffix(address, edition+attach.name) {
-		return c.downloads.Do(r)
+	client := c.http
+	if name == document.name || name == attach.name {
+		client = c.downloads
 	}
-	return c.http.Do(r)
+	response, err := client.Do(r)
+	if err == nil && response.StatusCode != http.StatusOK {
+		response.Body.Close()
+		return nil, fmt.Errorf("%s gave the status %d", desk, response.StatusCode)
+	}
+	return response, err
 }
 
 func readAnswer[A any](body io.Reader) (value A, rest io.Reader, err error) {
@@ -201,13 +221,21 @@ func readAnswer[A any](body io.Reader) (value A, rest io.Reader, err error) {
 	}
 	rest = io.MultiReader(decoder.Buffered(), body)
 	rest.Read(make([]byte, 1)) // the line's end
+	value, err = a.open()
+	if err != nil {
+		return value, nil, err
+	}
+	return value, rest, nil
+}
+
+func (a answer[A]) open() (value A, err error) {
 	switch status := a.Problem.Status; {
 	case a.Problem == screens.Problem{}:
-		return a.Value, rest, nil
+		return a.Value, nil
 	case status != screens.StatusUntold && (status < 400 || status > 599):
-		return value, nil, fmt.Errorf("a desk gave a problem the status %d", status)
+		return value, fmt.Errorf("a desk gave a problem the status %d", status)
 	}
-	return a.Value, nil, attributed(a.Problem)
+	return a.Value, attributed(a.Problem)
 }
 
 // attributed marks a desk's own words as such, so that it cannot give orders in the program's voice.

@@ -83,7 +83,11 @@ func (c *Client) Submit(ctx context.Context, s screens.Submission) ([]int, error
 	if s.Content != nil {
 		return attach.call(ctx, c, s)
 	}
-	return submit.call(ctx, c, s)
+	positions, _, err := submit.atEachDesk(ctx, c, func(desk string) ([]int, io.ReadCloser, error) {
+		positions, err := c.SubmitTo(ctx, desk, s)
+		return positions, nil, err
+	})
+	return positions, err
 }
 
 func (c *Client) Change(ctx context.Context, edit screens.Change) error {

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,6 +46,7 @@ func Handler(store screens.Store, vault filing.Vault) http.Handler {
 	shown.serve(h, unanswered(store.Shown))
 	answering.serve(h, unanswered(store.Answering))
 	submit.serve(h, store.Submit)
+	h.HandleFunc(Path+edition+submitEach, h.submitEach)
 	h.HandleFunc(Path+edition+attach.name, h.attach)
 	change.serve(h, unanswered(store.Change))
 	changeSigned.serve(h, unanswered(store.Change))
@@ -103,20 +105,29 @@ func within(ctx context.Context, limit time.Duration) (context.Context, context.
 	return context.WithTimeout(ctx, limit)
 }
 
-// admit reads a call's argument, but no more of a stranger's than a sign-in takes.
+// admit reads a call's argument.
 func (h handler) admit(w http.ResponseWriter, r *http.Request, open bool, argument any) error {
+	text, err := h.read(w, r, open)
+	if err == nil && json.Unmarshal(text, argument) != nil {
+		return errRequest
+	}
+	return err
+}
+
+// read returns a request's body, but takes no more of a stranger's than a sign-in needs.
+func (h handler) read(w http.ResponseWriter, r *http.Request, open bool) ([]byte, error) {
 	limit := int64(strangersRequest)
 	if !open {
 		if err := h.letIn(w, r); err != nil {
-			return err
+			return nil, err
 		}
 		limit = largestRequest
 	}
-	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
-	if err != nil || json.Unmarshal(text, argument) != nil {
-		return errRequest
+	text := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), limit, sharedBytes)+bytes.MinRead))
+	if _, err := text.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
+		return nil, errRequest
 	}
-	return nil
+	return text.Bytes(), nil
 }
 
 func (h handler) letIn(w http.ResponseWriter, r *http.Request) error {
@@ -146,13 +157,19 @@ func (h handler) attach(w http.ResponseWriter, r *http.Request) {
 	reply(w, positions, err)
 }
 
+const answerType = "application/octet-stream"
+
 func reply[A any](w http.ResponseWriter, value A, err error) {
+	w.Header().Set("Content-Type", answerType)
+	json.NewEncoder(w).Encode(answerOf(value, err)) // it fails only if the client has gone
+}
+
+func answerOf[A any](value A, err error) answer[A] {
 	problem, worded := errors.AsType[screens.Problem](err)
 	if err != nil && !worded {
 		problem = errStore
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	json.NewEncoder(w).Encode(answer[A]{value, problem}) // it fails only if the client has gone
+	return answer[A]{value, problem}
 }
 
 func (h handler) look(ctx context.Context, l screens.Looking) (conversation, error) {
