@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -24,6 +25,9 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/desk/remote"
+	"example.org/wick/lanternpost/desk/screens"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 const (
@@ -45,11 +49,12 @@ const (
 	maxDials = 16
 )
 
-// A deskClient speaks the desk's HTTP API, as docs/desk.md describes it, to the nodes of one cell.
+// A deskClient speaks the desk's HTTP API, as docs/desk.md describes it, to the nodes of one cell. Messages go as the editors' program sends them.
 type deskClient struct {
 	layout   *Layout
 	pool     *pool
 	http     *http.Client
+	program  *remote.Client
 	accounts *[staff]account // shared with the other cells' clients: one sign-in works everywhere
 }
 
@@ -70,6 +75,14 @@ func (r reply) Error() string {
 	return fmt.Sprintf("the desk answered %d: %.200s", r.status, bytes.TrimSpace(r.body))
 }
 
+// failure returns the reply as an error, if another node might do better.
+func (r reply) failure() error {
+	if r.status >= http.StatusInternalServerError && r.retryAfter == 0 {
+		return r
+	}
+	return nil
+}
+
 func newDeskClient(l *Layout, nodes *pool, accounts *[staff]account) (*deskClient, error) {
 	certificate, err := l.deskCertificate()
 	if err != nil {
@@ -86,7 +99,8 @@ func newDeskClient(l *Layout, nodes *pool, accounts *[staff]account) (*deskClien
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &deskClient{layout: l, pool: nodes, accounts: accounts, http: &http.Client{Transport: transport, CheckRedirect: stay}}, nil
+	client := &http.Client{Transport: transport, CheckRedirect: stay}
+	return &deskClient{layout: l, pool: nodes, accounts: accounts, http: client, program: remote.NewClient(transport, nil)}, nil
 }
 
 // call makes one request of one node: a GET if there is no body, and otherwise a POST of a form, of a file
@@ -107,7 +121,7 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 	default:
 		content, _ = json.Marshal(body) // strings and bytes always encode
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.layout.address(node, deskPort)+path, bytes.NewReader(content))
+	request, err := http.NewRequestWithContext(ctx, method, c.address(node)+path, bytes.NewReader(content))
 	if err != nil {
 		return reply{}, err
 	}
@@ -127,10 +141,11 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 	r.body, err = io.ReadAll(response.Body)
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	r.retryAfter = time.Duration(seconds) * time.Second
-	if err == nil && r.status >= http.StatusInternalServerError && r.retryAfter == 0 {
-		err = r
-	}
-	return r, err
+	return r, cmp.Or(err, r.failure())
+}
+
+func (c *deskClient) address(node Process) string {
+	return "https://" + c.layout.address(node, deskPort)
 }
 
 func (c *deskClient) health(ctx context.Context, node Process) error {
@@ -217,37 +232,47 @@ func (l *Layout) editorOf(session int) int { return session / l.districts() % st
 // write hands one session's letters to the desk, each under one id however often it has to ask. It
 // returns the desk's last word, which may be a refusal, and fails only if ctx ends.
 func (c *deskClient) write(ctx context.Context, id lanternpost.ID, letters []letter) (answer[reply], error) {
-	session := letters[0].Session
-	path := "/api/conversations/" + id.String() + "/batch"
-	var messages []map[string]any
-	for _, l := range letters {
-		message := map[string]any{"id": strconv.Itoa(l.Number)}
-		if l.Entry == 0 {
-			message["text"] = string(l.Content)
-		} else {
-			message["entry"] = fmt.Sprintf("%016x", uint64(l.Entry))
-			message["sealed"] = l.Content
-		}
-		messages = append(messages, message)
+	send := c.sendMessages
+	if letters[0].File != nil {
+		send = c.sendFile
 	}
-	var body any = map[string]any{"messages": messages}
-	if l := letters[0]; l.File != nil {
-		query := url.Values{"id": {strconv.Itoa(l.Number)}, "name": {string(l.Content)}, "as_is": {"true"}}
-		if l.Entry != 0 {
-			query = url.Values{"id": query["id"], "entry": {fmt.Sprintf("%016x", uint64(l.Entry))}, "sealed": {base64.URLEncoding.EncodeToString(l.Content)}}
-		}
-		path = "/api/conversations/" + id.String() + "/files?" + query.Encode()
-		body = l.File
-	}
-	account := &c.accounts[c.layout.editorOf(session)]
+	account := &c.accounts[c.layout.editorOf(letters[0].Session)]
 	for refused := ""; ; {
 		token := c.token(ctx, account, refused)
 		a, err := askOwner(ctx, c.pool, 1<<wick.SessionID(id).Shard(), func(ctx context.Context, node Process) (reply, error) {
-			return c.call(ctx, node, path, token, body)
+			return send(ctx, node, token, id, letters)
 		})
 		if err != nil || a.value.status != http.StatusUnauthorized {
 			return a, err
 		}
 		refused = token
 	}
+}
+
+// sendMessages is one try, by the editors' program's own client.
+func (c *deskClient) sendMessages(ctx context.Context, node Process, token string, id lanternpost.ID, letters []letter) (reply, error) {
+	s := screens.Submission{Target: screens.Target{ID: id}}
+	for _, l := range letters {
+		s.Messages = append(s.Messages, newsroom.Message{ID: strconv.Itoa(l.Number), Text: l.Content, Entry: lanternpost.EntryID(l.Entry)})
+	}
+	_, err := c.program.SubmitTo(screens.WithCaller(ctx, screens.Caller{Token: token}), c.address(node), s)
+	if err == nil {
+		return reply{status: http.StatusOK}, nil
+	}
+	problem, answered := errors.AsType[screens.Problem](err)
+	if !answered {
+		return reply{}, err
+	}
+	r := reply{status: problem.Status, body: []byte(problem.Text), retryAfter: screens.RetryAfter(problem)}
+	return r, r.failure()
+}
+
+// sendFile is one try at a letter that offers a file.
+func (c *deskClient) sendFile(ctx context.Context, node Process, token string, id lanternpost.ID, letters []letter) (reply, error) {
+	l := letters[0]
+	query := url.Values{"id": {strconv.Itoa(l.Number)}, "name": {string(l.Content)}, "as_is": {"true"}}
+	if l.Entry != 0 {
+		query = url.Values{"id": query["id"], "entry": {fmt.Sprintf("%016x", uint64(l.Entry))}, "sealed": {base64.URLEncoding.EncodeToString(l.Content)}}
+	}
+	return c.call(ctx, node, "/api/conversations/"+id.String()+"/files?"+query.Encode(), token, l.File)
 }
