@@ -207,3 +207,26 @@ func TestEditorsKeepToAnOwnerOnlyWhileItAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestEditorsLeaveANodeThatIsNotReadyWhileAnotherIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 3 * healthEvery // so that none is ever quiet
+		c := newCluster(slow, slow, slow)
+		began := time.Now()
+		go c.pool.watch(t.Context(), func(_ context.Context, node Process) error {
+			if node.Name == "a" && time.Since(began) > 2*time.Second {
+				return errors.New("not ready")
+			}
+			return nil
+		})
+		go func() {
+			for sleep(t.Context(), quick) {
+				c.pool.nodes[1].note(nil) // it answers others
+			}
+		}()
+		c.write(t, 60)
+		if asked, _ := c.write(t, 50); slices.Contains(asked, "a") {
+			t.Error("messages went to a node that is not ready")
+		}
+	})
+}

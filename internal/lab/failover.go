@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ const (
 	overdue = 3 * time.Second
 	// healthEvery is how long a node may be quiet before it is asked whether it is well.
 	healthEvery = 100 * time.Millisecond
+	// readyEvery is how often one that does answer is asked all the same, as the editors' program does.
+	readyEvery = 3 * time.Second
 	// healthTimeout gives up one such question, so that a lost connection is replaced.
 	healthTimeout = 2 * time.Second
 	// retryPause keeps an editor from spinning when every node refuses at once.
@@ -45,6 +48,7 @@ type intakeNode struct {
 	mu       sync.Mutex
 	answered time.Time // when it last did, to anyone
 	failing  bool      // it has failed a request since then
+	unready  bool      // it has failed its last check of health, whatever else it answers
 }
 
 func newPool(processes []Process) *pool {
@@ -77,14 +81,30 @@ func (n *intakeNode) well() bool {
 	return !n.failing && time.Since(n.answered) < editorPatience
 }
 
-// watch checks the health of quiet nodes until ctx ends, so that no message is spent on finding out.
+func (n *intakeNode) ready() bool {
+	n.mu.Lock()
+	unready := n.unready
+	n.mu.Unlock()
+	return !unready && n.well()
+}
+
+// best returns what tells the nodes that are ready, or if none is, those that are well.
+func (p *pool) best() func(*intakeNode) bool {
+	if slices.ContainsFunc(p.nodes, (*intakeNode).ready) {
+		return (*intakeNode).ready
+	}
+	return (*intakeNode).well
+}
+
+// watch checks the nodes' health until ctx ends, so that no message is spent on finding out.
 func (p *pool) watch(ctx context.Context, check func(context.Context, Process) error) {
 	var all sync.WaitGroup
 	for _, n := range p.nodes {
 		all.Go(func() {
-			for sleep(ctx, healthEvery) {
-				if n.quietFor(healthEvery) {
+			for checked := time.Now(); sleep(ctx, healthEvery); {
+				if n.quietFor(healthEvery) || time.Since(checked) >= readyEvery {
 					n.checkHealth(ctx, check)
+					checked = time.Now()
 				}
 			}
 		})
@@ -96,9 +116,13 @@ func (n *intakeNode) checkHealth(ctx context.Context, check func(context.Context
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	err := check(ctx, n.Process)
-	if ctx.Err() == nil { // silence is judged by the clock, over all requests
-		n.note(err)
+	if ctx.Err() != nil { // silence is judged by the clock, over all requests
+		return
 	}
+	n.note(err)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unready = err != nil
 }
 
 // next takes the nodes in turn, and returns the first that is wanted, or nil.
@@ -127,7 +151,8 @@ type request struct {
 // another returns a node to put the request to as well, or nil if it is better to wait.
 func (r *request) another() *intakeNode {
 	free := func(n *intakeNode) bool { return !r.with[n] }
-	well := func(n *intakeNode) bool { return free(n) && n.well() }
+	best := r.pool.best()
+	well := func(n *intakeNode) bool { return free(n) && best(n) }
 
 	// When every node is slow, asking twice would only make the cluster slower. So both
 	// kinds of patience grow with the time that requests are taking.
