@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -12,8 +11,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
-	newsfiling "example.org/wick/lanternpost/filing"
-	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/sealing"
 )
 
@@ -107,25 +104,4 @@ func (o *office) seal(editor int, c correspondence, letters []letter) error {
 		letters[i].Content = s.Entry.Body
 	}
 	return err
-}
-
-// acquaint answers for an intake node.
-func (p *process) acquaint(ctx context.Context, room *newsroom.Newsroom, session int) (acquaintance, error) {
-	id, err := p.conversationOf(ctx, room, session)
-	if err != nil || id == (lanternpost.ID{}) || p.scenario.Sessions.Unsealed {
-		return acquaintance{ID: id}, err
-	}
-	logs, err := room.Logs(ctx, []newsfiling.From{{ID: id}})
-	if err != nil {
-		return acquaintance{}, err
-	}
-	if hello := logs[0].Summary.Introduction; hello.ID != 0 {
-		return acquaintance{id, sealing.Entry{ID: sealing.EntryID(hello.ID), Kind: sealing.KindIntroduction, Format: sealing.FormatSealed, Body: hello.Body}}, nil
-	}
-	for _, e := range logs[0].Entries {
-		if e.Kind == lanternpost.FromSource || e.Kind == lanternpost.Upload {
-			return acquaintance{id, e.Travelled()}, nil
-		}
-	}
-	return acquaintance{}, nil
 }
