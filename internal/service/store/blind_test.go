@@ -59,7 +59,7 @@ func TestADeskIsLeftOutThoughTheLeaderAloneIsCutOffFromTheArchives(t *testing.T)
 			leader, follower, lost := c.leaderFirst()
 			cut[leader].Store(true)
 			if oldDisk {
-				lost.link.Cut.Store(true) // it runs on, so that only the note keeps it from vouching
+				lost.link.Cut.Store(true) // it runs on, so that only the list keeps it from vouching
 			} else {
 				c.crash(lost)
 			}

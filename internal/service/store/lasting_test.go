@@ -24,7 +24,7 @@ import (
 
 var (
 	// Finds waits that cannot end. Off because a story takes up to a minute. Use it after a change to
-	// the guard or to notes. See journal/cell-waits.md.
+	// the guard or to the list. See journal/cell-waits.md.
 	stories = flag.Uint64("stories", 0, "how many seeds, from -seed on, TestAMajorityServesThroughLastingFaults tries")
 )
 

@@ -24,7 +24,7 @@ import (
 	"example.org/wick/internal/service/store/storetest"
 )
 
-// Each story takes some seconds of a core. Use hundreds after a change to the guard or to notes. See journal/absence-notes.md.
+// Each story takes some seconds of a core. Use hundreds after a change to the guard or to the list. See journal/the-list-without-notes.md.
 var (
 	drawnStories = flag.Uint64("pairs", 4, "how many stories TestPairsAndTriplesOfFaults draws")
 	firstStory   = flag.Uint64("pairs-from", 1, "the seed of the first")
@@ -351,7 +351,7 @@ func TestAnOldDiskAndADeskThatWasLeftOutWaitForTheThird(t *testing.T) {
 		c.start(forgetful)
 		c.expectServing(c.desks...)
 		time.Sleep(noticedWithin)
-		leftOut.link.Cut.Store(true) // it runs on, so that only the note keeps it from vouching
+		leftOut.link.Cut.Store(true) // it runs on, so that only the list keeps it from vouching
 		c.expectServing(leader, forgetful)
 		c.crash(leader, forgetful)
 		c.putBack(forgetful)
@@ -383,7 +383,7 @@ func TestTwoOldDisksAreRefusedByTheLog(t *testing.T) {
 	})
 }
 
-func TestACellThatLosesADeskWithEveryArchiveGoesOnAtACommand(t *testing.T) {
+func TestACellThatLosesADeskWithEveryArchiveNeedsACommandOnlyIfBothOthersRestart(t *testing.T) {
 	t.Parallel()
 	for _, restarted := range []bool{false, true} {
 		virtual.Run(t, fmt.Sprint("restarted=", restarted), func(t *testing.T) {
@@ -395,8 +395,8 @@ func TestACellThatLosesADeskWithEveryArchiveGoesOnAtACommand(t *testing.T) {
 			if restarted {
 				c.crash(leader, follower)
 				c.start(leader, follower)
+				must.Succeed(t, c.expectWaiting("wick cluster proceed").Proceed(patient(t)))
 			}
-			must.Succeed(t, c.expectWaiting("wick cluster proceed").Proceed(patient(t)))
 			c.expectServing(leader, follower)
 			c.start(lost)
 			c.expectServing(c.desks...)
@@ -404,7 +404,7 @@ func TestACellThatLosesADeskWithEveryArchiveGoesOnAtACommand(t *testing.T) {
 	}
 }
 
-// No disk goes back before the command, and the command leaves no note.
+// No disk goes back before the command.
 func TestADeskThatWasOffDuringACommandVouchesForNoOldDisk(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCellUnderFaults(t, 3)

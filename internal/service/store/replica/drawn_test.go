@@ -16,7 +16,7 @@ import (
 	"example.org/wick/internal/service/store/storetest"
 )
 
-// Each storm takes a second or two of a core. Use hundreds after a change to the guard or to notes. See journal/absence-notes.md.
+// Each storm takes a second or two of a core. Use hundreds after a change to the guard or to the list. See journal/the-list-without-notes.md.
 var (
 	storms     = flag.Uint64("storms", 2, "how many TestNoStormWithOneOldDiskLosesAWrite draws")
 	firstStorm = flag.Uint64("storms-from", 1, "the seed of the first")
@@ -48,7 +48,6 @@ func (n *stormNode) start(confirmed *sync.Map) {
 			return
 		}
 		defer s.Close()
-		s.ListInSync()
 		n.serving.Store(s)
 		defer n.serving.Store(nil)
 		for s.sleep(ctx, 150*time.Millisecond) == nil {
@@ -70,7 +69,7 @@ func (n *stormNode) crash() {
 	n.Cut.Store(was)
 }
 
-// These nodes keep no log in the archives, so only the notes stand between an old disk and a loss.
+// These nodes keep no log in the archives, so only the list stands between an old disk and a loss.
 func TestNoStormWithOneOldDiskLosesAWrite(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStorm; seed < *firstStorm+*storms; seed++ {

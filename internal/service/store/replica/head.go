@@ -47,7 +47,7 @@ func (s *Replica) Outdated() error { return s.outdated }
 // checkHead succeeds if some archive vouches for the copies, or all have answered, and none has a beat that the copies lack.
 // It waits for the slower ones only as long as it is told to. A cell with no archive passes.
 func (s *Replica) checkHead(ctx context.Context, copies []report, forAll time.Duration) error {
-	if s.cfg.CheckHead == nil || len(s.archives()) == 0 {
+	if s.cfg.CheckHead == nil || len(s.cfg.Archives) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -56,8 +56,8 @@ func (s *Replica) checkHead(ctx context.Context, copies []report, forAll time.Du
 	began := time.Now()
 	var failures []error
 	passed := false
-	unanswered := len(s.archives())
-	for pending := len(s.archives()); pending > 0; {
+	unanswered := len(s.cfg.Archives)
+	for pending := len(s.cfg.Archives); pending > 0; {
 		select {
 		case err := <-answers:
 			if isOutdated(err) {
@@ -103,7 +103,7 @@ func (s *Replica) askHeads(ctx context.Context, copies []report) <-chan error {
 	for _, r := range copies {
 		beats = append(beats, r.Beats...)
 	}
-	answers := make(chan error, len(s.archives()))
+	answers := make(chan error, len(s.cfg.Archives))
 	someElsewhere := slices.ContainsFunc(s.cfg.Archives, func(a archivelog.Archive) bool { return !a.Local() })
 	for one := range slices.Chunk(s.cfg.Archives, 1) {
 		cfg := s.cfg

@@ -26,7 +26,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/wick/internal/base/durable"
-	"example.org/wick/internal/service/store/notes"
 )
 
 // imageBatch is how many bytes of records wait in memory to be written.
@@ -36,7 +35,7 @@ var recordsBucket = schema.Key.String()
 
 func (im *Image) layDisk(dir string, entries iter.Seq[Entry]) error {
 	last := im.disk.Last
-	at := position{1, (notes.Ordinal(last.Term)*termWeight+last.Index)*ranks + im.rank()}
+	at := position{1, (ordinalOf(last.Term)*termWeight+last.Index)*ranks + im.rank()}
 	revision := im.disk.Revision*ranks + int64(im.rank())
 	if err := durable.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
 		return err

@@ -1,6 +1,6 @@
 package replica
 
-// This file is the leader's side of insync.go. It runs the gate, and notes the nodes that hold it up.
+// This file is the leader's side of insync.go. It runs the gate.
 
 import (
 	"context"
@@ -15,14 +15,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/wick/internal/base/when"
-	"example.org/wick/internal/service/store/notes"
-)
-
-const (
-	// noteAgainAfter separates two tries at a note.
-	noteAgainAfter = 250 * time.Millisecond
-	// stalledAfter is how long the cell waits for a note before it says so.
-	stalledAfter = 2 * time.Second
 )
 
 var errNotLeading = errors.New("this node no longer leads")
@@ -32,15 +24,14 @@ type gatekeeper struct {
 	raft.Node
 	s *Replica
 
-	mu      when.Mutex
-	gate    *gate // of the last term that this node led
-	pace    pace
-	stalled time.Time // since when a note has been needed, or zero
-	waiting string    // for what
+	relistNow chan struct{} // wakes keepListing
+
+	mu   when.Mutex
+	gate *gate // of the last term that this node led
 }
 
 func newGatekeeper(s *Replica, node raft.Node) *gatekeeper {
-	return &gatekeeper{Node: node, s: s, gate: newGate(0, 0), pace: pace{followers: map[uint64]*follower{}}}
+	return &gatekeeper{Node: node, s: s, gate: newGate(0, 0), relistNow: make(chan struct{}, 1)}
 }
 
 // Step passes a follower's progress through the gate.
@@ -53,18 +44,12 @@ func (k *gatekeeper) Step(ctx context.Context, m *raftpb.Message) error {
 		k.s.startAgain()
 		return ErrStopped
 	}
-	if m.GetType() != raftpb.MsgAppResp && m.GetType() != raftpb.MsgHeartbeatResp {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 {
 		return k.Node.Step(ctx, m)
 	}
 	k.mu.Lock()
 	g := k.gate
-	if g.term == m.GetTerm() {
-		g.heard[m.GetFrom()] = true
-	}
 	k.mu.Unlock()
-	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 {
-		return k.Node.Step(ctx, m)
-	}
 	if g.term != m.GetTerm() {
 		var err error
 		g, err = k.refresh()
@@ -137,7 +122,6 @@ func (k *gatekeeper) refresh() (*gate, error) {
 	k.mu.Lock()
 	if k.gate.term < status.GetTerm() {
 		k.gate = newGate(status.GetTerm(), status.ID)
-		k.pace.majority = nil
 	}
 	g := k.gate
 	k.mu.Unlock()
@@ -148,8 +132,8 @@ func (k *gatekeeper) refresh() (*gate, error) {
 		g.sets = []inSyncSet{set}
 		g.scanned = applied
 		k.scan(g)
-		for _, a := range slices.Collect(g.awaited) {
-			g.excused[a] = k.s.inside.cluster.IsIDRemoved(types.ID(a.id))
+		for _, id := range g.awaited() {
+			g.excused[id] = k.s.inside.cluster.IsIDRemoved(types.ID(id))
 		}
 	})
 	return g, nil
@@ -193,94 +177,61 @@ func (s *Replica) entriesAfter(index uint64) ([]*raftpb.Entry, error) {
 	return s.inside.entries.Entries(index+1, last+1, math.MaxUint64)
 }
 
-// keepNoting lets the cell go on without any node that holds it up.
-func (k *gatekeeper) keepNoting() {
+// keepWatching notices a standstill, and lets the cell go on without a listed node that an operator says is off.
+func (k *gatekeeper) keepWatching() {
 	s := k.s
 	for s.sleep(s.ctx, signEvery) == nil {
 		s.standstill.observe(time.Now(), s.etcd.CommittedIndex(), s.voter.last().Index)
 		g, err := k.refresh()
-		var lagging []absence
-		if err == nil {
-			lagging = k.tick(g)
+		if err != nil {
+			continue
 		}
-		if len(lagging) == 0 {
-			k.stall(time.Time{}, "")
-		}
-		for _, a := range lagging {
-			if err := k.leaveOut(g, a); err != nil {
-				s.sleep(s.ctx, noteAgainAfter)
-				break
+		for _, m := range k.holdingBack(g) {
+			if s.word.covers(m.Address) {
+				s.cfg.Log.Warn("going on without a node, on an operator's word", "node", m.Address)
+				k.excuse(g, m.ID)
 			}
 		}
 	}
 }
 
-// tick returns the notes that are due.
-func (k *gatekeeper) tick(g *gate) (lagging []absence) {
+// excuse holds for this term. The next would wait for the node again, so the set is emptied at once.
+func (k *gatekeeper) excuse(g *gate, id uint64) {
+	k.change(g, func() { g.excused[id] = true })
+	signal(k.relistNow)
+}
+
+// holdingBack returns the listed nodes that lack what a majority has, and so keep raft from committing.
+func (k *gatekeeper) holdingBack(g *gate) []member {
 	followers := k.s.followersOf(g)
-	slack := max(min(leastSlack+int(2*k.s.SyncTime()/signEvery), mostSlack), int(2*k.s.MajoritySync()/signEvery))
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.pace.tick(g, followers, slack, k.s.signs.isGone)
-	for a := range g.awaited {
-		if k.pace.lags(a.id) && !slices.Contains(lagging, a) {
-			lagging = append(lagging, a)
-		}
+	has := g.majorityHas(followers)
+	if has <= k.s.etcd.CommittedIndex() {
+		return nil
 	}
-	return lagging
+	return slices.DeleteFunc(followers, func(m member) bool { return !slices.Contains(g.awaited(), m.ID) || g.acked[m.ID] >= has })
 }
 
 func (s *Replica) followersOf(g *gate) []member {
 	return slices.DeleteFunc(votersOf(s.members()), func(m member) bool { return m.ID == g.self })
 }
 
-// leaveOut makes one try at a note.
-func (k *gatekeeper) leaveOut(g *gate, a absence) error {
-	s := k.s
-	began := time.Now()
-	address := s.addressOf(a.id)
-	waiting := address + " to answer, or an archive to take a note of its absence: until then nothing is saved. An archive that was emptied or put back takes none. " + orProceed
-	k.stall(began, waiting)
-	fenced, err := s.note(wantedNote{a.book, g.term, a.id}, k.helpers(g, a.book))
-	if fenced != 0 { // by a start that came to nothing, unless this node has been replaced
-		claimed, err := s.archives().Claim(s.ctx, notes.Book{Secret: a.book.Secret, In: fenced}, g.term)
-		if now := k.Status(); err == nil && now.RaftState == raft.StateLeader && now.GetTerm() == g.term {
-			s.standIn(s.ctx, uint64(claimed.Highest))
-		}
-	}
-	if err != nil && (fenced != 0 || !s.word.covers(address)) {
-		s.noteComplaints.Do(func() { s.cfg.Log.Warn("cannot go on without a node yet", "node", address, "why", err) })
-		return err
-	}
-	s.cfg.Log.Warn("going on without a node that is silent or slow", "node", address, "noted", err == nil, "took", time.Since(began).Round(time.Millisecond).String())
-	k.change(g, func() {
-		g.excused[a] = true
-		k.pace.leaveOut(a.id)
-	})
-	return nil
-}
-
-// stall keeps the earliest time, until it is given none.
-func (k *gatekeeper) stall(since time.Time, waiting string) {
+// awaitedListed says what a leader waits for, if a listed node keeps it from committing.
+func (k *gatekeeper) awaitedListed() (waiting string) {
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.stalled.IsZero() || since.IsZero() {
-		k.stalled = since
-	}
-	k.waiting = waiting
-}
-
-// awaitedNote says what a leader waits for, if it can commit nothing for lack of a note.
-func (k *gatekeeper) awaitedNote() (waiting string) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if time.Since(k.stalled) < stalledAfter {
+	g := k.gate
+	k.mu.Unlock()
+	if !k.s.leading() || g.term != k.s.etcd.Term() {
 		return ""
 	}
-	return k.waiting
+	for _, m := range k.holdingBack(g) {
+		if k.s.signs.isGone(m.Address) || k.s.stuck() {
+			return m.Address + " to take writes: the cell had lost its margin, so nothing is saved without that node. Restart it, or mend its link or disk. " + orProceed
+		}
+	}
+	return ""
 }
-
-func (s *Replica) archives() notes.Archives { return s.cfg.Archives }
 
 func (s *Replica) addressOf(id uint64) string {
 	if m := s.etcd.Cluster().Member(types.ID(id)); m != nil {

@@ -1,138 +1,192 @@
 package replica
 
-// This file is how a leader keeps the in-sync set of insync.go up to date.
+// This file is how a leader keeps the in-sync set as roster.go wants it, and how a node that starts or stops waits for that.
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"example.org/wick/internal/service/peer"
-	"example.org/wick/internal/service/store/notes"
 )
 
 const (
-	// probeEvery is how often a leader tries the archives. A node that is lost just after the last archive stops the cell.
-	probeEvery = 5 * time.Second
+	settleMethod peer.Method[movement, peer.None] = "wick.settle/1"
 
-	findProbeMethod peer.Method[soughtProbe, notes.Places] = "wick.find-probe/1"
+	// settleWithin covers the roll call at its most patient, and an election.
+	settleWithin = 3 * time.Second
+	// settleEvery is how often a leader looks whether its followers have got on.
+	settleEvery = 5 * time.Millisecond
 )
 
-type soughtProbe struct {
-	notes.Probe
-	In notes.Places
+// A movement is a node that has just caught up, or is about to stop.
+type movement struct {
+	ID      uint64
+	Leaving bool
 }
 
-// ListInSync has this node, whenever it leads, list the nodes that keep up. Until some node does, the cell writes no notes.
-func (s *Replica) ListInSync() { s.wg.Go(s.keeper.keepListing) }
-
-// keepListing drops the nodes that have been left out, so that later leaders need no note. To take one back, or to change
-// archives, it opens a new book, which has no notes.
 func (k *gatekeeper) keepListing() {
-	s := k.s
-	var probed time.Time
-	var working notes.Places
-	for s.sleep(s.ctx, 2*signEvery) == nil {
+	for {
+		select {
+		case <-k.relistNow:
+		case <-time.After(signEvery):
+		case <-k.s.ctx.Done():
+			return
+		}
 		g, err := k.refresh()
 		if err != nil {
 			continue
 		}
-		set, staying, all, settled := k.roster(g)
-		if !settled {
-			continue
-		}
-		if len(staying) < len(set.IDs) {
-			s.writeSet(inSyncSet{set.Book, staying})
-			continue
-		}
-		spoilt := false
-		if time.Since(probed) >= probeEvery && len(all) > 1 {
-			working = s.probe(all)
-			spoilt = working != set.Book.In || working != 0 && !s.isClean(set, g.term)
-			probed = time.Now()
-		}
-		if !spoilt && (working == 0 || len(all) == len(staying) || len(all) < 2) {
-			continue
-		}
-		next := inSyncSet{s.archives().Open(s.ctx, working, g.term), all}
-		working = next.Book.In
-		if working == 0 {
-			next = inSyncSet{}
-		}
-		if next.Book != set.Book && s.ctx.Err() == nil { // to a node that is stopping, every archive fails
-			s.writeSet(next)
+		r := k.roster(g)
+		if list := r.dueList(); list != nil && k.s.served.Load() && k.confirms(g, list) {
+			k.s.writeSet(list)
+		} else if k.s.shouldEmpty(r) {
+			k.s.writeSet(nil)
 		}
 	}
 }
 
-// roster returns the latest set, those of it that stay, and those with all that may join them.
-func (k *gatekeeper) roster(g *gate) (set inSyncSet, staying, all []uint64, settled bool) {
-	voters := votersOf(k.s.members())
+func (k *gatekeeper) roster(g *gate) roster {
+	r := roster{self: g.self}
+	for _, m := range votersOf(k.s.members()) {
+		last, heard := k.s.signs.lastFrom(m.Address)
+		r.voters = append(r.voters, voter{member: m, heard: heard || m.ID == g.self, sick: last.Sick, unheard: last.Unheard})
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	set = g.sets[len(g.sets)-1]
-	for _, m := range voters {
-		stays := slices.Contains(set.IDs, m.ID) && !g.excused[absence{set.Book, m.ID}]
-		if stays {
-			staying = append(staying, m.ID)
-		}
-		if stays || m.ID == g.self || k.pace.keepsUp(m.ID) {
-			all = append(all, m.ID)
-		}
+	r.set = g.sets[len(g.sets)-1]
+	r.settled = len(g.sets) == 1
+	for i := range r.voters {
+		v := &r.voters[i]
+		v.excused = g.excused[v.ID]
+		v.leaving = g.leaving[v.ID]
+		v.acked = g.acked[v.ID]
 	}
-	return set, staying, all, len(g.sets) == 1 && k.s.etcd.Term() == g.term
+	return r
 }
 
-// isClean reports whether a set's book is whole, would take this term's notes, and has none by an earlier leader.
-func (s *Replica) isClean(set inSyncSet, term uint64) bool {
-	c, err := s.archives().Read(s.ctx, set.Book)
-	noted := slices.ContainsFunc(set.IDs, func(id uint64) bool { return slices.Contains(c.Absent, id) })
-	return err == nil && c.Agreed && c.Highest == notes.BlockOf(term) && !noted
+// confirms reports whether a list is still due once each of its nodes has taken a new write.
+func (k *gatekeeper) confirms(g *gate, list []voter) bool {
+	s := k.s
+	for _, v := range k.roster(g).voters {
+		// The roll call has no verdict on a node that it never heard, or whose disk may be only slow.
+		if !slices.Contains(idsOf(list), v.ID) && !v.leaving && !s.signs.isGone(v.Address) && s.reportFrom(v).follows() {
+			return false
+		}
+	}
+	ctx, cancel := s.within(s.ctx, max(tryFor, timeoutSyncs*s.MajoritySync()))
+	defer cancel()
+	before := s.voter.last().Index
+	for err := s.testWrite(ctx, maxTryFor); err == nil; err = s.sleep(ctx, settleEvery) {
+		now := k.roster(g).dueList()
+		if !slices.Equal(idsOf(now), idsOf(list)) {
+			return false
+		}
+		if !slices.ContainsFunc(now, func(v voter) bool { return v.ID != g.self && v.acked <= before }) {
+			return true
+		}
+	}
+	return false
 }
+
+func (s *Replica) shouldEmpty(r roster) bool {
+	hasVote := func(v voter) bool {
+		told := s.reportFrom(v)
+		return told.follows() && told.voting()
+	}
+	return r.mayEmpty() && (r.outworn() || slices.ContainsFunc(r.returning(), hasVote))
+}
+
+// reportFrom returns a blank report if the node gives none in time.
+func (s *Replica) reportFrom(v voter) report {
+	if v.Address == s.cfg.Address {
+		return report{Running: true}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	r, _ := reportMethod.Ask(ctx, s.peers.Apart(v.Address), caller{})
+	return r
+}
+
+// follows reports whether a node runs under another's lead, and its disk has not hung.
+func (r report) follows() bool { return r.Running && !r.Leader && !r.Hung }
 
 // writeSet makes one try. It is safe however late it lands, since a set is an entry like any other to the gate.
-func (s *Replica) writeSet(set inSyncSet) {
-	text, _ := json.Marshal(set) // it always encodes
+func (s *Replica) writeSet(list []voter) {
+	text, _ := json.Marshal(inSyncSet{IDs: idsOf(list)}) // it always encodes
 	_, err := s.Try(s.ctx, maxTryFor, func(ctx context.Context) error { return s.write(ctx, sealedOp(s.aead, inSyncKey, string(text))) })
-	if err != nil {
-		return
-	}
 	var addresses []string
-	for _, id := range set.IDs {
-		addresses = append(addresses, s.addressOf(id))
+	for _, v := range list {
+		addresses = append(addresses, v.Address)
 	}
-	s.cfg.Log.Info("every write now waits for these nodes, or for a note of their absence", "nodes", addresses)
+	switch {
+	case err != nil:
+	case len(list) == 0:
+		s.cfg.Log.Info("any majority of the nodes can save a write again")
+	default:
+		s.cfg.Log.Warn("only a bare majority runs, so every write now waits for these nodes", "nodes", addresses)
+	}
 }
 
-// probe returns the archives that this node can write, and that none of some others fails to read. Any of those may have to write the next note.
-func (s *Replica) probe(ids []uint64) notes.Places {
-	sought := soughtProbe{Probe: notes.Probe{Cell: s.cfg.Cell, Text: rand.Text()}}
-	sought.In = s.archives().Put(s.ctx, sought.Probe)
-	ctx, cancel := context.WithTimeout(s.ctx, notes.Patience+pollTimeout)
+// awaitSettledSet gives the leader a little time to make the set fit this node's coming or going. Nothing is lost if it does not.
+func (s *Replica) awaitSettledSet(leaving bool) {
+	ctx, cancel := s.within(s.ctx, settleWithin)
 	defer cancel()
-	shared := sought.In
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, m := range s.members() {
-		if sought.In == 0 || m.Address == s.cfg.Address || !slices.Contains(ids, m.ID) {
+	ask := func(ctx context.Context) (err error) {
+		m := movement{uint64(s.etcd.MemberID()), leaving}
+		if s.leading() {
+			_, err = s.settle(ctx, m)
+		} else {
+			_, err = settleMethod.Ask(ctx, s.peers.Apart(s.addressOf(s.etcd.Lead())), m)
+		}
+		return err
+	}
+	for s.Ended(ctx) == nil && !s.Lone() {
+		hearsMajority := s.signs.present() > len(votersOf(s.members()))/2
+		if leaving && !hearsMajority {
+			return
+		}
+		if leaving {
+			s.resign()
+		}
+		if !hearsMajority || s.etcd.Lead() == 0 {
+			s.sleep(ctx, retryEvery)
 			continue
 		}
-		asking.Go(func() {
-			found, err := findProbeMethod.Ask(ctx, s.peers.Apart(m.Address), sought)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				shared &= found
-			}
-		})
+		if _, err := s.Try(ctx, 0, ask); err == nil || errors.Is(err, &peer.Error{Code: peer.NoMethod}) {
+			return
+		}
 	}
-	asking.Wait()
-	return shared
 }
 
-func (s *Replica) findProbe(ctx context.Context, sought soughtProbe) (notes.Places, error) {
-	return s.archives().Find(ctx, sought.Probe, sought.In), s.ctx.Err()
+// settle is the leader's side of that.
+func (s *Replica) settle(ctx context.Context, m movement) (peer.None, error) {
+	k := s.keeper
+	g, err := k.refresh()
+	if err != nil {
+		return peer.None{}, err
+	}
+	k.change(g, func() { g.leaving[m.ID] = m.Leaving })
+	before := s.voter.last().Index
+	// A node that was lost a moment ago is still heard. Only a write shows which are left.
+	unsure := func(r roster) bool {
+		silent := func(v voter) bool { return v.ID != g.self && v.acked <= before && !v.leaving && !r.absent(v) }
+		return m.Leaving && len(r.set.IDs) == 0 && slices.ContainsFunc(r.voters, silent)
+	}
+	if unsure(k.roster(g)) {
+		s.testWrite(ctx, tryFor)
+	}
+	for ; err == nil; err = s.sleep(ctx, settleEvery) {
+		if now, _ := k.refresh(); now != g {
+			return peer.None{}, errNotLeading
+		}
+		r := k.roster(g)
+		if r.settled && (m.Leaving || r.countsOn(m.ID)) && !unsure(r) && r.dueList() == nil && !s.shouldEmpty(r) {
+			break
+		}
+		signal(k.relistNow)
+	}
+	return peer.None{}, err
 }

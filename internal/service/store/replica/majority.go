@@ -4,7 +4,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,20 +13,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/wick/internal/service/peer"
-	"example.org/wick/internal/service/store/notes"
 )
 
 const (
 	jumpMethod peer.Method[jump, report] = "wick.jump/1"
 
-	// mostBetweenClaims is within proceedFor, so that an operator's word does not run out unused.
-	mostBetweenClaims = proceedFor / 2
+	// mostBetweenDraws is within proceedFor, so that an operator's word does not run out unused.
+	mostBetweenDraws = proceedFor / 2
+
+	changedMeanwhile = "The nodes that answer changed as it was about to start, so it will try again"
 )
 
 // A jump asks a node for its report, once it can acknowledge nothing more to a leader of an earlier block.
 type jump struct {
 	Cluster uint64
-	To      notes.Block
+	To      uint64
 }
 
 // tryAsMajority returns the copies with which this node may make a cold start, and the term for it. Otherwise it may say why not.
@@ -36,77 +36,78 @@ func (s *Replica) tryAsMajority(ctx context.Context, reports map[string]report, 
 	if !found {
 		return nil, 0, ""
 	}
-	book := q.book()
-	trusted := s.word.coversStart(q.copies, reports)
-	// A claim fences any leader that is out of sight, so none is made that is sure to come to nothing.
-	if why := s.weigh(ctx, q, trusted); why != "" {
+	// A jump deposes any leader that is out of sight, so none is made that is sure to come to nothing.
+	if why := s.weigh(ctx, q, s.word.coversStart(q.copies, reports)); why != "" {
 		return nil, 0, why
 	}
-	if time.Now().Before(s.claims.next) {
-		return nil, 0, "It will claim a start without that node again"
-	}
-	s.claims.made()
-	latest := barOf(q.copies).Term
-	claim, err := s.archives().Claim(ctx, book, latest)
-	if errors.Is(err, notes.ErrFenced) {
-		return nil, 0, "Another node has claimed a start without that one"
-	}
-	if err != nil && !trusted {
-		return nil, 0, notesFail(err)
-	}
-	if err != nil {
-		claim.Highest = notes.BlockOf(latest).Next()
-	}
 	weighed := q.best.Last
-	reports = s.askToJump(ctx, reports, jump{q.best.Cluster, claim.Highest}, patience)
+	reports, term, why = s.fence(ctx, q.copies, reports, patience)
+	if why != "" {
+		return nil, 0, why
+	}
 	q, found = quorumIn(reports[s.cfg.Address], reports)
-	trusted = found && s.word.coversStart(q.copies, reports)
-	proven := trusted || q.doubt(claim.Absent) == ""
-	if !found || !proven || q.book() != book || q.best.Last.before(weighed) {
-		return nil, 0, "The nodes that answer changed while it claimed a start without that one"
+	trusted := found && s.word.coversStart(q.copies, reports)
+	if !found || !trusted && q.doubt() != "" || q.best.Last.before(weighed) {
+		return nil, 0, changedMeanwhile
 	}
 	s.cfg.Log.Warn("starting with a majority of the nodes", "nodes", slices.Sorted(maps.Keys(reports)), "on_an_operators_word", trusted)
-	return q.copies, uint64(claim.Highest), ""
+	return q.copies, term, ""
 }
 
-// claims spaces a node's claims, since each leaves an object in the archives and uses up a block.
-type claims struct {
+// tryBesideEmptyDisk is the same for a start by all, one of whose disks shows no term. It may only be unmounted, and have led.
+func (s *Replica) tryBesideEmptyDisk(ctx context.Context, weighed []report, reports map[string]report, patience time.Duration) (copies []report, term uint64, why string) {
+	reports, term, why = s.fence(ctx, weighed, reports, patience)
+	if why != "" {
+		return nil, 0, why
+	}
+	self := reports[s.cfg.Address]
+	copies = copiesOf(self.Cluster, reports)
+	if leader, waiting := decide(self, reports); leader != "" || waiting != "" || bestOf(copies).Last.before(bestOf(weighed).Last) {
+		return nil, 0, changedMeanwhile
+	}
+	return copies, term, ""
+}
+
+// fence draws a block of terms, and returns the reports of the nodes that have taken it, or are stopped.
+func (s *Replica) fence(ctx context.Context, copies []report, reports map[string]report, patience time.Duration) (later map[string]report, block uint64, why string) {
+	block = drawBlock(barOf(copies).Term)
+	if block >= maxTerm/2 {
+		return nil, 0, "The cell has used up its terms: restore it"
+	}
+	if time.Now().Before(s.draws.next) {
+		return nil, 0, changedMeanwhile
+	}
+	s.draws.made()
+	later = s.askToJump(ctx, reports, jump{bestOf(copies).Cluster, block}, patience)
+	emptyPassedOver(later)
+	return later, block, ""
+}
+
+// draws spaces a node's tries, since each uses up a block.
+type draws struct {
 	pause time.Duration
 	next  time.Time
 }
 
-func (c *claims) made() {
-	c.pause = min(max(2*c.pause, pollEvery), mostBetweenClaims)
-	c.next = time.Now().Add(c.pause)
+func (d *draws) made() {
+	d.pause = min(max(2*d.pause, pollEvery), mostBetweenDraws)
+	d.next = time.Now().Add(d.pause)
 }
 
-// weigh says why a quorum should not claim a start yet.
+// weigh says why a quorum should not start yet.
 func (s *Replica) weigh(ctx context.Context, q quorum, trusted bool) (why string) {
-	why = q.doubt(nil)
-	if trusted || why != "" {
-		// An operator is neither heeded nor asked if an archive shows his word to be false.
-		if err := s.checkHeadBriefly(ctx, q.copies, trusted); isOutdated(err) {
-			return fmt.Sprintf("The disks that answer have gone back (%s)", oneLine(err))
-		}
+	why = q.doubt()
+	if !trusted && why == "" {
+		return ""
+	}
+	// An operator is neither heeded nor asked if an archive shows his word to be false.
+	if err := s.checkHeadBriefly(ctx, q.copies, trusted); isOutdated(err) {
+		return fmt.Sprintf("The disks that answer have gone back (%s)", oneLine(err))
 	}
 	if trusted {
 		return ""
 	}
-	if why != "" {
-		return why + ". " + orProceed
-	}
-	contents, err := s.archives().Read(ctx, q.book())
-	if err != nil {
-		return notesFail(err)
-	}
-	if why := q.doubt(contents.Absent); why != "" {
-		return why + ". " + orProceed
-	}
-	return ""
-}
-
-func notesFail(err error) (why string) {
-	return fmt.Sprintf("The cell's notes could show that these disks lack nothing, but cannot be had (%s). %s", oneLine(err), orProceed)
+	return why + ". " + orProceed
 }
 
 // askToJump surveys again the nodes that have answered.
@@ -133,18 +134,18 @@ func (s *Replica) askToJump(ctx context.Context, earlier map[string]report, j ju
 	return reports
 }
 
-// jump answers a start by a majority.
+// jump answers a start that has drawn a block.
 func (s *Replica) jump(ctx context.Context, j jump) (report, error) {
 	for {
 		r, err := s.report(ctx, caller{})
 		if err != nil || !r.Running || r.Cluster != j.Cluster {
 			return r, err
 		}
-		if saved := s.saved.Load(); saved != nil && saved.term >= uint64(j.To) {
+		if saved := s.saved.Load(); saved != nil && saved.term >= j.To {
 			return s.ownReport()
 		}
 		if !r.Opening {
-			s.enterTerm(ctx, uint64(j.To))
+			s.enterTerm(ctx, j.To)
 		}
 		if err := s.sleep(ctx, retryEvery); err != nil {
 			return report{}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +12,10 @@ import (
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/archivelog"
-	"example.org/wick/internal/service/store/notes"
 	"example.org/wick/internal/service/store/storetest"
 )
 
-// createNoted lays out a cluster that has an archive for its notes.
+// createNoted lays out a cluster that has an archive.
 func createNoted(t *testing.T, n int) []Config {
 	configs := create(t, n)
 	archives := []archivelog.Archive{new(storetest.Archive)}
@@ -28,13 +28,16 @@ func createNoted(t *testing.T, n int) []Config {
 	return configs
 }
 
-// awaitInSync returns once each of some nodes knows that the set lists just them.
+// awaitInSync returns once each of some nodes knows that the set lists just them, or is empty if they are more than a bare majority.
 func awaitInSync(t *testing.T, nodes ...*testNode) {
 	t.Helper()
 	for _, n := range nodes {
-		eventually(t, "a node to be listed", func() bool {
+		eventually(t, "the set to fit", func() bool {
 			r := must.Get(n.ownReport())(t)
-			return r.complete(r.InSync.Book, nil) && len(r.InSync.IDs) == len(nodes)
+			if len(nodes) > len(votersOf(r.Members))/2+1 {
+				return len(r.InSync.IDs)+len(r.Proposed) == 0
+			}
+			return r.complete() && len(r.InSync.IDs) == len(nodes)
 		})
 	}
 }
@@ -123,45 +126,65 @@ func testANodeThatHadStoppedCanStandInAsSoonAsItServes(t *testing.T) {
 	saveTip(t, back)
 }
 
-// startInSync returns a leader, and two followers that it waits for.
-func startInSync(t *testing.T) (c *wiredCell, archive *storetest.Archive) {
-	c = startWired(t, 3)
-	return c, c.nodes[0].cfg.Archives[0].(*storetest.Archive)
+// startListed returns a leader and a follower that are listed, and a third node that runs on out of their reach.
+func startListed(t *testing.T) *wiredCell {
+	c := startWired(t, 3)
+	c.vanish(c.nodes[2])
+	awaitInSync(t, c.nodes[:2]...)
+	return c
 }
 
-func TestNothingCommitsWithoutAListedNodeUntilThatIsNoted(t *testing.T) {
+// loseListed crashes one node of startListed, and then lets the third be reached again.
+func (c *wiredCell) loseListed(lost int) {
+	crash(c.nodes[lost])
+	c.mend()
+}
+
+func (c *wiredCell) mend() {
+	for _, cutter := range c.calls {
+		cutter.Cut.Store(false)
+	}
+}
+
+func TestNothingCommitsWithoutAListedNodeUntilAnOperatorSaysThatItIsOff(t *testing.T) {
+	for lost, role := range []string{"leader", "follower"} {
+		virtual.Run(t, role, func(t *testing.T) {
+			c := startListed(t)
+			c.loseListed(lost)
+			left := c.nodes[1-lost]
+			if left.testWrite(t.Context(), 20*time.Second) == nil {
+				t.Fatal("a write was committed without a listed node")
+			}
+			waiting := must.Get(left.ownReport())(t).Waiting + must.Get(c.nodes[2].ownReport())(t).Waiting
+			if !strings.Contains(waiting, c.nodes[lost].cfg.Address+" to take writes") {
+				t.Errorf("it waits for %q", waiting)
+			}
+			must.Succeed(t, adminOf(t, left.cfg).Proceed(patient(t)))
+			expectTip(t, left, c.nodes[2])
+			awaitInSync(t, left, c.nodes[2])
+		})
+	}
+}
+
+func TestNoCommitWaitsForALostNodeOrAnArchive(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c, archive := startInSync(t)
-		archive.Hung.Store(true)
-		crash(c.nodes[2])
-		if c.nodes[0].testWrite(t.Context(), 20*time.Second) == nil {
-			t.Fatal("a write was committed with no note")
-		}
-		archive.Hung.Store(false)
-		must.Succeed(t, c.nodes[0].testWrite(t.Context(), 10*time.Second))
+		c := startWired(t, 3)
+		c.nodes[0].cfg.Archives[0].(*storetest.Archive).Hung.Store(true)
+		c.vanish(c.nodes[2])
+		must.Succeed(t, c.nodes[0].testWrite(t.Context(), signEvery))
+		awaitInSync(t, c.nodes[:2]...)
+		crash(c.nodes[1])
+		expectReturn(t, c.nodes[1])
 	})
 }
 
-func TestAnArchiveThatIsSlowEnoughToBeKeptTakesANote(t *testing.T) {
+func TestWithNoArchiveANodeRestartsWhileAnotherIsDown(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c, archive := startInSync(t)
-		archive.Delay.Store(int64(notes.Patience - time.Second))
-		time.Sleep(4 * probeEvery)
-		crash(c.nodes[2])
-		must.Succeed(t, c.nodes[0].testWrite(t.Context(), 2*notes.Patience))
-	})
-}
-
-func TestALeaderGetsPastAClaimThatCameToNothing(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c, _ := startInSync(t)
-		leader := c.nodes[0]
-		claimed := must.Get(leader.archives().Claim(t.Context(), leader.outlook().InSync.Book, 0))(t)
-		crash(c.nodes[2])
-		must.Succeed(t, leader.testWrite(t.Context(), 3*time.Second))
-		if notes.BlockOf(leader.etcd.Term()) <= claimed.Highest {
-			t.Error("it went on without a node, in a term that was fenced")
-		}
+		nodes := start(t, create(t, 3)...)
+		saveTip(t, nodes[0])
+		crash(nodes[2])
+		nodes[1].halt()
+		expectReturn(t, nodes[1])
 	})
 }
 
@@ -172,7 +195,7 @@ func TestArchivesThatAreNotSharedHoldNothingUp(t *testing.T) {
 			configs[i].Archives = []archivelog.Archive{new(storetest.Archive)}
 		}
 		nodes := start(t, configs...)
-		time.Sleep(2 * probeEvery)
+		time.Sleep(10 * time.Second)
 		leader := slices.IndexFunc(nodes, (*testNode).leading)
 		crash(nodes[leader])
 		must.Succeed(t, nodes[(leader+1)%3].testWrite(t.Context(), 3*time.Second))
@@ -297,86 +320,50 @@ func TestNoNodeIsAddedWhileEveryArchiveIsDown(t *testing.T) {
 
 func TestAnOperatorsWordEndsWhenTheMissingNodeReturns(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		configs := createNoted(t, 3)
-		nodes := start(t, configs...)
-		awaitInSync(t, nodes...)
-		archive := configs[0].Archives[0].(*storetest.Archive)
-		archive.Down.Store(true)
-		crash(nodes[2])
-		eventually(t, "the word to be taken", func() bool { return adminOf(t, configs[0]).Proceed(patient(t)) == nil })
-		archive.Down.Store(false)
-		third := startFaulty(t, configs[2:])[0]
-		awaitInSync(t, nodes[0], nodes[1], third.testNode)
-		archive.Down.Store(true)
-		third.Cut.Store(true)
-		if nodes[0].testWrite(t.Context(), 5*time.Second) == nil {
-			t.Fatal("a write was committed with no note, and without a node that runs")
+		c := startListed(t)
+		c.loseListed(1)
+		eventually(t, "the word to be taken", func() bool { return adminOf(t, c.nodes[0].cfg).Proceed(patient(t)) == nil })
+		c.nodes[1] = start(t, c.nodes[1].cfg)[0]
+		c.giveLead(t, c.nodes[0])
+		c.vanish(c.nodes[2])
+		awaitInSync(t, c.nodes[:2]...)
+		c.mend()
+		c.vanish(c.nodes[1])
+		if c.nodes[0].testWrite(t.Context(), 10*time.Second) == nil {
+			t.Fatal("a write was committed without a listed node that runs")
 		}
 	})
 }
 
 func TestWhichCopiesAreComplete(t *testing.T) {
-	book := notes.Book{Secret: "this", In: 1}
-	all := inSyncSet{book, []uint64{1, 2, 3}}
+	two := inSyncSet{IDs: []uint64{1, 2}}
 	for name, c := range map[string]struct {
 		outlook
-		absent []uint64
-		want   bool
+		want bool
 	}{
-		"listed":                    {outlook{InSync: all}, []uint64{2}, true},
-		"noted":                     {outlook{InSync: all}, []uint64{1}, false},
-		"not yet listed":            {outlook{Proposed: []inSyncSet{all}}, nil, false},
-		"perhaps dropped":           {outlook{InSync: all, Proposed: []inSyncSet{{book, []uint64{2, 3}}}}, nil, false},
-		"another perhaps dropped":   {outlook{InSync: all, Proposed: []inSyncSet{{book, []uint64{1, 3}}}}, nil, true},
-		"perhaps in another book":   {outlook{InSync: all, Proposed: []inSyncSet{{notes.Book{Secret: "next", In: 1}, all.IDs}}}, nil, false},
-		"perhaps no longer a voter": {outlook{InSync: all, Removing: []uint64{1}}, nil, false},
+		"listed":                       {outlook{InSync: two}, true},
+		"nobody is listed":             {outlook{}, false},
+		"not yet listed":               {outlook{Proposed: []inSyncSet{two}}, false},
+		"perhaps no longer listed":     {outlook{InSync: two, Proposed: []inSyncSet{{}}}, false},
+		"another perhaps dropped":      {outlook{InSync: two, Proposed: []inSyncSet{{IDs: []uint64{1, 3}}}}, true},
+		"listed by an earlier release": {outlook{InSync: inSyncSet{book{"secret", 1}, two.IDs}}, false},
+		"perhaps no longer a voter":    {outlook{InSync: two, Removing: []uint64{1}}, false},
+		"unknown":                      {unknownOutlook, false},
 	} {
 		r := report{ID: 1, Members: []member{{ID: 1}}, history: history{outlook: c.outlook}}
-		if r.complete(book, c.absent) != c.want {
+		if r.complete() != c.want {
 			t.Errorf("%s: want %v", name, c.want)
 		}
 	}
 }
 
-func TestASlowFollowerIsLeftOutQuicklyAndTakenBackSlowly(t *testing.T) {
-	g := newGate(1, 1)
-	p := pace{followers: map[uint64]*follower{}}
-	// until lets the second follower trail the first by some ticks.
-	until := func(trails uint64, done func(id uint64) bool) (ticks int) {
-		for ; !done(3) && ticks < 2*mostRest; ticks++ {
-			g.acked[2]++
-			g.heard[2] = true
-			g.acked[3] = max(g.acked[3], g.acked[2]-min(trails, g.acked[2]))
-			p.tick(g, []member{{ID: 2}, {ID: 3}}, leastSlack, func(string) bool { return false })
-		}
-		return ticks
-	}
-	if until(leastSlack, p.lags) < 2*mostRest {
-		t.Fatal("a follower that is only distant is left out")
-	}
-	rested := 0
-	for range 4 {
-		if took := time.Duration(until(leastSlack+2, p.lags)) * signEvery; took > time.Second/2 {
-			t.Fatal("it is left out after", took)
-		}
-		p.leaveOut(3)
-		before := rested
-		rested = until(0, p.keepsUp)
-		if rested < max(2*before, leastRest) || rested > mostRest {
-			t.Fatalf("it rests for %d ticks, after %d", rested, before)
-		}
-	}
-}
-
-// Under load one follower often lacks the last entry. A note against it would keep the two from starting without the leader.
-func TestALeaderThatIsCutOffNotesNobody(t *testing.T) {
+// It would otherwise list itself, and the other two would wait for it.
+func TestALeaderThatLosesOneLinkListsNobody(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c, _ := startInSync(t)
+		c := startWired(t, 3)
 		c.part(c.nodes[0], c.nodes[2])
-		c.nodes[0].testWrite(t.Context(), signEvery/5)
+		time.Sleep(10 * time.Second)
 		c.vanish(c.nodes[0])
-		crash(c.nodes[1])
-		time.Sleep(2 * time.Second)
-		expectReturn(t, c.nodes[1])
+		must.Succeed(t, c.nodes[1].testWrite(t.Context(), 3*time.Second))
 	})
 }

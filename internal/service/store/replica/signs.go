@@ -173,10 +173,10 @@ func (s *Replica) otherVoters() (addresses []string) {
 
 func (s *Replica) keepListening(ctx context.Context, address string) {
 	complaints := rate.Sometimes{Interval: time.Minute}
-	for ctx.Err() == nil {
+	for pause := retryEvery; ctx.Err() == nil; pause = min(2*pause, listenAgainAfter) { // nodes that start together soon answer
 		s.listenTo(ctx, address)
-		s.sleep(ctx, listenAgainAfter)
-		if via := s.Detour(address); via != "" {
+		s.sleep(ctx, pause)
+		if via := s.Detour(address); via != "" && pause == listenAgainAfter {
 			complaints.Do(func() {
 				s.cfg.Log.Warn("cannot reach a node: if it is up, mend the link", "node", address, "trying_through", via)
 			})

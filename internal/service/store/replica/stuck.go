@@ -1,7 +1,7 @@
 package replica
 
-// An admission takes a commit, and that commit may wait for the very node that asks. So a leader that commits nothing says so,
-// and each node that is stopped then has it give way. Nothing else does, so an overloaded cell holds no election.
+// An admission takes a commit, and that commit may wait for the very node that asks. So a leader gives way to a stopped node
+// that it lists, and to any once it commits nothing. Nothing else does, so an overloaded cell holds no election.
 
 import (
 	"context"
@@ -67,7 +67,10 @@ func (s *Replica) askToGiveWay(ctx context.Context, leader report, who applicant
 	if s.sightings[leader.Address] == 0 {
 		s.sightings[leader.Address] = leader.Term
 	}
-	if leader.Waiting == "" {
+	lists := func(m member) bool {
+		return m.Address == who.Address && slices.ContainsFunc(leader.sets(), func(set inSyncSet) bool { return slices.Contains(set.IDs, m.ID) })
+	}
+	if leader.Waiting == "" && !slices.ContainsFunc(leader.Members, lists) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
@@ -80,19 +83,20 @@ func (s *Replica) askToGiveWay(ctx context.Context, leader report, who applicant
 func (s *Replica) giveWayTo(ctx context.Context, n stoppedNode) (gave bool, _ error) {
 	m, isMember := s.memberAt(n.Address)
 	g, err := s.keeper.refresh()
-	if err != nil || g.term != n.Term || n.Cluster != s.Era() || !isMember || !s.stuck() {
+	if err != nil || g.term != n.Term || n.Cluster != s.Era() || !isMember {
 		return false, err
 	}
-	held, awaited := s.keeper.holdsBack(g, m.ID)
+	holders := s.keeper.holdingBack(g)
+	awaited := slices.Contains(holders, m)
 	switch {
-	case held && awaited && n.Since < g.term:
+	case awaited && n.Since < g.term:
 		s.cfg.Log.Warn("going on without a node that has stopped", "node", n.Address)
-		s.keeper.excuse(g, m.ID)
+		s.keeper.excuse(g, m.ID) // a node that has stopped vouches for nobody until a later term
 		return true, nil
-	case held && awaited:
+	case awaited:
 		// A stale leader may count what a disk has since forgotten. So only one that is elected while the node is stopped excuses it.
 		return true, s.standIn(ctx, g.term+1)
-	case held || n.ID != m.ID || m.Learner:
+	case !s.stuck() || len(holders) > 0 || s.Lone() || n.ID != m.ID || m.Learner:
 		return false, nil // a cold start with this node would not help
 	case s.checkSomeArchive(ctx) != nil || !s.stuck() || !s.standstill.takeStepDown(time.Now()):
 		return false, nil
@@ -105,25 +109,4 @@ func (s *Replica) giveWayTo(ctx context.Context, n stoppedNode) (gave bool, _ er
 func (s *Replica) enterTerm(ctx context.Context, term uint64) error {
 	self := uint64(s.etcd.MemberID())
 	return s.voter.Step(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &self, To: &self, Term: &term})
-}
-
-// holdsBack reports whether only the gate keeps raft from committing, and whether that waits for a node.
-func (k *gatekeeper) holdsBack(g *gate, id uint64) (held, awaited bool) {
-	followers := k.s.followersOf(g)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	held = len(followers) == 0 || g.majorityHas(followers) > k.s.etcd.CommittedIndex()
-	return held, slices.ContainsFunc(slices.Collect(g.awaited), func(a absence) bool { return a.id == id })
-}
-
-// excuse needs no note, since a node that has stopped vouches for nobody until a later term. It also unlists the node, or
-// the term that admits it would wait for it again.
-func (k *gatekeeper) excuse(g *gate, id uint64) {
-	k.change(g, func() {
-		for _, set := range g.sets {
-			g.excused[absence{set.Book, id}] = true
-		}
-	})
-	set, staying, _, _ := k.roster(g)
-	k.s.writeSet(inSyncSet{set.Book, staying})
 }

@@ -30,9 +30,10 @@ func TestANodeThatWasLostWithTheArchivesIsLetBackIn(t *testing.T) {
 	t.Parallel()
 	for lost, role := range []string{"leader", "follower", "emptied"} {
 		virtual.Run(t, role, func(t *testing.T) {
-			c, archive := startInSync(t)
-			archive.Hung.Store(true)
-			crash(c.nodes[lost])
+			c := startListed(t)
+			c.nodes[0].cfg.Archives[0].(*storetest.Archive).Hung.Store(true)
+			lost := min(lost, 1)
+			c.loseListed(lost)
 			time.Sleep(5 * time.Second)
 			if role == "emptied" {
 				c.nodes[lost].cfg.Dir = t.TempDir()
@@ -91,12 +92,14 @@ func TestANodeRestartsBesideOneThatAnswersAndTakesNothing(t *testing.T) {
 
 func TestALeaderExcusesOnlyANodeThatWasStoppedAtItsElection(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c, archive := startInSync(t)
+		c := startListed(t)
 		leader := c.nodes[0]
-		archive.Hung.Store(true)
-		crash(c.nodes[2])
+		c.loseListed(1)
+		time.Sleep(10 * time.Second)
+		leader.testWrite(t.Context(), time.Second)
+		c.giveLead(t, leader)
 		term := leader.voter.Status().GetTerm()
-		who := applicant{Address: c.nodes[2].cfg.Address, Cluster: leader.Era()}
+		who := applicant{Address: c.nodes[1].cfg.Address, Cluster: leader.Era()}
 		// The first call is from an earlier term, and has come late.
 		for _, call := range []stoppedNode{{who, term - 2, term - 1}, {who, term, term}} {
 			leader.testWrite(t.Context(), 2*stuckAfter)

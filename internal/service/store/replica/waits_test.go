@@ -117,6 +117,7 @@ func testANodeRestartsWhileTheDiskOfAnotherHangs(t *testing.T) {
 	nodes := startWired(t, 3).nodes
 	hangDisk(t, nodes[2])
 	must.Succeed(t, nodes[0].save(t, Change{Key: "meanwhile", Value: []byte("saved")}))
+	awaitInSync(t, nodes[:2]...)
 	crash(nodes[1])
 	expectReturn(t, nodes[1])
 }
@@ -258,9 +259,38 @@ func TestANodeRestartsWhileNobodyCanCallAnother(t *testing.T) {
 			sound := c.nodes[:2]
 			c.block(sound[0], c.nodes[2])
 			c.block(sound[1], c.nodes[2])
+			awaitInSync(t, sound...)
 			crash(sound[restarted])
 			expectReturn(t, sound[restarted])
 		})
+	}
+}
+
+// The one that crashed may have gone on with the silent one, and be back on an old disk. Nothing shows that it has not.
+func TestANodeThatCrashesBeforeTheListWaitsForTheThirdOrAnOperator(t *testing.T) {
+	t.Parallel()
+	for crashed, role := range []string{"leader", "follower"} {
+		for _, end := range []string{"return", "proceed"} {
+			virtual.Run(t, role+", "+end, func(t *testing.T) {
+				c := startWired(t, 3)
+				cfg := c.nodes[crashed].cfg
+				c.vanish(c.nodes[2])
+				crash(c.nodes[crashed])
+				opened := launch(t, cfg)
+				expectWait(t, cfg, c.nodes[2].cfg.Address+" to answer")
+				if c.nodes[1-crashed].testWrite(t.Context(), 10*time.Second) == nil {
+					t.Fatal("a write was committed on nobody's word")
+				}
+				expectWait(t, cfg, orProceed)
+				if end == "return" {
+					c.mend()
+				} else {
+					crash(c.nodes[2])
+					must.Succeed(t, adminOf(t, cfg).Proceed(patient(t)))
+				}
+				expectTip(t, opened(), c.nodes[1-crashed])
+			})
+		}
 	}
 }
 
