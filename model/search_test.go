@@ -12,7 +12,7 @@ import (
 )
 
 // This switch adds the larger searches; there is no gain to measure. It is off because they take minutes and gigabytes.
-// Use it after a change to the rules. See journal/archive-log.md and journal/absence-notes.md.
+// Use it after a change to the rules. See journal/archive-log.md and journal/the-list-without-notes.md.
 var large = flag.Bool("large", false, "also run the larger searches of the models in Go")
 
 var hashSeed = maphash.MakeSeed()

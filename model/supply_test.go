@@ -1,5 +1,5 @@
 // Package model holds Promela models of the supply protocol, the store's guard, fence and daybook, and the watermarks. Its tests
-// check them with spin, and show that the checks can fail. The models of the archive's log and of absence notes are in Go.
+// check them with spin, and show that the checks can fail. The models of the archive's log and of the in-sync set are in Go.
 package model
 
 import (

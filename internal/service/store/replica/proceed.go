@@ -2,7 +2,7 @@ package replica
 
 // Where no node and no archive can vouch for the disks at hand, an operator can. His word is that the nodes which do not answer
 // are switched off, and that no disk of those which do has gone back. A node that was off cannot vouch for anyone afterwards, so
-// the cell needs no note of its absence. model/notes_test.go checks both halves.
+// the cell may go on without it, even if it is listed. model/list_test.go checks both halves.
 
 import (
 	"context"
@@ -22,7 +22,7 @@ const (
 	// vouchMethod says that no restore has replaced the cell. That can cease to be true, so no node keeps it for later.
 	vouchMethod peer.Method[int64, Vouched] = "wick.vouch/1"
 
-	// proceedFor is how long an operator's word holds: for a start, an election and a note that fails.
+	// proceedFor is how long an operator's word holds: for a start and its elections.
 	proceedFor = time.Minute
 	// startPatience is how much of that the command may spend on waiting for nodes to start.
 	startPatience = proceedFor / 2
