@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -25,6 +26,7 @@ type gatekeeper struct {
 	s *Replica
 
 	relistNow chan struct{} // wakes keepListing
+	relisting atomic.Bool   // it is weighing a list
 
 	mu   when.Mutex
 	gate *gate // of the last term that this node led

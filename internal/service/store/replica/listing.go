@@ -39,12 +39,23 @@ func (k *gatekeeper) keepListing() {
 		if err != nil {
 			continue
 		}
-		r := k.roster(g)
-		if list := r.dueList(); list != nil && k.s.served.Load() && k.confirms(g, list) {
-			k.s.writeSet(list)
-		} else if k.s.shouldEmpty(r) {
-			k.s.writeSet(nil)
-		}
+		k.relist(g)
+	}
+}
+
+func (k *gatekeeper) relist(g *gate) {
+	r := k.roster(g)
+	if k.s.shouldEmpty(r) {
+		k.s.writeSet(nil)
+	}
+	list := r.dueList()
+	if list == nil || !k.s.served.Load() {
+		return
+	}
+	k.relisting.Store(true)
+	defer k.relisting.Store(false)
+	if k.confirms(g, list) {
+		k.s.writeSet(list)
 	}
 }
 
@@ -179,11 +190,12 @@ func (s *Replica) settle(ctx context.Context, m movement) (peer.None, error) {
 		s.testWrite(ctx, tryFor)
 	}
 	for ; err == nil; err = s.sleep(ctx, settleEvery) {
+		busy := k.relisting.Load()
 		if now, _ := k.refresh(); now != g {
 			return peer.None{}, errNotLeading
 		}
 		r := k.roster(g)
-		if r.settled && (m.Leaving || r.countsOn(m.ID)) && !unsure(r) && r.dueList() == nil && !s.shouldEmpty(r) {
+		if !busy && r.settled && (m.Leaving || r.countsOn(m.ID)) && !unsure(r) && r.dueList() == nil && !s.shouldEmpty(r) {
 			break
 		}
 		signal(k.relistNow)

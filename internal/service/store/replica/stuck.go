@@ -79,6 +79,11 @@ func (s *Replica) askToGiveWay(ctx context.Context, leader report, who applicant
 	return gave
 }
 
+// standAside asks the same for a node that cannot start yet, and so gives no ID for which a leader would step down.
+func (s *Replica) standAside(ctx context.Context, leader report) bool {
+	return leader.Leader && s.askToGiveWay(ctx, leader, applicant{Address: s.cfg.Address, Cluster: leader.Cluster})
+}
+
 // giveWayTo lets a cell that commits nothing go on without a stopped node, or else start again with it.
 func (s *Replica) giveWayTo(ctx context.Context, n stoppedNode) (gave bool, _ error) {
 	m, isMember := s.memberAt(n.Address)

@@ -43,6 +43,20 @@ func TestANodeThatWasLostWithTheArchivesIsLetBackIn(t *testing.T) {
 	}
 }
 
+func TestAListedNodeThatCannotStartStandsAside(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := startListed(t)
+		c.loseListed(1)
+		full := must.Get(newReplica(c.nodes[1].cfg))(t)
+		defer full.Close()
+		full.standing.Store(&report{Address: full.cfg.Address})
+		eventually(t, "a write", func() bool {
+			full.standAside(t.Context(), leaderOf(0, full.survey(t.Context(), pollTimeout)))
+			return c.nodes[0].testWrite(t.Context(), time.Second) == nil
+		})
+	})
+}
+
 func TestTwoOfFiveThatWereLostWithTheArchivesAreLetBackIn(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		nodes := startWired(t, 5).nodes
