@@ -106,7 +106,7 @@ func TestTheListsPlantedBugsAreCaught(t *testing.T) {
 		"the word outlasts a desk's return":                  proceeding.with(func(m *listRules) { m.entries = 3 }),
 		"an empty disk runs under its old ID":                proceedingEmpty,
 		"a desk vouches before it has caught up":             threeOfFive.with(func(m *listRules) { m.oldDisks = 3 }),
-		"a running desk answers without jumping":             {desks: 3, voters: 3, entries: 3, draws: 2, oldDisks: 2, emptyDisks: 1, crashes: 1},
+		"a running desk answers without jumping":             proceeding,
 	} {
 		m.bug = bug
 		cells[bug] = m

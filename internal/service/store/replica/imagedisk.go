@@ -69,6 +69,9 @@ func (im *Image) records(entries iter.Seq[Entry], c conversion) iter.Seq[*mvccpb
 	slices.SortFunc(im.own, func(a, b Entry) int { return cmp.Compare(a.Revision, b.Revision) })
 	return func(yield func(*mvccpb.KeyValue) bool) {
 		for _, e := range im.own {
+			if e.Key == inSyncKey { // every node has stopped, so the set could only make a start wait
+				continue
+			}
 			if !yield(record(e.Key, e.Value, e.Revision*ranks)) {
 				return
 			}
