@@ -4,6 +4,8 @@
 // waits behind all of it, and nothing is finished in time. A turnstile lets a few through, and then itself goes to the back of
 // the scheduler's queue. With a processor to spare that takes microseconds. With none, the backlog waits here, where it
 // costs nothing, and what has been given up by its turn is never begun.
+//
+// Work that sleeps takes no turn, and still has a stack. So a turnstile can also have so many places for work that is under way.
 package turnstile
 
 import (
@@ -15,15 +17,41 @@ import (
 
 // A Turnstile stands before one kind of work. Under overload the kinds get through in proportion to their widths.
 type Turnstile struct {
-	width int
+	width  int
+	places int // zero for any number
 
 	mu      sync.Mutex
-	left    int           // how many may yet pass in this turn. While it is zero, a goroutine is in turn
+	inside  int           // see Occupy
+	halted  bool          // every place is taken, so the next turn waits for one
+	left    int           // how many may yet pass in this turn. While it is zero, a goroutine is in turn, or it has halted
 	waiting []func() bool // each reports whether it has passed
 }
 
 // New returns a turnstile that lets width through in each turn.
 func New(width int) *Turnstile { return &Turnstile{width: width, left: width} }
+
+// NewWithPlaces is [New], for a turnstile that begins no turn while so many places are taken. See [Turnstile.Occupy].
+func NewWithPlaces(width, places int) *Turnstile {
+	return &Turnstile{width: width, places: places, left: width}
+}
+
+// Occupy takes a place, until [Turnstile.Vacate]. It never waits, so work that has come another way counts too.
+func (t *Turnstile) Occupy() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.inside++
+}
+
+// Vacate gives a place back.
+func (t *Turnstile) Vacate() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.inside--
+	if t.halted && t.inside < t.places {
+		t.halted = false
+		go t.turn()
+	}
+}
 
 // Start calls begin in its turn, which may be at once. Neither waits.
 func (t *Turnstile) Start(begin func()) {
@@ -81,10 +109,13 @@ func (t *Turnstile) passOrQueue(pass func() bool) (passed bool) {
 	return true
 }
 
-// turn returns once nobody waits.
+// turn returns once nobody waits, or every place is taken.
 func (t *Turnstile) turn() {
 	for {
 		runtime.Gosched()
+		if t.haltIfFull() {
+			return
+		}
 		for left := t.width; left > 0; {
 			pass := t.nextOrOpen(left)
 			if pass == nil {
@@ -95,6 +126,13 @@ func (t *Turnstile) turn() {
 			}
 		}
 	}
+}
+
+func (t *Turnstile) haltIfFull() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.halted = t.places > 0 && t.inside >= t.places
+	return t.halted
 }
 
 // nextOrOpen takes the first off the queue. If there is none, it leaves the rest of the turn to those who come later.

@@ -71,3 +71,26 @@ func TestNothingIsBegunForACallerWhoseTimeIsMostlyGone(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestWorkThatSleepsKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const width, places, backlog = 4, 100, 1000
+		gate := NewWithPlaces(width, places)
+		var begun atomic.Int64
+		for range backlog {
+			gate.Start(func() {
+				gate.Occupy()
+				begun.Add(1)
+				time.AfterFunc(time.Second, gate.Vacate)
+			})
+		}
+		synctest.Wait()
+		if n := begun.Load(); n < places || n > places+2*width {
+			t.Errorf("%d have begun", n)
+		}
+		time.Sleep(backlog / places * time.Second)
+		if n := begun.Load(); n != backlog {
+			t.Errorf("in the end %d have begun", n)
+		}
+	})
+}
