@@ -54,7 +54,7 @@ func (n *Node) register(r prometheus.Registerer) {
 	gauge("replies_in_flight", "Admitted replies that are not yet acknowledged, in packets.", func() int64 { return n.state().RepliesInFlight })
 	gauge("replies_budget", "The most of those, while replies are queueing; otherwise 0.", func() int64 { return n.state().RepliesBudget })
 
-	gauge("waiting", "Sessions' passes, and calls, that wait for processor time.", n.turnstiles.waiting)
+	gauge("waiting", "Sessions' passes, and calls, that wait for processor time.", func() int64 { return n.turnstiles.waiting() + n.limiters.waiting() })
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
 	flag("replies_at_risk", "1 while this node cannot reach most first-layer relays, or most authorities.", func() bool {
 		why, _ := n.port.Trouble()

@@ -208,6 +208,9 @@ func (s *Store) Owner(shard int) peer.Send {
 	}
 }
 
+// OwnerAddress returns that of a shard's owner. It is empty if that is this node, or if there is none.
+func (s *Store) OwnerAddress(shard int) string { return s.routes.Load().remote[shard] }
+
 func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method string, request []byte) ([]byte, error) {
 	// A paused owner neither answers nor hangs up, so leave once it is replaced.
 	ctx, cancel := context.WithCancel(ctx)
