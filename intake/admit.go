@@ -11,8 +11,8 @@ import (
 // Admit asks, in a step, whether the node has room for a reply of some size on one of the session's interactive streams. It returns zero if
 // so, and the step then writes. If not, it returns how long the reply's author should wait before asking again.
 //
-// There is always room unless replies are queueing, at the node or on their way. Sessions then share what is getting through, and
-// those that are written to least come first. A source that is away costs nothing, so there is always room for that.
+// There is always room unless replies are queueing on their way. Sessions then share what is getting through, and
+// those that have little in flight are spared. A source that is away costs nothing, so there is always room for that.
 func Admit(tx *api.Tx, id api.StreamID, size int) (retryAfter time.Duration) {
 	step := (*driver.Tx)(tx)
 	r := residentOf(tx)
@@ -21,7 +21,7 @@ func Admit(tx *api.Tx, id api.StreamID, size int) (retryAfter time.Duration) {
 		return 0
 	}
 	n := r.shard.node
-	retryAfter = n.pressure.Admit(time.Now(), &r.account, size, status.Written)
+	retryAfter = n.pressure.Admit(time.Now(), &r.account, size, status.Written, status.Acked)
 	if retryAfter > 0 {
 		n.metrics.pushedBack.Add(1)
 	} else {

@@ -4,6 +4,7 @@ package pressure
 // is short, replies that are written meanwhile only queue, and spend every stock on copies and repairs. All those queues show
 // as late acknowledgements. So while most are late, the node has a budget for the writes that it has in flight.
 //
+// The budget holds back only sessions that have writes in flight. So a delay that is no queue, which shrinks it too, costs little.
 // An outage is no overload: nothing is acknowledged then, and writes are taken, to wait for its end.
 
 import (
@@ -11,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/protocol/limits"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	// The budget begins once fewer than jammedBelow are on time, and does not fall while more than mostOnTime are.
 	jammedBelow = 0.3
 	mostOnTime  = 0.5
+	// While more than clearAbove are, nothing queues. It then has headroom times as much at once, and needs no sharing.
+	clearAbove = 0.85
+	headroom   = 2
 	// It also needs more than queuedAbove of the acknowledgements to come late. Those of sources that have just left never come, and show no queue.
 	queuedAbove = 0.25
 	// A write of several packets takes longer with no queue, since it needs them all. So it earns the budget so much more.
@@ -31,25 +35,22 @@ const (
 	// The budget is in packets' worth of replies. It is never under leastBudget, and so spares a small newsroom whatever its network does.
 	packetSize  = 3000
 	leastBudget = 128
-	// Writes that leave together are acknowledged together, and would keep coming in waves. So the budget is spent evenly, in
-	// no less than spentWithin of the time that a write has, and evenOver's worth at a time.
-	spentWithin = 0.9
-	evenOver    = 500 * time.Millisecond
+	// A session that has under fewInFlight is spared. Once it has been refused, it is spared only with none.
+	fewInFlight = 4
+	// With no budget too, a session may have no more in flight than fills its stream, while its source acknowledges.
+	mostInFlight = limits.InteractiveWindow
+	// A stream that has under drainedBelow bytes in flight has room, so no write waits for that.
+	drainedBelow = 16 << 10
 	// Acknowledgements have stalled at under leastLanding a second, or under stalledBelow of the most that there have lately been.
 	leastLanding = 8
 	stalledBelow = 0.33
 	// The budget is lifted once it has refused nothing for liftAfter, or they have stalled for as long.
 	liftAfter = 5 * time.Second
 
-	// Measurements fade over recentMemory, the budget over budgetMemory, and a session's use over useMemory.
+	// Measurements fade over recentMemory, the budget over budgetMemory, and the most that has landed over bestMemory.
 	recentMemory = 1500 * time.Millisecond
 	budgetMemory = 3 * time.Second
-	useMemory    = 15 * time.Second
-	// A session is light if its use is under lightShare of that of the sessions that ask, as an average over meanOver writes.
-	lightShare = 0.6
-	meanOver   = 64
-	// A write counts toward that use as its bytes, and writeUse more.
-	writeUse = 300
+	bestMemory   = 15 * time.Second
 
 	leastRetry = time.Second
 	mostRetry  = 10 * time.Second
@@ -63,19 +64,20 @@ type cohort struct {
 
 type write struct {
 	cohort *cohort
-	end    uint64 // in the session's stream; zero until it has been flushed
+	end    uint64 // in the session's stream
 	weight float64
-	light  bool
 }
 
 // A writer is a session that has lately been written to.
 type writer struct {
 	writes   []write // in flight, the oldest first
 	inFlight float64
-	written  uint64
-	use      float64
-	light    bool
-	refused  time.Time // zero if its last write was admitted
+	admitted uint64 // bytes, since the last flush
+	written  uint64 // as of that
+	end      uint64 // what written will be, once the writes that wait for room have had it
+	acked    uint64
+	ackedAt  time.Time
+	refused  time.Time
 }
 
 type replies struct {
@@ -83,11 +85,9 @@ type replies struct {
 	cohorts []*cohort // that are not yet due, the oldest first
 	due     time.Duration
 
-	budget                  float64 // zero while there is none
-	inFlight, lightInFlight float64
-	paidUntil               time.Time // when the pace will have caught up with the writes so far
-	sharing, waiting        int       // the writers that have or want a part of it, and those that have been refused
-	meanUse                 float64
+	budget           float64 // zero while there is none
+	inFlight         float64
+	sharing, waiting int // the writers that have or want a part of it, and those that have lately been refused
 
 	sent, onTime                     float64 // of the cohorts that have lately fallen due
 	landed, landedWeight, landedLate float64 // lately, a second
@@ -98,41 +98,47 @@ type replies struct {
 // Admit decides on a write of some size to a session's stream, which has had so many bytes. It returns zero, or else when to ask again.
 // [Machine.Follow] must then be told of the stream at each flush.
 //
-// The budget is shared equally by the sessions that want it. The light ones have as much again among them.
-func (m *Machine) Admit(now time.Time, a *Account, size int, written uint64) (retryAfter time.Duration) {
+// The budget is shared equally by the sessions that want it.
+func (m *Machine) Admit(now time.Time, a *Account, size int, written, acked uint64) (retryAfter time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.replies
 	w := r.writers[a]
 	if w == nil {
-		w = new(writer)
+		w = &writer{acked: acked}
 		r.writers[a] = w
 	}
-	if len(w.writes) == 0 {
+	if len(w.writes) == 0 && w.admitted == 0 {
 		w.written = written
 	}
-	use := w.use + float64(size) + writeUse
-	r.meanUse += (use - r.meanUse) / meanOver
-	w.light = use < lightShare*r.meanUse
-	fair := r.inFlight < r.budget && !now.Before(r.paidUntil) && w.inFlight < r.budget/float64(max(r.sharing, 1))
-	if r.budget > 0 && !fair && !(w.light && r.lightInFlight < r.budget) {
+	switch {
+	case w.end > acked+mostInFlight && now.Sub(w.ackedAt) < 2*r.due:
+		return r.retryAfter(r.due.Seconds())
+	case r.budget > 0 && !r.hasRoom(now, w):
 		w.refused = now
 		r.refusedAt = now
-		// Each asks about twice for one turn, and those that have had less ask sooner.
-		turn := float64(r.waiting) / max(r.landed, leastLanding) * w.use / r.meanUse
-		return min(max(time.Duration(turn/2*float64(time.Second)), leastRetry), mostRetry)
+		return r.retryAfter(float64(r.waiting) / max(r.landed, leastLanding))
 	}
-	w.refused = time.Time{}
-	if n := len(w.writes); n == 0 || w.writes[n-1].end > 0 { // or else both leave together
-		w.writes = append(w.writes, write{cohort: r.cohorts[len(r.cohorts)-1], light: w.light})
-		r.weigh(w, &w.writes[n], 1)
-	}
+	w.admitted += uint64(size)
 	return 0
 }
 
-// Follow takes how many of that stream's bytes have been written, and acknowledged. It reports whether any write is in flight.
+func (w *writer) held(now time.Time) bool { return now.Sub(w.refused) < 2*mostRetry }
+
+func (r *replies) hasRoom(now time.Time, w *writer) bool {
+	spared := len(w.writes) == 0 || w.inFlight < fewInFlight && !w.held(now)
+	fair := r.onTimeShare() > clearAbove || w.inFlight < r.budget/float64(max(r.sharing, 1))
+	return spared || fair && r.inFlight < r.budget
+}
+
+// retryAfter has a writer ask about twice for one turn, which takes so many seconds.
+func (r *replies) retryAfter(turn float64) time.Duration {
+	return min(max(time.Duration(turn/2*float64(time.Second)), leastRetry), mostRetry)
+}
+
+// Follow takes how many of that stream's bytes have been written, and acknowledged. It reports whether it is to be told again.
 // With lean, the session is to send what is likely to arrive, and leave the rest to repairs.
-func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (inFlight, lean bool) {
+func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (again, lean bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.replies
@@ -140,22 +146,12 @@ func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (inFl
 	if w == nil {
 		return false, false
 	}
-	if n := len(w.writes); n > 0 && w.writes[n-1].end == 0 {
-		last := &w.writes[n-1]
-		if written <= w.written { // it was a repeat, or waits for room
-			r.weigh(w, last, 0)
-			w.writes = w.writes[:n-1]
-		} else {
-			size := float64(written - w.written)
-			last.end = written
-			last.cohort.sent++
-			r.weigh(w, last, math.Ceil(size/packetSize))
-			r.pay(now, last.weight)
-			w.use += size + writeUse
-		}
+	r.place(w, written, acked)
+	if acked > w.acked {
+		w.acked = acked
+		w.ackedAt = now
 	}
-	w.written = written
-	for len(w.writes) > 0 && w.writes[0].end <= acked {
+	for len(w.writes) > 0 && min(w.writes[0].end, w.end) <= acked {
 		first := w.writes[0]
 		if now.Before(first.cohort.due) {
 			first.cohort.onTime++
@@ -170,28 +166,32 @@ func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (inFl
 		r.landedWeight += earned / recentMemory.Seconds()
 		r.dropFirst(w)
 	}
-	return len(w.writes) > 0, r.pushingBack(now) && !w.light
+	return w.end > acked, r.pushingBack(now) && w.held(now)
 }
 
-func (r *replies) weigh(w *writer, which *write, weight float64) {
-	more := weight - which.weight
-	which.weight = weight
-	w.inFlight += more
-	r.inFlight += more
-	if which.light {
-		r.lightInFlight += more
+// place puts in flight what has been admitted since the last flush, as one write. If the stream has had no room for that, it will come
+// behind the write before.
+func (r *replies) place(w *writer, written, acked uint64) {
+	w.end = max(w.end+w.admitted, written)
+	drained := written-acked < drainedBelow
+	if drained {
+		w.end = written
 	}
-}
-
-func (r *replies) pay(now time.Time, weight float64) {
-	if r.budget > 0 {
-		cost := time.Duration(weight / r.budget * spentWithin * float64(r.due))
-		r.paidUntil = when.Latest(r.paidUntil, now.Add(-evenOver)).Add(cost)
+	repeat := drained && written == w.written
+	if w.admitted > 0 && !repeat {
+		last := write{cohort: r.cohorts[len(r.cohorts)-1], end: w.end, weight: math.Ceil(float64(w.admitted) / packetSize)}
+		last.cohort.sent++
+		w.writes = append(w.writes, last)
+		w.inFlight += last.weight
+		r.inFlight += last.weight
 	}
+	w.admitted = 0
+	w.written = written
 }
 
 func (r *replies) dropFirst(w *writer) {
-	r.weigh(w, &w.writes[0], 0)
+	w.inFlight -= w.writes[0].weight
+	r.inFlight -= w.writes[0].weight
 	w.writes = slices.Delete(w.writes, 0, 1)
 }
 
@@ -212,13 +212,15 @@ func (r *replies) measure(now time.Time, elapsed, due time.Duration) {
 	for _, recent := range []*float64{&r.sent, &r.onTime, &r.landed, &r.landedWeight, &r.landedLate} {
 		*recent *= fading(elapsed, recentMemory)
 	}
-	r.mostLanded *= fading(elapsed, useMemory)
-	r.sweep(now, fading(elapsed, useMemory))
+	r.mostLanded *= fading(elapsed, bestMemory)
+	r.sweep(now)
 }
 
 func fading(elapsed, memory time.Duration) float64 {
 	return math.Exp(-elapsed.Seconds() / memory.Seconds())
 }
+
+func (r *replies) onTimeShare() float64 { return r.onTime / max(r.sent, 1) }
 
 // steer has the budget follow the rate of acknowledgements. So it grows while writes are quick, and shrinks while they are slow.
 func (r *replies) steer(now time.Time, fading float64) {
@@ -228,7 +230,7 @@ func (r *replies) steer(now time.Time, fading float64) {
 	} else {
 		r.stalledAt = now
 	}
-	share := r.onTime / max(r.sent, 1)
+	share := r.onTimeShare()
 	carried := max(r.landedWeight*r.due.Seconds(), leastBudget)
 	switch {
 	case r.budget == 0:
@@ -239,27 +241,28 @@ func (r *replies) steer(now time.Time, fading float64) {
 		}
 	case !r.pushingBack(now) && r.inFlight < r.budget, now.Sub(r.flowingAt) >= liftAfter:
 		r.budget = 0
+	case share > clearAbove:
+		r.budget = max(r.budget, headroom*carried)
 	case carried > r.budget || share <= mostOnTime: // or else loss, and no queue, delays the rest
 		r.budget = carried + (r.budget-carried)*fading
 	}
 }
 
-// sweep gives up old writes, counts the writers, and forgets those that have little use left.
-func (r *replies) sweep(now time.Time, fading float64) {
+// sweep gives up old writes, counts the writers, and forgets those that are done.
+func (r *replies) sweep(now time.Time) {
 	r.sharing = 0
 	r.waiting = 0
 	for a, w := range r.writers {
 		for len(w.writes) > 0 && now.Sub(w.writes[0].cohort.due) > (lostAfter-1)*r.due {
 			r.dropFirst(w)
 		}
-		w.use *= fading
 		switch {
-		case now.Sub(w.refused) < 2*mostRetry:
+		case w.held(now):
 			r.waiting++
 			r.sharing++
 		case len(w.writes) > 0:
 			r.sharing++
-		case w.use < writeUse/2:
+		case w.admitted == 0 && (w.end <= w.acked || now.Sub(w.ackedAt) > lostAfter*r.due):
 			delete(r.writers, a)
 		}
 	}

@@ -94,7 +94,7 @@ func (r *route) serve(c *conversation, since time.Duration) {
 		c.outbox = append(c.outbox, &letter{from: c, meant: r.now})
 	}
 	if len(c.outbox) > 0 && !r.now.Before(c.retryAt) {
-		if after := r.m.Admit(r.now, &c.Account, 500, c.written); after > 0 {
+		if after := r.m.Admit(r.now, &c.Account, 500, c.written, c.acked); after > 0 {
 			c.retryAt = r.now.Add(after + time.Duration(r.random.Int64N(int64(after/2))))
 			r.refusals++
 		} else {
@@ -195,7 +195,54 @@ func TestNothingIsKeptOfRepliesThatAreNeverAcknowledged(t *testing.T) {
 	r.down = func(time.Duration) bool { return true }
 	r.add(50, time.Second, 0, 5*time.Second)
 	r.run(2 * time.Minute)
-	if left := &r.m.replies; len(left.writers) > 0 || left.inFlight != 0 || left.lightInFlight != 0 {
+	if left := &r.m.replies; len(left.writers) > 0 || left.inFlight != 0 {
 		t.Errorf("%d sessions are kept, with %v in flight", len(left.writers), left.inFlight)
+	}
+}
+
+func TestPushingBackEndsWithASlowSpell(t *testing.T) {
+	r := newRoute(1, 2000)
+	r.add(300, 2*time.Second, 0, time.Hour)
+	r.run(25 * time.Second)
+	delayed := map[*letter]bool{}
+	for range 30 * time.Second / routeTick { // a layer adds 2 s each way, and nothing queues
+		r.run(routeTick)
+		for _, c := range r.conversations {
+			for _, l := range c.flight {
+				if !delayed[l] && !l.ack.IsZero() {
+					delayed[l] = true
+					l.ack = l.ack.Add(4 * time.Second)
+				}
+			}
+		}
+	}
+	r.run(10 * time.Second)
+	r.refusals = 0
+	r.run(5 * time.Second)
+	if r.refusals > 0 {
+		t.Errorf("10 s after the spell, %d writes are refused on an idle route", r.refusals)
+	}
+}
+
+func TestAFullStreamIsPushedBackOnlyWhileItsSourceAcknowledges(t *testing.T) {
+	const size, window = 8000, 256 << 10
+	for name, rate := range map[string]uint64{"slow": 20_000, "silent": 0, "fast": 400_000} {
+		r := newRoute(0, 0)
+		var a Account
+		var taken, written, acked uint64
+		for range time.Minute / routeTick {
+			r.run(routeTick)
+			if r.m.Admit(r.now, &a, size, written, acked) == 0 {
+				taken += size
+			} else {
+				r.refusals++
+			}
+			acked = min(acked+rate/uint64(time.Second/routeTick), written)
+			written = min(taken, acked+window)
+			r.m.Follow(r.now, &a, written, acked)
+		}
+		if slow := name == "slow"; slow != (r.refusals > 0) || slow && taken-acked > window+2*size {
+			t.Errorf("with a %s source %d were refused, and %d bytes wait", name, r.refusals, taken-acked)
+		}
 	}
 }

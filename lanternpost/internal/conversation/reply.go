@@ -58,6 +58,13 @@ func (s *Step) Accept(m Message) (position int, err error) {
 	return position, nil
 }
 
+// IsNew reports that no message with m's ID has been filed.
+func (s *Step) IsNew(m Message) bool {
+	s.needKey()
+	earlier, err := s.findMessage(m, s.markOf(m))
+	return earlier < 0 && err == nil
+}
+
 // noteShare keeps an unrestricted conversation to a share's team. So does a repeat, since an earlier release may have filed the first.
 func (s *Step) noteShare(m Message) {
 	if m.Kind == tipline.Share && !s.Restricted() {

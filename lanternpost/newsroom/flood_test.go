@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package newsroom_test
 
 import (
@@ -12,7 +10,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
@@ -23,9 +20,6 @@ import (
 
 func TestAFloodOfRepliesToOneConversationIsPushedBack(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		if known.Bug(t, "3048", "none was refused") {
-			return
-		}
 		const perSecond = 27
 		ctx := t.Context()
 		r := rig.StartAsDeployed(t, newsroom.Config{})
@@ -36,6 +30,10 @@ func TestAFloodOfRepliesToOneConversationIsPushedBack(t *testing.T) {
 			reply := newsroom.Message{ID: fmt.Sprint(i), Text: bytes.Repeat([]byte("a"), 8000)}
 			_, err := r.Rooms[0].Submit(ctx, s.ID, []newsroom.Message{reply}, intake.Entry{})
 			if errors.As(err, new(filing.Busy)) {
+				reply.ID = fmt.Sprint(i - 1) // as when a failover has a request served again
+				if _, err := r.Rooms[0].Submit(ctx, s.ID, []newsroom.Message{reply}, intake.Entry{}); err != nil {
+					t.Error("a reply that is saved is refused:", err)
+				}
 				return
 			}
 			must.Succeed(t, err)
