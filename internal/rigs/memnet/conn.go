@@ -21,7 +21,9 @@ type pipe struct {
 	writes  []write
 	unread  int
 
-	held                       bool // see Hold
+	held                       bool         // see Hold
+	bitsPerSecond              func() int64 // see Narrow
+	busyUntil                  time.Time
 	writerClosed, readerClosed bool
 	reading, writing           deadline
 }
@@ -128,12 +130,23 @@ func (p *pipe) write(b []byte) (n int, err error) {
 			p.changed.Wait()
 		default:
 			part := b[n:min(len(b), n+window-p.unread)]
-			p.writes = append(p.writes, write{bytes.Clone(part), time.Now().Add(latency)})
+			p.writes = append(p.writes, write{bytes.Clone(part), p.arrival(len(part))})
 			p.unread += len(part)
 			n += len(part)
 			p.changed.Broadcast()
 		}
 	}
+}
+
+// arrival takes the pipe's time for so many bytes. It needs the lock.
+func (p *pipe) arrival(size int) time.Time {
+	if now := time.Now(); p.busyUntil.Before(now) {
+		p.busyUntil = now
+	}
+	if p.bitsPerSecond != nil && p.bitsPerSecond() > 0 {
+		p.busyUntil = p.busyUntil.Add(time.Duration(size) * 8 * time.Second / time.Duration(p.bitsPerSecond()))
+	}
+	return p.busyUntil.Add(latency)
 }
 
 type conn struct {
@@ -157,6 +170,13 @@ func OtherEnd(c net.Conn) net.Conn {
 func Hold(c net.Conn, held bool) {
 	for _, p := range []*pipe{c.(*conn).in, c.(*conn).out} {
 		p.change(func() { p.held = held })
+	}
+}
+
+// Narrow gives a connection of this package's a speed each way, which is not limited while it is zero.
+func Narrow(c net.Conn, bitsPerSecond func() int64) {
+	for _, p := range []*pipe{c.(*conn).in, c.(*conn).out} {
+		p.change(func() { p.bitsPerSecond = bitsPerSecond })
 	}
 }
 

@@ -20,11 +20,7 @@ const (
 	// It is long because, when the whole cluster stalls, nobody takes the shards
 	// over, and to drop and reload them all would only add to the load.
 	giveUpAfter = 30 * time.Second
-	// A try that is given up loses its answer, and the whole window is sent again. So it gets slowerBy times as long as
-	// the last one took, and the time of syncsPerTry syncs, up to mostPatience.
-	slowerBy     = 3
-	syncsPerTry  = 16
-	mostPatience = 8 * time.Second
+	reviewEvery = time.Second
 )
 
 var (
@@ -36,7 +32,7 @@ var (
 // the one before, so a commit takes one round trip between the nodes.
 //
 // Answers are read in order. If the oldest group was lost or overtaken, the fence has refused all
-// that followed it, so the whole window is sent again.
+// that followed it, so the whole window is sent again. A group that is only slow is not.
 type window struct {
 	tenure *tenure
 	saved  chan<- *group
@@ -47,17 +43,15 @@ type window struct {
 	backlog  bool            // that group was full
 	sentAt   time.Time
 	answered time.Time     // when a try last was
-	patience time.Duration // see [replica.Replica.Try]
 	took     time.Duration // the last try that was answered
 	tries    sync.WaitGroup
 }
 
 // An answer is the fence as it stood after one try at saving a group.
 type answer struct {
-	fence    replica.Count
-	patience time.Duration
-	took     time.Duration
-	err      error
+	fence replica.Count
+	took  time.Duration
+	err   error
 }
 
 // run returns once no further group can be saved.
@@ -67,6 +61,8 @@ func (w *window) run(ctx context.Context) error {
 	defer cancel()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	review := time.NewTicker(reviewEvery)
+	defer review.Stop()
 	for {
 		if err := w.tenure.store.replica.Ended(ctx); err != nil {
 			return err
@@ -85,6 +81,10 @@ func (w *window) run(ctx context.Context) error {
 		case a := <-oldest:
 			if err := w.settle(a); err != nil {
 				return err
+			}
+		case <-review.C:
+			if w.hopeless() {
+				return errNoMajority
 			}
 		case <-w.tenure.wake:
 		case <-ctx.Done():
@@ -129,27 +129,23 @@ func (w *window) send(ctx context.Context) {
 	answered := make(chan answer, 1)
 	w.answers = append(w.answers, answered)
 	w.sentAt = time.Now()
-	a := answer{patience: w.nextPatience()}
 	w.tries.Go(func() {
 		began := time.Now()
-		a.patience, a.err = t.store.replica.Try(ctx, a.patience, func(ctx context.Context) (err error) {
-			a.fence, err = t.store.replica.WriteIf(ctx, t.fence(), g.version, g.ops)
-			return err
-		})
-		a.took = time.Since(began)
-		answered <- a
+		fence, err := t.store.replica.WriteIf(ctx, t.fence(), g.version, g.ops)
+		t.store.replica.PauseAfter(ctx, err)
+		answered <- answer{fence, time.Since(began), err}
 	})
 }
 
-func (w *window) nextPatience() time.Duration {
-	earned := max(slowerBy*w.took, syncsPerTry*w.tenure.store.SyncTime())
-	return max(w.patience, min(earned, mostPatience))
+// hopeless reports that the oldest group has waited too long, and that no load explains it.
+func (w *window) hopeless() bool {
+	s := w.tenure.store
+	return len(w.groups) > 0 && time.Since(w.groups[0].formed) > giveUpAfter && !s.Behind() && !s.applying()
 }
 
 // settle takes an answer to the oldest group.
 func (w *window) settle(a answer) error {
 	g := w.groups[0]
-	w.patience = a.patience
 	if a.err == nil {
 		w.took = a.took
 		w.answered = time.Now()
@@ -162,8 +158,6 @@ func (w *window) settle(a answer) error {
 		w.groups = slices.Delete(w.groups, 0, 1)
 		w.answers = w.answers[1:]
 		w.saved <- g
-	case time.Since(g.formed) > giveUpAfter && !w.tenure.store.Behind() && !w.tenure.store.applying():
-		return errNoMajority
 	default:
 		w.answers = nil
 	}

@@ -13,10 +13,14 @@ import (
 	"unsafe"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/idutil"
 	"go.etcd.io/etcd/pkg/v3/schedule"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/pkg/v3/wait"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
@@ -24,6 +28,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // insides are the parts of an etcd that last as long as it does.
@@ -33,6 +38,11 @@ type insides struct {
 	streams  *http.Transport
 	// A node with an old disk must take the log, and not vote: see abstainer.
 	node *raft.Node
+	// raft would send an append again while the first is on its way: see feed.
+	transport *rafthttp.Transporter
+	// etcd stops waiting for a write that is slow, and its answer is then lost: see propose.
+	answers    *wait.Wait // set by its Start
+	requestIDs *idutil.Generator
 	// etcd bounds only the number of entries in memory: see trimLog.
 	entries       *raft.MemoryStorage
 	sendingSpools *atomic.Int64
@@ -63,6 +73,9 @@ func reachInto(etcd *etcdserver.EtcdServer, doubted chan struct{}) (in insides, 
 		messages:      [2]*http.Transport{transport("peerRt"), transport("r", "transport", "pipelineRt")},
 		streams:       transport("r", "transport", "streamRt"),
 		node:          reach[raft.Node](etcd, "r", "Node"),
+		transport:     reach[rafthttp.Transporter](etcd, "r", "transport"),
+		answers:       reach[wait.Wait](etcd, "w"),
+		requestIDs:    *reach[*idutil.Generator](etcd, "reqIDGen"),
 		entries:       *reach[*raft.MemoryStorage](etcd, "r", "raftStorage"),
 		sendingSpools: reach[atomic.Int64](etcd, "inflightSnapshots"),
 		log:           reach[*wal.WAL](etcd, "r", "storage", "w"),
@@ -88,6 +101,23 @@ func reachInto(etcd *etcdserver.EtcdServer, doubted chan struct{}) (in insides, 
 	pageWriter(openTx(writer).DB())
 	headOf(openTx(writer).DB(), 1)
 	return in, nil
+}
+
+// appendStream returns the queue of the connection on which etcd sends a node appends and nothing else, or nil while that is down.
+func appendStream(transport *rafthttp.Transport, to uint64) chan<- *raftpb.Message {
+	peer := transport.Get(types.ID(to))
+	if peer == nil {
+		return nil
+	}
+	writer := field(peer, "msgAppV2Writer").Elem()
+	writer = reflect.NewAt(writer.Type(), writer.Addr().UnsafePointer())
+	lock := reach[sync.Mutex](writer.Interface(), "mu")
+	lock.Lock()
+	defer lock.Unlock()
+	if !*reach[bool](writer.Interface(), "working") {
+		return nil
+	}
+	return *reach[chan *raftpb.Message](writer.Interface(), "msgc")
 }
 
 // untraced returns a trace that notes no step. etcd would time four for each key that it writes, for a warning that is not logged.

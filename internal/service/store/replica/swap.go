@@ -133,7 +133,7 @@ func (s *Replica) saveSwaps(group []*swap) {
 	move := sealedOp(s.aead, key, "")
 	var writes int64 // of the fence, before this group
 	tries := 0
-	err := s.Persist(s.ctx, func(ctx context.Context) error {
+	err := s.insist(s.ctx, func(ctx context.Context) error {
 		wanted := slices.DeleteFunc(slices.Clone(group), func(w *swap) bool { return w.ctx.Err() != nil })
 		if tries == 0 {
 			fence, err := s.latest(key)
