@@ -97,6 +97,7 @@ func (r *resident) drawGrants(now time.Time) time.Time {
 	demand := streams.Demand()
 	if demand.Taken > r.taken {
 		n.health.taken.Add(demand.Taken - r.taken)
+		n.pressure.Take(demand.Taken - r.taken)
 		r.taken = demand.Taken
 	}
 	if demand.Backlog == 0 && !r.borrowing {

@@ -38,6 +38,7 @@ const (
 
 type grants struct {
 	pool       int64
+	paused     bool  // nothing more is offered
 	drawn      int64 // held by sessions, or offered to them
 	knownDrawn int64
 	borrowers  int64            // the sessions that hold or want something
@@ -78,6 +79,7 @@ func (m *Machine) Draw(now time.Time, a *Account, d stream.Demand) Grant {
 	wanted := int64(d.Wanted)
 	due := when.Due(l.reviewAt, now)
 	wasted := due && g.contended() && (d.Taken-l.reviewed < leastUse || held > 2*g.portion())
+	wasted = wasted || m.uploads.narrow && held > 2*g.portion() // it would jam the links again before its review
 	if d.Backlog == 0 || wasted {
 		g.record(l, stake{})
 		g.serve(a)
@@ -179,6 +181,9 @@ func (g *grants) need(l *loan) int64 {
 // serve makes offers to those that wait, in order, for as long as the pool lasts. It wakes each of
 // them but present, which is about to look anyway.
 func (g *grants) serve(present *Account) {
+	if g.paused {
+		return
+	}
 	for rank := range ranks {
 		for queue := &g.queues[rank]; queue.Len() > 0; {
 			a := queue.Front().Value.(*Account)

@@ -15,6 +15,7 @@
 //	room.go      how much each session may add
 //	grants.go    how uploads share memory
 //	strain.go    what gives way when commits are slow
+//	uploads.go   how much of the links uploads may take
 //	replies.go   how many replies may be in flight
 package pressure
 
@@ -83,6 +84,7 @@ type Measurement struct {
 	Full       bool          // the spool is at its cap, or the disk is nearly full
 	DiskSpare  int64         // what the disk can take before sources must add nothing
 	Sync       time.Duration // what its disk takes
+	Unsaved    time.Duration // since the last commit that is saved began
 	Share      float64       // of the cell's sessions that fall to this node
 }
 
@@ -100,11 +102,12 @@ type Machine struct {
 	memory      int64
 	knownMemory int64
 
-	door   door
-	house  house
-	ration purse // of room, for strangers
-	strain strain
-	grants grants
+	door    door
+	house   house
+	ration  purse // of room, for strangers
+	strain  strain
+	grants  grants
+	uploads uploads
 
 	replies replies
 }
@@ -131,7 +134,9 @@ func (m *Machine) Measure(now time.Time, measured Measurement) {
 	m.ration.refill(elapsed, rationDepth, m.roomRate()*measured.Share, measured.Full || m.indexIsShort())
 	m.strain.refill(elapsed)
 	m.replies.measure(now, elapsed, m.stretch(dueAfter)+dueSyncs*measured.Sync)
-	m.grants.pool = m.strain.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
+	m.uploads.measure(m.wholePool(), elapsed, m.strain.overdue(measured))
+	m.grants.paused = m.uploads.jammed
+	m.grants.pool = m.uploads.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
 	m.grants.serve(nil)
 	m.watchOpenings(now)
 	m.countSilent(now)

@@ -82,6 +82,7 @@ func (p *purse) spare(a *Account) int64 { return p.left - min(a.tab, p.depth/2) 
 func (m *Machine) Spend(a *Account, keys, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.uploads.all += float64(bytes)
 	m.charge(a, int64(keys)*keyCost+int64(bytes))
 }
 
@@ -159,7 +160,7 @@ func (m *Machine) Room(a *Account) stream.Room {
 	memory := m.memory
 	spool := m.spoolEighths()
 	full := m.measured.Full
-	scarce := m.grants.scarce()
+	scarce := m.grants.scarce() || m.uploads.narrow || m.uploads.jammed
 	if a.status.Standing == Known {
 		memory = min(memory, reserveShare*m.knownMemory)
 		spool -= 4

@@ -36,9 +36,6 @@ const (
 	// strainedHellos a second are opened under strain, for about a twentieth of one core. The rest
 	// are dropped unread, and their sources send them again.
 	strainedHellos = 100
-	// Each strained timing takes a quarter off the pool of grants, down to leastPool. Each calm one
-	// gives it a leastPool more.
-	leastPool = 4 * leastPortion
 	// The strangers' pace, in cost a second, is halved by every slow timing, or each attack would have
 	// seconds in which to hold replies up. The least is about 200 messages, and the most no limit.
 	leastPace = 1 << 20
@@ -49,7 +46,6 @@ const (
 
 type strain struct {
 	strained, overloaded bool
-	withheld             int64 // of the pool of grants
 	pace                 int64
 	strangers            purse
 	hellos               float64 // that may yet be opened
@@ -77,14 +73,7 @@ func (m *Machine) Time(wait time.Duration, settling bool) {
 		s.pace = min(s.pace+paceStep, mostPace)
 	}
 	s.strained = bits.OnesCount8(s.slow) >= strainedTimings
-
-	pool := s.pool(m.wholePool())
-	if s.strained {
-		pool = max(pool*3/4, leastPool)
-	} else {
-		pool += leastPool
-	}
-	s.withheld = max(m.wholePool()-pool, 0)
+	m.uploads.time(m.wholePool(), s.slow&1 != 0, s.strained)
 
 	// Slowness counts toward overload only once the milder cure, holding documents back, has been
 	// tried, and not while a takeover explains it.
@@ -102,8 +91,10 @@ func (s *strain) refill(elapsed time.Duration) {
 	s.hellos = min(s.hellos+strainedHellos*elapsed.Seconds(), strainedHellos)
 }
 
-// pool returns how much of the whole pool of grants may be used now. Strain slows uploads, and never stops them.
-func (s *strain) pool(whole int64) int64 { return max(whole-s.withheld, min(whole, leastPool)) }
+// overdue reports whether a commit that has waited so long is held up by a queue.
+func (s *strain) overdue(measured Measurement) bool {
+	return measured.Unsaved > jamAfter+max(2*s.quickest, jamSyncs*measured.Sync)
+}
 
 // paced reports whether strain may cost a session its packets. The door sees to openings, and the pool to uploads.
 func (m *Machine) paced(a *Account) bool {

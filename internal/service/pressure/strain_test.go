@@ -42,7 +42,7 @@ func TestLastingStrainOverloadsAndCalmEndsIt(t *testing.T) {
 	if heard != strainedHellos {
 		t.Error("hellos are not held to their rate")
 	}
-	if pool := m.strain.pool(m.wholePool()); pool != leastPool {
+	if pool := m.uploads.pool(m.wholePool()); pool != leastPool {
 		t.Errorf("documents still have %d bytes", pool)
 	}
 	if !endure(m, slowWait, false, overloadedAt) {
@@ -54,7 +54,7 @@ func TestLastingStrainOverloadsAndCalmEndsIt(t *testing.T) {
 		t.Error("a short lull ends it")
 	}
 	endure(m, calmWait, false, 15*time.Second)
-	if m.strain.overloaded || !m.Hears(nil) || m.strain.pool(m.wholePool()) != m.wholePool() {
+	if m.strain.overloaded || !m.Hears(nil) || m.uploads.pool(m.wholePool()) != m.wholePool() {
 		t.Error("the node has not recovered")
 	}
 }
