@@ -24,6 +24,11 @@ const (
 	measuredReaders = 5_000
 	// A machine should have so many times its mean, for surges and for a slower processor, and twice its memory.
 	headroom = 3
+	// However few its sources, a desk's link should carry fewUploads at their full pace, in Mbit/s. Each byte leaves it for
+	// every other desk, and for each of two archives both in the log and as a document.
+	fewUploads    = 3
+	uploadPace    = 1.4
+	archiveCopies = 4
 	// leastCover is the idle packets a second that a dozing crowd must still send: about those of the crowd that the attacks were run on.
 	leastCover = 3_000
 	// upkeep is the share of a reader's cost that no dozing saves: views, and the hourly renewal of its stock and keys.
@@ -120,11 +125,13 @@ func (s Shape) check() error {
 func (s Shape) provide(r Role) (cores, gib, mbit float64) {
 	cores = math.Ceil(headroom * r.Cores)
 	gib = math.Ceil(2*r.MiB/512) / 2
+	mbit = headroom * r.Mbit
 	if r.Name == "intake" {
+		mbit = max(mbit, fewUploads*uploadPace*float64(s.Desks-1+archiveCopies))
 		cores = max(cores, 2)
 		gib = max(gib, 4)
 	}
-	return cores, gib, math.Ceil(headroom * r.Mbit)
+	return cores, gib, math.Ceil(mbit)
 }
 
 // Report prints the plan.

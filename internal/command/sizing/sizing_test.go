@@ -80,3 +80,11 @@ func TestDozingIsPlannedOnlyForACrowdThatKeepsItsCover(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallCellsDesksAreGivenLinksForUploads(t *testing.T) {
+	s := Shape{Sources: 250, Relays: 2, Gateways: 2, Desks: 3}
+	roles := s.Roles()
+	if _, _, mbit := s.provide(roles[len(roles)-1]); mbit < 20 {
+		t.Errorf("each is given %v Mbit/s", mbit)
+	}
+}
