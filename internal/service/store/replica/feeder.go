@@ -78,13 +78,17 @@ func (f *feeder) hear(m *raftpb.Message) {
 	}
 }
 
-// A fedNode is etcd's raft node, and tells a feeder what the followers answer.
+// A fedNode is etcd's raft node, and tells a feeder what the followers answer, and an inflow when an append is whole.
 type fedNode struct {
 	raft.Node
 	feeder *feeder
+	inflow *inflow
 }
 
 func (n fedNode) Step(ctx context.Context, m *raftpb.Message) error {
+	if m.GetType() == raftpb.MsgApp {
+		n.inflow.partial.Store(0)
+	}
 	n.feeder.hear(m)
 	return n.Node.Step(ctx, m)
 }

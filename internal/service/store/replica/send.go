@@ -37,7 +37,10 @@ func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
 	req = req.WithContext(s.untilOvertaken(req.Context()))
 	req.Header.Set(sizeHeader, strconv.FormatInt(size, 10))
 	req.Header.Set("Expect", "100-continue") // so that none is proved for, or sent to, a node that has no room
-	req.Body = provedBody{req.Body, sync.OnceValue(func() error {
+	progress := &sending{began: s.timed.written.Load()}
+	s.sendings.Store(progress, nil)
+	defer s.sendings.Delete(progress)
+	req.Body = provedBody{countedBody{req.Body, progress.count}, sync.OnceValue(func() error {
 		err := s.proveFor(req.Context(), req.URL.Host)
 		if err != nil {
 			s.sendComplaints.Do(func() { s.cfg.Log.Warn("not sending the spool yet", "to", req.URL.Host, "why", err) })

@@ -34,6 +34,7 @@ type ailments struct {
 	Unheard []string      `json:",omitempty"` // the voters whose signs it does not get, whoever is to blame
 	Sick    bool          `json:",omitempty"` // its disk hangs, or is too slow for it to vote
 	Sync    time.Duration `json:",omitempty"` // see [Replica.ownSync]
+	Outrun  bool          `json:",omitempty"` // see [Replica.Outrun]
 }
 
 // signs carries signs of life between the nodes, for a rollCall.
@@ -124,6 +125,7 @@ func (s *Replica) ownSign() (now sign, ticked <-chan struct{}) {
 	now.Unheard = slices.DeleteFunc(others, g.roll.hears)
 	now.Sick = s.diskIsSick()
 	now.Sync = s.ownSync()
+	now.Outrun = s.outrunsASending()
 	return now, g.ticked
 }
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -36,7 +34,7 @@ type patientNode struct {
 }
 
 func (n *patientNode) Tick() {
-	if time.Since(n.ticked) >= timeoutSyncs*n.s.MajoritySync()/electionTicks {
+	if !n.s.yields() && time.Since(n.ticked) >= timeoutSyncs*n.s.MajoritySync()/electionTicks {
 		n.ticked = time.Now()
 		n.Node.Tick()
 	}
@@ -57,9 +55,10 @@ func (s *Replica) ownSync() time.Duration {
 // A timedLog is etcd's log on the disk, and times each write that is synced.
 type timedLog struct {
 	storage.Storage
-	term  atomic.Uint64             // the latest that it has been given to save
-	since atomic.Pointer[time.Time] // when it was, until that is done
-	took  atomic.Int64              // see quickest; as of the last that has ended
+	term    atomic.Uint64             // the latest that it has been given to save
+	since   atomic.Pointer[time.Time] // when it was, until that is done
+	took    atomic.Int64              // see quickest; as of the last that has ended
+	written atomic.Int64              // bytes of entries
 
 	mu     when.Mutex
 	began  time.Time // of the write that is under way, or zero
@@ -80,6 +79,7 @@ func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error 
 	l.since.Store(new(time.Now()))
 	defer l.since.Store(nil)
 	l.noteProgress(state, entries)
+	l.written.Add(sizeOf(entries))
 	if len(entries) > 0 || votes {
 		l.begin(time.Now())
 		defer func() {
@@ -165,15 +165,6 @@ func (s *Replica) SyncTime() time.Duration { return s.timed.quickest(time.Now())
 
 // Leading reports whether this node leads its cluster.
 func (s *Replica) Leading() bool { return s.leading() }
-
-// PassLead makes the node at an address the leader, if this one is. No write is taken meanwhile.
-func (s *Replica) PassLead(ctx context.Context, address string) error {
-	m, found := s.memberAt(address)
-	if !found {
-		return errors.New("it is no member")
-	}
-	return s.etcd.MoveLeader(ctx, uint64(s.etcd.MemberID()), m.ID)
-}
 
 // OtherVoters returns the addresses of the other nodes that have a vote.
 func (s *Replica) OtherVoters() []string { return s.otherVoters() }
