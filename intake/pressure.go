@@ -50,7 +50,8 @@ func (n *Node) measure() {
 	used, spoolCap := n.store.Usage()
 	n.pressure.Measure(time.Now(), pressure.Measurement{
 		Keys: n.store.Keys(), Spool: used, Cap: spoolCap,
-		Full: n.store.Full(), DiskSpare: n.store.DiskSpare(), Share: n.share(), Sync: n.store.SyncTime(), Unsaved: time.Since(n.store.Pulse()),
+		Full: n.store.Full(), DiskSpare: n.store.DiskSpare(), Share: n.share(), Sync: n.store.SyncTime(),
+		Unsaved: time.Since(n.store.Pulse()), Outrun: n.store.Outrun(),
 	})
 }
 

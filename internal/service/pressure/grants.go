@@ -38,6 +38,7 @@ const (
 
 type grants struct {
 	pool       int64
+	least      int64 // portion
 	paused     bool  // nothing more is offered
 	drawn      int64 // held by sessions, or offered to them
 	knownDrawn int64
@@ -79,7 +80,7 @@ func (m *Machine) Draw(now time.Time, a *Account, d stream.Demand) Grant {
 	wanted := int64(d.Wanted)
 	due := when.Due(l.reviewAt, now)
 	wasted := due && g.contended() && (d.Taken-l.reviewed < leastUse || held > 2*g.portion())
-	wasted = wasted || m.uploads.narrow && held > 2*g.portion() // it would jam the links again before its review
+	wasted = wasted || m.uploads.narrow() && held > 2*g.portion() // it would jam the links again before its review
 	if d.Backlog == 0 || wasted {
 		g.record(l, stake{})
 		g.serve(a)
@@ -163,7 +164,7 @@ func (g *grants) scarce() bool { return g.contended() || g.drawn > g.pool*3/4 }
 // portion returns the most that one session may be given now.
 func (g *grants) portion() int64 {
 	equal := g.pool / max(g.borrowers, mostPortionShare)
-	return min(max(equal, leastPortion), g.pool)
+	return min(max(equal, g.least), g.pool)
 }
 
 // need returns how much a session should be given next.
@@ -192,7 +193,7 @@ func (g *grants) serve(present *Account) {
 			if rank == rankKnown {
 				free = max(free, g.pool/reserveShare-g.knownDrawn)
 			}
-			if free < min(need, leastPortion) {
+			if free < min(need, g.least) {
 				return
 			}
 			queue.Remove(a.loan.place)

@@ -85,6 +85,7 @@ type Measurement struct {
 	DiskSpare  int64         // what the disk can take before sources must add nothing
 	Sync       time.Duration // what its disk takes
 	Unsaved    time.Duration // since the last commit that is saved began
+	Outrun     bool          // the cell writes too fast for a node that is catching up
 	Share      float64       // of the cell's sessions that fall to this node
 }
 
@@ -135,8 +136,9 @@ func (m *Machine) Measure(now time.Time, measured Measurement) {
 	m.strain.refill(elapsed)
 	m.replies.measure(now, elapsed, m.stretch(dueAfter)+dueSyncs*measured.Sync)
 	m.uploads.measure(m.wholePool(), elapsed, m.strain.overdue(measured))
-	m.grants.paused = m.uploads.jammed
+	m.grants.paused = m.uploads.jammed || measured.Outrun
 	m.grants.pool = m.uploads.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
+	m.grants.least = m.uploads.leastPortion(m.grants.pool)
 	m.grants.serve(nil)
 	m.watchOpenings(now)
 	m.countSilent(now)

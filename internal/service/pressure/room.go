@@ -160,7 +160,7 @@ func (m *Machine) Room(a *Account) stream.Room {
 	memory := m.memory
 	spool := m.spoolEighths()
 	full := m.measured.Full
-	scarce := m.grants.scarce() || m.uploads.narrow || m.uploads.jammed
+	scarce := m.grants.scarce() || m.uploads.narrow() || m.grants.paused
 	if a.status.Standing == Known {
 		memory = min(memory, reserveShare*m.knownMemory)
 		spool -= 4

@@ -31,7 +31,7 @@ const (
 
 type uploads struct {
 	withheld int64 // of the whole pool
-	narrow   bool  // a jam has left less than leastPool
+	narrowed int64 // the pool, if a jam has left less than leastPool; otherwise zero
 	jammed   bool
 
 	bulk, all float64 // bytes that were taken within about intakeMemory
@@ -44,25 +44,38 @@ func (m *Machine) Take(bytes int64) {
 	m.uploads.bulk += float64(bytes)
 }
 
+func (u *uploads) narrow() bool { return u.narrowed > 0 }
+
 // pool returns how much of the whole pool may be used, once any jam is over.
 func (u *uploads) pool(whole int64) int64 {
-	if u.narrow {
-		return max(whole-u.withheld, min(whole, narrowestPool))
+	if u.narrow() {
+		return min(whole, u.narrowed)
 	}
 	return max(whole-u.withheld, min(whole, leastPool))
 }
 
+// leastPortion lets a few share even a narrow pool, since one source may be too slow to use it.
+func (u *uploads) leastPortion(pool int64) int64 {
+	if u.narrow() {
+		return pool / mostPortionShare
+	}
+	return leastPortion
+}
+
 func (u *uploads) resize(whole, pool int64) {
 	u.withheld = max(whole-pool, 0)
-	u.narrow = pool < min(whole, leastPool)
+	u.narrowed = 0
+	if pool < min(whole, leastPool) {
+		u.narrowed = pool
+	}
 }
 
 // time takes the outcome of one timing.
 func (u *uploads) time(whole int64, slow, strained bool) {
 	pool := u.pool(whole)
 	switch {
-	case u.jammed, u.narrow && slow:
-	case u.narrow:
+	case u.jammed, u.narrow() && slow:
+	case u.narrow():
 		u.resize(whole, pool+pool/narrowGrowth)
 	case strained:
 		u.resize(whole, max(pool*3/4, leastPool))
