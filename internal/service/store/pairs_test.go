@@ -33,6 +33,8 @@ var (
 const (
 	// servesWithin is from the fault that leaves a cell able to serve. Copies of disks first listen for 30 s.
 	servesWithin = 15 * time.Second
+	// listsWithin is how long a bare majority takes to list itself. One of it that crashes sooner leaves nobody to vouch.
+	listsWithin = 400 * time.Millisecond
 	// noticedWithin is how long a cell takes to make do without an archive, or to take a desk back.
 	noticedWithin = 12 * time.Second
 )
@@ -234,7 +236,7 @@ func (c *cellUnderFaults) setArchives(down bool) {
 }
 
 // Each story loses a minority for good, and then strikes the rest once or twice, within what the fault model rides out.
-// If all the rest restart at once, that takes an operator's command.
+// If all the rest restart at once, or one before they are listed, that takes an operator's command.
 func TestPairsAndTriplesOfFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStory; seed < *firstStory+*drawnStories; seed++ {
@@ -261,8 +263,23 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 		t.Log("fault:", f.name)
 		f.strike()
 	}
-	pause := func() {
-		time.Sleep([]time.Duration{0, 150, 400, 700, 3000}[rng.IntN(5)] * time.Millisecond)
+	pause := func() (took time.Duration) {
+		took = []time.Duration{0, 150, 400, 700, 3000}[rng.IntN(5)] * time.Millisecond
+		time.Sleep(took)
+		return took
+	}
+	sudden := false // the cell has not served since the minority was lost
+	cutOff := func() {
+		sudden = true
+		for _, d := range lost {
+			d.link.Cut.Store(true)
+		}
+	}
+	var dying sync.WaitGroup // a desk that is cut off takes a while to stop, and the next fault must not wait for that
+	defer dying.Wait()
+	die := func() {
+		cutOff()
+		dying.Go(func() { c.crash(lost...) })
 	}
 	one := func() *desk { return rest[rng.IntN(len(rest))] }
 	restart := func(desks ...*desk) {
@@ -272,12 +289,8 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 	}
 	failArchive := func() { c.archives[rng.IntN(2)].Hung.Store(true) }
 
-	draw(fault{"a minority dies", func() { c.crash(lost...) }},
-		fault{"a minority is cut off, and still reaches the archives", func() {
-			for _, d := range lost {
-				d.link.Cut.Store(true)
-			}
-		}},
+	draw(fault{"a minority dies", die},
+		fault{"a minority is cut off, and still reaches the archives", cutOff},
 		fault{"the power fails, and a minority never returns", func() {
 			c.crash(c.desks...)
 			c.start(rest...)
@@ -292,8 +305,9 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 			patience += 10 * time.Second // each start waits for the word of the archive that hangs
 		}})
 	for range 1 + rng.IntN(2) {
-		pause()
-		endWord := func() {}
+		tooSoon := pause() < listsWithin && sudden
+		sudden = false
+		var endWord func()
 		draw(fault{"another crashes", func() { restart(one()) }},
 			fault{"all the rest crash", func() {
 				restart(rest...)
@@ -313,8 +327,17 @@ func drawFaults(t *testing.T, rng *rand.Rand) {
 					c.start(d)
 				}
 			}})
+		if tooSoon && endWord == nil {
+			c.expectWaiting("wick cluster proceed")
+			if wentBack { // so no operator can give his word
+				break
+			}
+			endWord = c.proceedWithout(lost...)
+		}
 		c.expectServingIn(patience, rest...)
-		endWord()
+		if endWord != nil {
+			endWord()
+		}
 	}
 	t.Log("all is mended")
 	for _, a := range c.archives {

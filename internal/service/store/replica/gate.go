@@ -9,6 +9,7 @@ type gate struct {
 
 	sets    []inSyncSet     // as of each entry from the last that is applied
 	scanned uint64          // to this one, which the leader has saved
+	removal uint64          // the entry that removes the leader, or zero
 	excused map[uint64]bool // the nodes that this term goes on without, though they are listed
 	leaving map[uint64]bool // those that have said that they are about to stop
 
@@ -34,6 +35,9 @@ func (g *gate) awaited() (ids []uint64) {
 // release returns the progress that raft may now be told of, by follower.
 func (g *gate) release(committed uint64) (progress map[uint64]uint64) {
 	limit := g.scanned
+	if g.removal != 0 { // it would stop on committing that, and the others might miss the news, and wait for its vote for ever
+		limit = g.removal - 1
+	}
 	for _, id := range g.awaited() {
 		limit = min(limit, g.acked[id])
 	}

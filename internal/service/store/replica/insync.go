@@ -52,12 +52,8 @@ func (o outlook) sets() []inSyncSet { return append([]inSyncSet{o.InSync}, o.Pro
 
 // foresee takes in an entry that the log has and the database may lack.
 func (o *outlook) foresee(values cipher.AEAD, e *raftpb.Entry, committed bool) error {
-	if e.GetType() == raftpb.EntryConfChange {
-		var change raftpb.ConfChange
-		err := proto.Unmarshal(e.Data, &change)
-		if change.GetType() == raftpb.ConfChangeRemoveNode {
-			o.Removing = append(o.Removing, change.GetNodeId())
-		}
+	if removed, err := removedBy(e); removed != 0 || err != nil {
+		o.Removing = append(o.Removing, removed)
 		return err
 	}
 	beat, err := putBy(values, e, beatKey)
@@ -74,6 +70,19 @@ func (o *outlook) foresee(values cipher.AEAD, e *raftpb.Entry, committed bool) e
 		o.Proposed = append(o.Proposed, *set)
 	}
 	return err
+}
+
+// removedBy returns the member that an entry removes, or zero.
+func removedBy(e *raftpb.Entry) (id uint64, _ error) {
+	if e.GetType() != raftpb.EntryConfChange {
+		return 0, nil
+	}
+	var change raftpb.ConfChange
+	err := proto.Unmarshal(e.Data, &change)
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		return 0, err
+	}
+	return change.GetNodeId(), err
 }
 
 // setIn returns the set that an entry writes, or nil.

@@ -107,6 +107,9 @@ func (k *gatekeeper) scan(g *gate) {
 		if set != nil {
 			g.sets = append(g.sets, *set)
 		}
+		if removed, _ := removedBy(e); removed == g.self {
+			g.removal = e.GetIndex()
+		}
 		g.scanned = e.GetIndex()
 	}
 }
@@ -188,6 +191,9 @@ func (k *gatekeeper) keepWatching() {
 		if err != nil {
 			continue
 		}
+		if k.leavesRemoval(g) {
+			s.enterTerm(s.ctx, g.term+1)
+		}
 		for _, m := range k.holdingBack(g) {
 			if s.word.covers(m.Address) {
 				s.cfg.Log.Warn("going on without a node, on an operator's word", "node", m.Address)
@@ -195,6 +201,14 @@ func (k *gatekeeper) keepWatching() {
 			}
 		}
 	}
+}
+
+// leavesRemoval reports whether a majority has the entry that removes the leader, which only another leader may commit.
+func (k *gatekeeper) leavesRemoval(g *gate) bool {
+	followers := k.s.followersOf(g)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return g.removal != 0 && g.majorityHas(followers) >= g.removal
 }
 
 // excuse holds for this term. The next would wait for the node again, so the set is emptied at once.

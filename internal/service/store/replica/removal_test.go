@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package replica
 
 import (
@@ -10,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 )
@@ -18,9 +15,6 @@ import (
 // It takes the last steps of a removal itself, as if the lead had returned just after takeLeadFrom.
 func TestACellOfTwoOutlivesACutAsItsLeaderIsRemoved(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		if known.Bug(t, "3262", "saves nothing") {
-			return
-		}
 		c := startWired(t, 3)
 		goes := c.nodes[0]
 		stays := c.nodes[1]
