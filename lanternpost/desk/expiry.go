@@ -30,7 +30,7 @@ func (d *Desk) keepSweeping(ctx context.Context) error {
 // sweep removes all that has had its time. Every node does so, and none minds the others.
 func (d *Desk) sweep(ctx context.Context) error {
 	d.readings.Clear()
-	d.checks.Clear()
+	d.checks.logins.Clear()
 	defer d.foldedFindings.Clear()
 	d.guessers.prune(d.now())
 	today, counted := d.date()
