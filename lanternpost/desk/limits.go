@@ -16,6 +16,9 @@ const (
 	maxStreams = 32
 	// auditPageSize is the most lines on one page of the audit log.
 	auditPageSize = 100
+	// The lines of maxLateLines replies that were cut short may wait to be saved, in some 15 MB. lateLinesAtOnce are being saved.
+	maxLateLines    = 1 << 15
+	lateLinesAtOnce = 4
 	// searchTime is how long one page of a search takes up further conversations. The next page goes on from there.
 	searchTime = 1500 * time.Millisecond
 	// readTime is what reading a conversation may take, unless the desk is overloaded.

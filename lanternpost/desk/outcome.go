@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/lanternpost/desk/screens"
 	"example.org/wick/lanternpost/tipline"
 )
@@ -101,13 +102,41 @@ func (d *Desk) saveOutcome(ctx context.Context, r result, lines ...intake.Entry)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), outcomePatience)
 	defer cancel()
-	err := forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error {
-		e := decoded[event](line.Value)
-		e.result = r
-		return d.saveLine(ctx, intake.Entry{Key: line.Key + outcomeMark, Value: encoded(e)})
-	})
+	err := forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error { return d.saveLine(ctx, copyWith(r, line)) })
 	if err != nil {
 		d.cfg.Log.Warn("the audit log lacks the outcome of an action", "outcome", r.Outcome, "err", err)
+	}
+}
+
+func copyWith(r result, line intake.Entry) intake.Entry {
+	e := decoded[event](line.Value)
+	e.result = r
+	return intake.Entry{Key: line.Key + outcomeMark, Value: encoded(e)}
+}
+
+// saveOutcomeLater is for a message whose request has been cut short. That happens when a cell is overloaded or down, and then to
+// thousands at once. So their lines wait in memory, and take a few commits at a time.
+func (d *Desk) saveOutcomeLater(line intake.Entry) {
+	select {
+	case d.lateLines <- copyWith(result{Outcome: screens.OutcomeUnknown, Reason: "The request was cut short"}, line):
+	default:
+		d.complaints.Do(func() {
+			d.cfg.Log.Warn("the audit log lacks replies that were cut short and not saved, since too many wait for their lines")
+		})
+	}
+}
+
+// keepSavingLateLines tries each until it is saved, or ctx ends.
+func (d *Desk) keepSavingLateLines(ctx context.Context) error {
+	for {
+		select {
+		case line := <-d.lateLines:
+			for ctx.Err() == nil && d.saveLine(ctx, line) != nil {
+				when.Sleep(ctx, outcomePatience)
+			}
+		case <-ctx.Done():
+			return nil
+		}
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/desk/screens"
@@ -237,9 +237,6 @@ func testAFloodOfRepliesIsToldWhenToRetry(t *testing.T) {
 
 func TestAReplyThatIsCutShortHasItsLineInTheAuditLog(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		if known.Bug(t, "K139", "the outcomes") {
-			return
-		}
 		o := open(t)
 		ada := o.program("ada", true)
 		ctx, hangUp := context.WithCancel(ada.context())
@@ -254,5 +251,35 @@ func TestAReplyThatIsCutShortHasItsLineInTheAuditLog(t *testing.T) {
 			t.Fatal("the reply was confirmed")
 		}
 		ada.wantOutcomes("action=wrote", screens.OutcomeUnknown)
+	})
+}
+
+func TestRepliesThatAreCutShortInAnOutageHaveTheirLinesOnceItEnds(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const replies = 3 * lateLinesAtOnce
+		c := openCells(t, 1, 3)
+		ada := c.program("ada", true)
+		target := screens.Target{ID: c.Begin().ID}
+		v := must.Get(c.all[0].greet(ada.context(), editors))(t)
+		c.Stop(1)
+		c.Stop(2)
+		for i := range replies {
+			ctx, cancel := context.WithTimeout(v.ctx, time.Second)
+			began := time.Now()
+			visit := &visit{ctx: ctx, editor: v.editor}
+			_, err := c.all[0].send(visit, screens.Submission{Target: target, Messages: []newsroom.Message{{ID: fmt.Sprint(i), Text: []byte("one")}}})
+			if c.all[0].conclude(visit, err) == nil || time.Since(began) > time.Second {
+				t.Errorf("reply %d gave %v, after %v", i, err, time.Since(began))
+			}
+			cancel()
+		}
+		var back sync.WaitGroup
+		back.Go(func() { c.restart(1) })
+		back.Go(func() { c.restart(2) })
+		back.Wait()
+		testnet.Eventually(t, "each has a line", func() bool {
+			_, log := ada.do("GET", "/api/audit?action=wrote", nil)
+			return strings.Count(log, actionReply) == replies
+		})
 	})
 }
