@@ -107,7 +107,9 @@ func (s *Step) openPage() *Page {
 	if s.open != nil {
 		return s.open
 	}
-	p, err := DecodePage(s.tx.Get(OpenKey))
+	stored := s.tx.Get(OpenKey)
+	s.openHasKey = stored != nil
+	p, err := DecodePage(stored)
 	s.open = &p
 	// One that is missing or behind makes way for a fresh one, and what it lacks shows as lost.
 	if end, _ := p.Measure(); err != nil || end != s.Entries {
@@ -154,7 +156,7 @@ func (s *Step) note(text string) {
 	s.file(Run{Kind: tipline.Note, Author: ownAuthor, Texts: [][]byte{[]byte(text)}})
 }
 
-// saveOpenPage saves the open page, if the step has used it, and closes it if it is full. A conversation at rest, all folded, has none.
+// saveOpenPage saves the open page, if the step has used it, and closes it if it is full. An empty one has no key.
 func (s *Step) saveOpenPage() {
 	if s.open == nil {
 		return
@@ -162,10 +164,10 @@ func (s *Step) saveOpenPage() {
 	if end, size := s.open.Measure(); size >= pageSize {
 		s.closePage(end)
 	}
-	if s.Over && len(s.open.Runs) == 0 {
-		s.tx.Delete(OpenKey)
-	} else {
+	if len(s.open.Runs) > 0 {
 		s.tx.Put(OpenKey, s.open.Encode())
+	} else if s.openHasKey {
+		s.tx.Delete(OpenKey)
 	}
 }
 

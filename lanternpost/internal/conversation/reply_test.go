@@ -28,6 +28,8 @@ func newWrittenBox() *writtenBox {
 
 func (b *writtenBox) Of(wick.SessionID) MarkIndex { return b.index }
 
+func (b *writtenBox) Delete(key string) { delete(b.records, key) }
+
 func (b *writtenBox) Get(key string) []byte {
 	if isMarksKey(key) {
 		b.marksRead++
@@ -59,7 +61,7 @@ func TestMessagesThatShareAStepShareAPageThatIsWrittenOnce(t *testing.T) {
 			}
 		})
 	}
-	want := []string{marksKey(0), PageKey(12), PageKey(24), PageKey(36), OpenKey}
+	want := []string{marksKey(0), PageKey(12), PageKey(24), PageKey(36)}
 	if keys := slices.Sorted(maps.Keys(b.records)); !slices.Equal(keys, want) || b.put > 36*size*11/10 {
 		t.Errorf("it has put %d bytes, under %q", b.put, keys)
 	}

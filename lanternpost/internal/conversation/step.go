@@ -104,17 +104,18 @@ type Step struct {
 	Head
 	Effects
 
-	tx        Tx
-	world     World
-	status    wick.Status
-	dirty     bool
-	open      *Page         // see openPage
-	fetched   *Page         // a segment that a returning source waits for
-	spooled   int64         // bytes of documents that it has turned into records
-	moved     []format.Span // see movedSpans
-	movedMore bool          // their record is behind
-	lastReply ReplyKey      // see replyKey
-	asker     Asker
+	tx         Tx
+	world      World
+	status     wick.Status
+	dirty      bool
+	open       *Page         // see openPage
+	openHasKey bool          // it was in the spool
+	fetched    *Page         // a segment that a returning source waits for
+	spooled    int64         // bytes of documents that it has turned into records
+	moved      []format.Span // see movedSpans
+	movedMore  bool          // their record is behind
+	lastReply  ReplyKey      // see replyKey
+	asker      Asker
 }
 
 // Open reads the head, copes with what a restore may have done, and notes what the source has saved. After any
