@@ -47,7 +47,7 @@ A run is a plan and a start time. Each process of a district draws the same traf
 The **board** holds what a plan cannot know: which sessions have opened, and how many messages are still owed.
 The drain ends once nothing is owed in any district, nobody is still opening, and the intake has the last acknowledgements.
 
-**Editors** sign in during the warm-up, and use [the desk's API](../docs/desk.md) as any client would, audit log and all. A message leaves the moment that it is due, to the nodes of its cell in turn.
+**Editors** sign in during the warm-up, and write by the client of the editors' program, audit log and all. So [their requests are shared](sharing-requests.md) while a desk is slow. They batch as a script does. A message leaves the moment that it is due, to the nodes of its cell in turn.
 If a request for that session is under way, it queues, its wait counts, and it goes in the next batch.
 
 Editors and sources [seal](../docs/sealing.md) what they write, except with `--day`. A desk records a source's entry as it came, and that is opened and verified when the record is merged.
