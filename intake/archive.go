@@ -31,9 +31,11 @@ type Archive interface {
 	String() string
 }
 
-// ArchiveBorn returns when the folder of a [FolderArchive] was made, and otherwise zero. [Recover] tells a copy by it.
-// An archive that wraps another passes it on, in a method Born(context.Context) (int64, error).
-func ArchiveBorn(ctx context.Context, a Archive) (int64, error) { return archivelog.Born(ctx, a) }
+// ArchiveFolderID names the folder of a [FolderArchive] until its machine reboots, and is otherwise zero. [Recover] tells a copy by it.
+// An archive that wraps another passes it on, in a method FolderID(context.Context) (int64, error).
+func ArchiveFolderID(ctx context.Context, a Archive) (int64, error) {
+	return archivelog.FolderID(ctx, a)
+}
 
 var (
 	// ErrArchiveDown means that some archive has not confirmed the cell's writes. They stand, but a recovery may lack them.

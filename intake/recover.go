@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick/internal/service/keyfile"
@@ -41,7 +42,7 @@ type Recovery struct {
 	// Rehearse only reads the archives. The spool that it makes never writes to one, and its [Node.Archived] always fails.
 	Rehearse bool
 	// Stopped is the operator's word that the cell's nodes are off, and will stay off. It stands in for authorities that do not
-	// answer, and for the claim in an archive of the cell's that is left out, or in a folder that is new, or a copy.
+	// answer, and for the claim in an archive of the cell's that is left out, or in a folder whose machine has rebooted or is another.
 	Stopped bool
 	// Force takes over even from a cell that still runs.
 	Force bool
@@ -97,7 +98,10 @@ func Recover(ctx context.Context, cfg Config, r Recovery) (Recovered, error) {
 	}
 	order.Stopped = r.Stopped
 	order.Amend = r.Amend
-	order.Authorities = cfg.authorities(spool.Service, r.Waiting)
+	if r.Waiting != nil {
+		order.Waiting = sync.OnceFunc(r.Waiting)
+	}
+	order.Authorities = cfg.authorities(spool.Service, order.Waiting)
 	order.Restore = func(ctx context.Context, stream io.Reader) error { return r.restore(ctx, spool, stream) }
 	origin, err := archiver.Recover(ctx, spool, order)
 	return recovered(origin), err

@@ -39,8 +39,8 @@ func stoppedWith(t *testing.T, a intake.Archive) (elsewhere intake.Config, backu
 func TestAFolderThatIsNewOrACopyTakesTheOperatorsWord(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		folder := t.TempDir()
-		if birth.Of(folder) == 0 {
-			t.Skip("this file system does not say when a folder was made")
+		if birth.Identity(folder) == 0 {
+			t.Skip("this kernel does not tell a folder from a copy")
 		}
 		elsewhere, backup := stoppedWith(t, intake.FolderArchive(folder))
 		original := folder + ".original"
@@ -58,11 +58,8 @@ func TestAFolderThatIsNewOrACopyTakesTheOperatorsWord(t *testing.T) {
 	})
 }
 
-// The copy cannot say when it was made, just as an image of a whole disk says nothing new.
+// Nothing shows that it is the same folder, as on another machine or after a reboot.
 func TestAnImageOfAFoldersDiskTakesTheOperatorsWord(t *testing.T) {
-	if known.Bug(t, "3271", "the recovery gives <nil>") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		folder := &storetest.Archive{Name: "folder", IsLocal: true}
 		elsewhere, _ := stoppedWith(t, folder)

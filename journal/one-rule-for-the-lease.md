@@ -63,4 +63,4 @@ Most come from one choice: after a break, **any one** archive clears the lease. 
 
 **The change to try** is the option that was not built: after a break or a cold start, *every* archive must answer, or else an operator vouches for that one stretch. One claim, in any archive that the restore shares with the cell, then fences it. That should end 3541, 3544, 3545, 3546, 3261 and 3271, and the record's lists of archives and folders could go. It costs a wait for an operator when a dead archive meets a power cut. So `proceed` must first work whenever a node waits (3547, 3548), and only for the stretch at hand (3542).
 
-It is not built, modelled or attacked: there was no time to test a new rule, so only 3543 was mended.
+It has since been built: [every archive must answer](every-archive-answers.md), which replaces the rule above.

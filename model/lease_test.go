@@ -165,8 +165,9 @@ func (w leaseWorld) deskSteps(s *leaseState, d int, try func(step, func(*leaseSt
 		try(step{"desk %[1]d hears most authorities", d, 0}, func(s *leaseState) { w.beginStretch(s, d) })
 	}
 	try(step{"desk %[1]d borrows", d, 0}, func(s *leaseState) { w.borrow(s, d) })
-	if w.story != rollingOutage && !w.isClaimed(s, 1) {
-		try(step{"an archive lists no claim for desk %[1]d", d, 0}, func(s *leaseState) { s.desks[d].listing = inStretch })
+	// Only the archive that is sure to be claimed is followed. witness_test.go has the other's answer.
+	if w.story != rollingOutage && (!w.isClaimed(s, 0) || w.bug == anyClears) {
+		try(step{"the archives list no claim for desk %[1]d", d, 0}, func(s *leaseState) { s.desks[d].listing = inStretch })
 	}
 	if desk.hears && w.story == anyFaults && (s.phase == notBegun || w.bug == wordIsKept) {
 		try(step{"an operator vouches for desk %[1]d", d, 0}, func(s *leaseState) { s.desks[d].cleared = inStretch })
@@ -266,7 +267,8 @@ func TestOnlyALeaseConfirms(t *testing.T) {
 	check("any faults", leaseWorld{}, "")
 	check("a site is cut off with one archive", leaseWorld{story: siteIsCutOff}, "")
 	check("desks restart in turn with no archive", leaseWorld{story: rollingOutage}, "")
-	check("the limit: an archive is left out, and the desks do not stay off", leaseWorld{story: leftOut}, confirmedLate)
+	check("an archive is left out, and the desks do not stay off", leaseWorld{story: leftOut}, "")
+	check("planted: "+anyClears, leaseWorld{leftOut, anyClears}, confirmedLate)
 	check("planted: "+oneArchiveRenews, leaseWorld{siteIsCutOff, oneArchiveRenews}, confirmedLate)
 	for _, bug := range []string{restartIsNoBreak, silenceIsNoBreak, clearedAtAnswer, loansAreLentAgain, asksOnlyBefore, refusalIsQuiet, waitsTooLittle, wordIsKept} {
 		check("planted: "+bug, leaseWorld{bug: bug}, confirmedLate)

@@ -98,9 +98,10 @@ func (c restoreCmd) run(ctx context.Context) error {
 		defer stop()
 		tellOfSilence(asking, store)
 	}
+	cfg = cfg.keeping(store)
 	if !c.Rehearse {
 		if _, err := cfg.archive(); err != nil { // this makes the folders, which are then given to the desk
-			return err
+			return hintWithout(err, store)
 		}
 	}
 	if c.ArchiveOnly {
@@ -115,6 +116,25 @@ func (c restoreCmd) run(ctx context.Context) error {
 		return c.rehearse(ctx, cfg, store, r)
 	}
 	return errors.Join(c.restore(ctx, cfg, store, r), cfg.giveFolderToDesk())
+}
+
+// keeping forgets the folders that are not among some archives, since a disk that has failed can be neither made nor walked.
+func (c config) keeping(store newsroom.Archive) config {
+	leftOut := func(folder string) bool {
+		return folder != "" && !slices.ContainsFunc(archive.Copies(store), func(a newsroom.Archive) bool { return a.String() == folder })
+	}
+	if leftOut(c.Documents) {
+		c.Documents = ""
+	}
+	c.Mirrors = slices.DeleteFunc(slices.Clone(c.Mirrors), func(m archive.MirrorPlace) bool { return leftOut(m.Documents) })
+	return c
+}
+
+func hintWithout(err error, store newsroom.Archive) error {
+	if len(archive.Copies(store)) > 1 {
+		return fmt.Errorf("%w\n%s", err, withoutHint)
+	}
+	return err
 }
 
 func tellOfSilence(ctx context.Context, store newsroom.Archive) {
@@ -155,17 +175,13 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 		return fmt.Errorf("%s already holds a cluster's data: if you mean to replace that, move it away, and keep it. If only parts are lost, add --archive-only", cfg.node.Dir)
 	}
 	if c.Without != "" && !c.DesksAreOff && !c.Force {
-		return explainRefusal(fmt.Errorf("%w: the archive that is left out gets no claim, so it would let the old desks go on", intake.ErrUnproven))
+		return explainRefusal(fmt.Errorf("%w: the archive that is left out gets no claim, and so would not stop the old desks", intake.ErrUnproven))
 	}
 	if err != nil {
 		return err
 	}
-	err = archive.CheckOwner(ctx, store, cfg.address)
-	if err != nil && len(archive.Copies(store)) > 1 {
-		return fmt.Errorf("%w\n%s", err, withoutHint)
-	}
-	if err != nil {
-		return err
+	if err := archive.CheckOwner(ctx, store, cfg.address); err != nil {
+		return hintWithout(err, store)
 	}
 	got, outcome, err := c.goBackOrRecover(ctx, cfg, store, r)
 	if err != nil {
@@ -181,7 +197,10 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 		needed, err = archive.NeededOnDisk(ctx, cfg.node)
 	}
 	fmt.Println("Start this desk, and the others of its cell with empty folders.")
-	fmt.Println("See that the old desks stay off. One that cannot reach the archives may confirm chat until this desk is up, and that is lost.")
+	if c.Without != "" {
+		fmt.Println("It will wait for the archive that was left out, unless you drop that from its file, or run `wick cluster proceed`.")
+	}
+	fmt.Println("See that the old desks stay off.")
 	if fills && err == nil {
 		err = c.fill(ctx, store, needed, archive.Overrule)
 	}

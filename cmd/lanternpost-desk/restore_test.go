@@ -158,6 +158,21 @@ func testAnArchiveIsLeftOutOfARestoreOnlyOnTheOperatorsWord(t *testing.T) {
 	must.Succeed(t, c.Run(t.Context()))
 }
 
+func TestARestoreLeavesOutAFolderThatCannotBeMade(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := restoreCmd{configArg: configArg{"two.toml"}, Died: layLog(t), DesksAreOff: true}
+		must.Succeed(t, errors.Join(
+			os.WriteFile("two.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'\ndocuments = 'old'\nmirror = [{documents = 'failed/mirror'}]"), 0o600),
+			os.WriteFile("failed", nil, 0o600),
+		))
+		if err := c.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--without") {
+			t.Fatalf("it gives %v", err)
+		}
+		c.Without = "failed"
+		must.Succeed(t, c.Run(t.Context()))
+	})
+}
+
 func TestARestoreSoonNamesAnArchiveThatHangs(t *testing.T) {
 	virtual.Test(t, testARestoreSoonNamesAnArchiveThatHangs)
 }

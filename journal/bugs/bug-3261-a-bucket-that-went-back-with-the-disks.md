@@ -1,7 +1,11 @@
 # 3261: disks that have all gone back pass a cold start, if the only bucket that answers went back with them
 
-**Found by** reading, while K14 was mended. It is open.
+**Found by** reading, while K14 was mended.
 
-**The attempt.** 3404's fix refuses an archive that is empty, a minute older than the disks, or on the machine. One that went back to within that minute shows just what a sound one would. Only the silent archive can tell. To wait for every archive would end it, and then one dead archive and a power cut would stop the line, which the fault model promises to ride out. Not built.
+**The cause.** Any one archive could vouch for a cold start. One that went back with the disks shows just what a sound one would, and only the silent archive can tell.
 
-**The test.** `TestABucketThatWentBackWithTheDisksVouchesForNone`, which is marked.
+**The fix.** [Every archive must answer](../every-archive-answers.md), unless a running desk or an operator vouches.
+
+**The tests.** `TestABucketThatWentBackWithTheDisksVouchesForNone`, and two plants in `model/witness_test.go`.
+
+**The cost.** One dead archive and a power cut stop the line until an operator acts. So do one dead archive and a lone desk's restart.

@@ -10,6 +10,8 @@
 
 **The test.** `TestAnArchiveThatMayGetNoClaimTakesTheOperatorsWord`.
 
-**What is left.** An earlier release's log names none, and a backup does not name an archive that was added since. An image of a folder's whole disk passes for that folder (3401), as does a copy on a file system that keeps no times of birth. `TestAnImageOfAFoldersDiskTakesTheOperatorsWord` is marked. Asking at every restore that has a folder would end that, and would make the word a habit.
+**The second fix.** An image of a folder's whole disk passed for that folder, since it keeps the time of birth. A folder is now known by its device, inode and birth, and the kernel's boot ID. So it passes only on the machine that used it, until that reboots. `TestAnImageOfAFoldersDiskTakesTheOperatorsWord` shows it. An archive that the restore does not know of no longer clears a lease alone: see [Every archive must answer](../every-archive-answers.md).
 
-**The cost.** About a hundred bytes in each beat.
+**What is left.** An earlier release's log names no archive. See also 3621.
+
+**The cost.** About a hundred bytes in each beat. After a reboot, a restore with a folder takes `--desks-are-off`.

@@ -6,6 +6,8 @@
 
 **The cause.** 3271 and 3401 rest on each beat's record naming the archives, but segments do not carry the record: `Follow` in `replica/logged.go` gives it to `beat`, and not to `change`. So a restore reads the snapshot's, which is up to 20 minutes old. By reading, the members that it asks are as old.
 
-**Open. The fix to try.** Put the record in a segment whenever its archives, folders or members change. Or renew every lane's snapshot then, and let a new archive clear no lease until the others have that. The restore alone cannot mend it: a cell that has just gained an archive leaves the same log in the others as one that has not.
+**The fix.** Every segment carries its beat's record, so a restore knows the archives and the members as of the log's end. And a new archive no longer clears a lease alone: see [Every archive must answer](../every-archive-answers.md).
 
-**The test.** `TestARestoreNoticesThatItLacksAnArchiveThatWasJustAdded` is marked.
+**The tests.** `TestARestoreNoticesThatItLacksAnArchiveThatWasJustAdded`, and the plant "a restore goes by the names in an old snapshot" in `model/witness_test.go`.
+
+**The cost.** One record, some 500 bytes, in each segment. Its readers already took one there, so no level changes.

@@ -6,6 +6,8 @@
 
 **The cause.** `Proceed` calls `vouchFor` for a minute, and each call names whatever stretch of hearing is under way. The fix of 3403 only moved the kept word from the node to the command.
 
-**Open. The fix to try.** Vouch only for a stretch that began less than `QuietFor` after the command did. Otherwise fail, and let the command be run again, which needs 3547.
+**The fix.** The word is now that no restore has *begun*. It clears only a stretch that began within 30 s of the command, and a restore claims no sooner than 30 s after it begins. Otherwise the command fails, and may be run again. See [Every archive must answer](../every-archive-answers.md).
 
-**The test.** `TestARunningProceedVouchesForNoStretchThatBeginsLongAfterIt` is marked.
+**The tests.** `TestARunningProceedVouchesForNoStretchThatBeginsLongAfterIt`, `TestARestoreClaimsNothingWhileAnEarlierWordIsGood`, and two plants in `model/witness_test.go`.
+
+**The cost.** A restore with neither `--desks-are-off` nor `--force` takes at least 30 s.

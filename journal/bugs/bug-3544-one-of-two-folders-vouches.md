@@ -6,6 +6,8 @@
 
 **The cause.** `askHeads` in `replica/head.go` doubts a folder only if some archive is not a folder. It is what is left of 3404.
 
-**Open. The fix to try.** Let no folder vouch while another archive is silent. Or only none on the spool's own file system.
+**The fix.** [Every archive must answer](../every-archive-answers.md) a cold start, of whatever kind it is. The rule for folders is deleted.
 
-**The test.** `TestOneOfTwoFoldersVouchesForNoDisk` is marked.
+**The test.** `TestOneOfTwoFoldersVouchesForNoDisk`.
+
+**The cost.** A cell that restarts whole while an archive is down waits for it, or for `proceed`.

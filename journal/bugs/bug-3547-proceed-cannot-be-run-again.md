@@ -6,6 +6,8 @@
 
 **The cause.** `Proceed` returns `ErrNoneWaits` unless a node waits to *start*. Since 3402 and 3403 a node that has started can need the word too.
 
-**Open. The fix to try.** Report a lease that is not cleared as a wait, with `orProceed`, and let `Proceed` vouch for it.
+**The fix.** The leader names the wait among the log's troubles, so `status` and `/healthz` have it on every desk, with the command. `Proceed` says that no node waits only if the leader confirms.
 
-**The test.** `TestProceedClearsTheLeaseOfANodeThatHasStarted` is marked.
+**The tests.** `TestProceedClearsTheLeaseOfANodeThatHasStarted`, and the plant "an operator's word is taken only at a start" in `model/witness_test.go`.
+
+**The cost.** None.

@@ -6,4 +6,8 @@
 
 **Cause.** The restore makes every archive's folder, and gives each to the desk, before it leaves any out.
 
-**Open.** Make and give away only the folders that are kept. That has not been tried.
+**The fix.** It makes and gives away only the folders that it keeps. If one cannot be made, the error names `--without`.
+
+**The test.** `TestARestoreLeavesOutAFolderThatCannotBeMade`.
+
+**The cost.** None.

@@ -197,7 +197,7 @@ func (l guardedLog) Delete(ctx context.Context, name string) error {
 	return l.Archive.Delete(ctx, name)
 }
 
-// Born passes on what tells a folder from a copy of it.
-func (l guardedLog) Born(ctx context.Context) (int64, error) {
-	return intake.ArchiveBorn(ctx, l.Archive)
+// FolderID passes on what tells a folder from a copy of it.
+func (l guardedLog) FolderID(ctx context.Context) (int64, error) {
+	return intake.ArchiveFolderID(ctx, l.Archive)
 }

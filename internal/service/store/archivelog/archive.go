@@ -12,12 +12,12 @@ type Archive interface {
 	String() string
 }
 
-// Born returns when an archive's folder was made, which tells it from a copy. It is zero for one that cannot say.
-func Born(ctx context.Context, a Archive) (int64, error) {
+// FolderID tells an archive's folder from any copy or image of it. It is zero for one that cannot say.
+func FolderID(ctx context.Context, a Archive) (int64, error) {
 	if folder, can := a.(interface {
-		Born(context.Context) (int64, error)
+		FolderID(context.Context) (int64, error)
 	}); can {
-		return folder.Born(ctx)
+		return folder.FolderID(ctx)
 	}
 	return 0, nil
 }

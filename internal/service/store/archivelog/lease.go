@@ -14,17 +14,21 @@ const (
 	// OutwaitStall is for a forced recovery of a cell that may still run. A stall is either a break, or over in time
 	// for the cell to meet the claim within this. model/stalls_test.go searches that.
 	OutwaitStall = 10 * time.Second
+	// WordLasts is how long an operator's word that no recovery has begun stays good: none claims sooner after it begins.
+	// It outlasts a cell's start beside an archive that hangs.
+	WordLasts = 30 * time.Second
 )
 
 // A Lease lets a node confirm writes that some archive lacks. It holds if every archive has shown no claim in the last
-// [LeaseFor]. It also holds if one archive has, and the cell has heard most authorities without a break ever since.
+// [LeaseFor]. It also holds if every archive has, and the cell has heard most authorities without a break ever since.
 //
-// A recovery ends both: it leaves a claim, and then has the authorities prove a break. model/lease_test.go searches this.
+// A recovery ends both: it leaves a claim, and then has the authorities prove a break. So one claim is enough, whatever
+// becomes of the other archives. model/lease_test.go and model/witness_test.go search this.
 //
 // The methods take heardSince, which is when this node began to hear most authorities without a break, or zero if it does not now.
 type Lease struct {
 	Until    time.Time // it holds until then, whoever is heard
-	Cleared  time.Time // when the latest request began that showed no claim, or that a cleared node answered
+	Cleared  time.Time // every archive has shown no claim since then, or a cleared node or an operator has answered for them
 	Archived int64     // every archive has the writes before this revision, so those need no lease
 }
 
@@ -41,8 +45,13 @@ func (l *Lease) Renew(stored ...time.Time) {
 	l.Until = later(l.Until, oldest.Add(LeaseFor))
 }
 
-// Clear takes the time at which a listing began that has shown no claim.
-func (l *Lease) Clear(began time.Time) { l.Cleared = later(l.Cleared, began) }
+// Clear takes, for every archive, when its last listing began that has shown no claim.
+func (l *Lease) Clear(listed ...time.Time) {
+	l.Cleared = later(l.Cleared, slices.MinFunc(listed, time.Time.Compare))
+}
+
+// WordCovers reports whether an operator's word, of some age, may clear a stretch of hearing that has lasted so long.
+func WordCovers(age, lasted time.Duration) bool { return age-lasted < WordLasts }
 
 // IsCleared reports whether the authorities' word is enough.
 func (l Lease) IsCleared(heardSince time.Time) bool {

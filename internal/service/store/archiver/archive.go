@@ -34,7 +34,7 @@ type archive struct {
 	archivelog.Archive
 	keys    archivelog.Keys
 	metrics *metrics
-	born    *atomic.Int64 // [archivelog.Born], as of the last listing
+	folder  *atomic.Int64 // [archivelog.FolderID], as of the last listing
 }
 
 func archivesOf(cfg replica.Config, m *metrics) (archives []archive, _ error) {
@@ -93,9 +93,9 @@ func (a archive) listWithin(ctx context.Context, after string, patience time.Dur
 		if err != nil {
 			return err
 		}
-		born, err := archivelog.Born(ctx, a.Archive)
-		if err == nil && born != 0 {
-			a.born.Store(born)
+		id, err := archivelog.FolderID(ctx, a.Archive)
+		if err == nil && id != 0 {
+			a.folder.Store(id)
 		}
 		return err
 	})

@@ -156,7 +156,7 @@ func (c *cell) start() {
 	c.awaitServing()
 }
 
-// expectNoStart launches a cell whose archives are all down.
+// expectNoStart launches a cell of which some archive is down.
 func (c *cell) expectNoStart() {
 	c.t.Helper()
 	for _, n := range c.nodes {
@@ -164,7 +164,7 @@ func (c *cell) expectNoStart() {
 	}
 	time.Sleep(20 * time.Second)
 	if len(c.serving()) > 0 {
-		c.t.Fatal("a node serves, though no archive has answered")
+		c.t.Fatal("a node serves, though an archive has not answered")
 	}
 }
 

@@ -3,14 +3,13 @@ package archiver
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"example.org/wick/internal/service/store/archivelog"
 	"example.org/wick/internal/service/store/replica"
 )
 
-// CheckHead fails if an archive is silent, has a beat that a cluster's disk lacks, or has none of the disk's last beats.
+// CheckHead fails if an archive is silent, or has a claim or a beat that a cluster's disk lacks.
 // It takes every record that the disk's log has, since after a power cut that may not know which were committed.
 func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records [][]byte) error {
 	archives, err := archivesOf(cfg, new(newMetrics()))
@@ -18,7 +17,6 @@ func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records 
 		return err
 	}
 	histories := []archivelog.History{{}}
-	archived := false
 	for _, text := range records {
 		rec, err := parseRecord(text)
 		if err != nil || rec.Cluster != cluster && rec.Cluster != 0 {
@@ -28,7 +26,6 @@ func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records 
 			return rec.Refusal.err()
 		}
 		histories = append(histories, rec.History)
-		archived = archived || rec.Kept != 0
 	}
 	latest := slices.MaxFunc(histories, func(h, g archivelog.History) int {
 		return cmp.Or(cmp.Compare(h.Era.Number, g.Era.Number), cmp.Compare(h.Last, g.Last))
@@ -39,9 +36,6 @@ func CheckHead(ctx context.Context, cfg replica.Config, cluster uint64, records 
 		if !slices.ContainsFunc(histories, func(h archivelog.History) bool { return h.Check(l) == nil }) {
 			return histories[len(histories)-1].Check(l)
 		}
-	}
-	if unanswered == nil && archived && len(archives) > 0 {
-		return fmt.Errorf("%v has none of the latest log, so %w", archives[0], replica.ErrShowsNothing)
 	}
 	return unanswered
 }

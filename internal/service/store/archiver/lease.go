@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,7 @@ const grantMethod peer.Method[peer.None, archivelog.Grant] = "wick.lease/1"
 type lease struct {
 	mu      sync.Mutex
 	held    archivelog.Lease
+	listed  []time.Time      // by archive, for [archivelog.Lease.Clear]
 	network func() time.Time // nil until there is one
 	warned  time.Time
 }
@@ -56,6 +58,14 @@ func (l *lease) wantsClearing() (wants bool) {
 		wants = !heardSince.IsZero() && !held.IsCleared(heardSince)
 	})
 	return wants
+}
+
+// awaited says what a lease that does not hold waits for.
+func (l *lease) awaited() string {
+	if l.wantsClearing() {
+		return "every archive to show that no restore came while the cell was stopped or cut off. " + replica.OrVouch
+	}
+	return "every archive, or most authorities"
 }
 
 func (l *lease) isWarningDue() bool {
@@ -89,7 +99,7 @@ func (a *Archiver) AwaitLease(ctx context.Context, revision int64) error {
 			return cmp.Or(a.Refusal(), ctx.Err(), replica.ErrStopped)
 		}
 		if time.Since(began) >= archivelog.LeaseFor && a.lease.isWarningDue() {
-			a.cfg.Log.Warn("confirming nothing, since a restore may have replaced this cell", "waiting_for", "every archive, or one archive and most authorities")
+			a.cfg.Log.Warn("confirming nothing, since a restore may have replaced this cell", "waiting_for", a.lease.awaited())
 		}
 		a.borrow(ctx, func(ctx context.Context) (archivelog.Grant, error) {
 			return askLeader(ctx, a, grantMethod, a.serveGrant)
@@ -134,8 +144,17 @@ func (r *run) renewLease() {
 	})
 }
 
-// keepCleared has the lease cleared after each break, before an outage can make that impossible. Any archive will do, and
-// so will any node that is cleared. Each is asked by itself, since any may hang.
+// leaseTrouble says why the cell confirms nothing, once an archive has been away for as long as a lease lasts.
+func (r *run) leaseTrouble() string {
+	r.renewLease()
+	if r.mostLag() < archivelog.LeaseFor || r.lease.holds(math.MaxInt64) {
+		return ""
+	}
+	return "nothing is confirmed: it waits for " + r.lease.awaited()
+}
+
+// keepCleared has the lease cleared after each break, before an outage can make that impossible. That takes every archive,
+// or any node that is cleared. Each is asked by itself, since any may hang.
 func (a *Archiver) keepCleared() {
 	keepTrying := func(try func()) {
 		for sleep(a.ctx, pollEvery) {
@@ -145,8 +164,10 @@ func (a *Archiver) keepCleared() {
 			}
 		}
 	}
-	for _, in := range a.archives {
-		a.running.Go(func() { keepTrying(func() { a.lookForClaim(in) }) })
+	a.lease.listed = make([]time.Time, len(a.archives))
+	for i, in := range a.archives {
+		in = a.withDetour(in)
+		a.running.Go(func() { keepTrying(func() { a.lookForClaim(i, in) }) })
 	}
 	keepTrying(a.borrowFromAll)
 }
@@ -159,6 +180,7 @@ func (a *Archiver) Vouch(stretch int64) (v replica.Vouched) {
 	a.lease.with(func(held *archivelog.Lease, heardSince time.Time) {
 		if !heardSince.IsZero() {
 			v.Stretch = heardSince.UnixNano()
+			v.Lasted = time.Since(heardSince)
 		}
 		if stretch != 0 && stretch == v.Stretch {
 			held.Clear(heardSince)
@@ -168,10 +190,12 @@ func (a *Archiver) Vouch(stretch int64) (v replica.Vouched) {
 	return v
 }
 
-// lookForClaim clears the lease if an archive has nothing against this spool. If it has, the leader stops the cell.
-func (a *Archiver) lookForClaim(in archive) {
+// lookForClaim notes that an archive has nothing against this spool, once in each stretch. If it has, the leader stops the cell.
+func (a *Archiver) lookForClaim(i int, in archive) {
+	answered := false
+	a.lease.with(func(_ *archivelog.Lease, heardSince time.Time) { answered = !a.lease.listed[i].Before(heardSince) })
 	rec, _, err := a.read()
-	if err != nil {
+	if answered || err != nil {
 		return
 	}
 	latest := archivelog.Object{Era: rec.History.Era, Keys: in.keys.Revocations(), Beat: archivelog.Beat{Number: rec.History.Last}}
@@ -179,7 +203,10 @@ func (a *Archiver) lookForClaim(in archive) {
 	listing, unlisted := in.listWithin(a.ctx, latest.Prefix(), requestPatience)
 	rec, _, err = a.read()
 	if cmp.Or(unlisted, err, rec.History.Check(listing)) == nil {
-		a.lease.with(func(held *archivelog.Lease, _ time.Time) { held.Clear(began) })
+		a.lease.with(func(held *archivelog.Lease, _ time.Time) {
+			a.lease.listed[i] = began
+			held.Clear(a.lease.listed...)
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -136,7 +137,7 @@ func expectSwaps(c *cell, when string, confirmed bool) {
 	}
 }
 
-func TestAfterABreakTheNetworkVouchesOnlyOnceAnArchiveHasAnswered(t *testing.T) {
+func TestAfterABreakTheNetworkVouchesOnlyOnceEveryArchiveHasAnswered(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
 			c := newCell(t, size, twoArchives())
@@ -149,10 +150,23 @@ func TestAfterABreakTheNetworkVouchesOnlyOnceAnArchiveHasAnswered(t *testing.T) 
 			time.Sleep(archivelog.LeaseFor)
 			hear(c, time.Now())
 			expectSwaps(c, "after a break", false)
+			c.archives[0].Down.Store(false)
+			expectSwaps(c, "after a break, with one archive", false)
+			for _, s := range c.serving() {
+				if why := s.Log().Trouble(); !strings.Contains(why, replica.OrVouch) {
+					t.Errorf("the trouble is %q", why)
+				}
+			}
+			c.archives[0].Down.Store(true)
+			c.archives[1].Down.Store(false)
+			expectSwaps(c, "once each has answered", true)
 			c.stop()
 			c.expectNoStart()
 			c.archives[0].Down.Store(false)
 			c.awaitServing()
+			time.Sleep(time.Second)
+			c.archives[1].Down.Store(true)
+			time.Sleep(archivelog.Outwait)
 			expectSwaps(c, "with one archive", true)
 			hear(c, time.Time{})
 			time.Sleep(archivelog.LeaseFor)

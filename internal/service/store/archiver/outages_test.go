@@ -66,13 +66,17 @@ func testALoneNodeGoesOnWithoutArchivesThatHang(t *testing.T) {
 			}
 		}
 	}
-	for _, when := range []string{"as it runs", "after a start at which one answered"} {
+	for _, when := range []string{"as it runs", "after a start at which both answered"} {
 		expectWrites(when)
 		c.stop()
-		c.archives[1].Hung.Store(false)
+		for _, a := range c.archives {
+			a.Hung.Store(false)
+		}
 		c.start()
 		time.Sleep(time.Second)
-		c.archives[1].Hung.Store(true)
+		for _, a := range c.archives {
+			a.Hung.Store(true)
+		}
 	}
 	c.stop()
 	c.startOnAWord()

@@ -42,7 +42,7 @@ type record struct {
 	Run      uint64
 	Members  []string `json:",omitzero"` // their addresses, for a recovery to ask
 	Archives []string `json:",omitzero"` // their names, for a recovery to miss
-	Folders  []int64  `json:",omitzero"` // when those that are folders were made, for a recovery to tell them from copies
+	Folders  []int64  `json:",omitzero"` // the [archivelog.FolderID] of those that are folders, for a recovery to tell them from copies
 	Ticks    int      // how many of the run's beats came on the second, and not early
 
 	// Kept is the revision of the beat from which the next leader should keep changes. It is zero until an archive confirms.

@@ -35,6 +35,7 @@ type Order struct {
 	Whole    bool
 	AsBackup bool // of a rehearsal: its stream is a backup of the cluster, and no recovery's spool
 	Progress func(done, total int)
+	Waiting  func()
 	Stopped  bool
 	Amend    Amender
 	// Authorities, if set, are asked before the first claim, and again after it.
@@ -143,6 +144,7 @@ func (r *recovery) run(ctx context.Context) error {
 		return err
 	}
 	listened := time.Now().Add(archivelog.Outwait) // rule 17
+	wordEnds := r.endOfWord()
 	if r.Copy != nil {
 		if err := r.takeCopy(ctx, listings); err != nil {
 			return err
@@ -161,7 +163,9 @@ func (r *recovery) run(ctx context.Context) error {
 				}
 			}
 			if r.Mode != archivelog.Rehearse && len(r.archives) > 0 {
-				sleep(ctx, time.Until(listened))
+				if !sleep(ctx, time.Until(listened)) {
+					return ctx.Err()
+				}
 			}
 			if err := r.awaitFence(ctx); err != nil {
 				return err
@@ -171,9 +175,18 @@ func (r *recovery) run(ctx context.Context) error {
 				return err
 			}
 		}
+		undecided := r.rules
 		step, err := r.rules.Next(r.unreadable, listings...)
 		if err != nil || step.Done() {
 			return err
+		}
+		if step.Claim != (archivelog.Era{}) && listened.Before(wordEnds) {
+			if err := r.checkBeforeWaiting(ctx, listings); err != nil {
+				return err
+			}
+			r.rules = undecided
+			listened = wordEnds
+			continue
 		}
 		if err := cmp.Or(r.replay(ctx, step.Read), ctx.Err()); err != nil {
 			return err

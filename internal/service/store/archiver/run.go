@@ -267,9 +267,12 @@ func (r *run) isWanted(last beat) bool {
 }
 
 func (r *run) trouble() string {
+	var troubles []string
+	if why := r.leaseTrouble(); why != "" {
+		troubles = append(troubles, why)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var troubles []string
 	for _, l := range r.lanes {
 		if why := l.trouble(); why != "" {
 			troubles = append(troubles, why)

@@ -23,6 +23,23 @@ type Authorities interface {
 	EndedAt(end time.Time) bool
 }
 
+// endOfWord returns when a recovery that begins now may claim. An operator may just have vouched that none had begun.
+func (r *recovery) endOfWord() time.Time {
+	if r.Mode != archivelog.Restore || r.Stopped || r.Authorities == nil {
+		return time.Time{}
+	}
+	return time.Now().Add(archivelog.WordLasts)
+}
+
+// checkBeforeWaiting spares the operator that wait, if it would end in a refusal.
+func (r *recovery) checkBeforeWaiting(ctx context.Context, listings []archivelog.Listing) error {
+	err := r.checkStopped(ctx, listings)
+	if err == nil && r.Waiting != nil {
+		r.Waiting()
+	}
+	return err
+}
+
 // checkStopped comes before the first claim, so that a refusal changes nothing.
 func (r *recovery) checkStopped(ctx context.Context, listings []archivelog.Listing) error {
 	if err := r.awaitQuiet(ctx); err != nil {
@@ -39,29 +56,19 @@ func (r *recovery) checkStopped(ctx context.Context, listings []archivelog.Listi
 	return r.checkAllClaimable(listings)
 }
 
-func hasLog(l archivelog.Listing) bool { return len(l.Objects) > 0 }
-
-// checkAllClaimable fails if the cell may have an archive that will get no claim, and so would clear its lease.
+// checkAllClaimable fails unless the claim is sure to reach every archive that the log names. One would fence the cell, but may lose it.
 func (r *recovery) checkAllClaimable(listings []archivelog.Listing) error {
 	was, _ := parseRecord(r.spool.Record()) // the recovery fails for that in the end
-	for i, in := range r.archives {
-		if in.Local() && !hasLog(listings[i]) && !slices.Contains(was.Folders, in.born.Load()) {
-			return fmt.Errorf("%w: %v has none of its log, so its nodes may have another folder of that name", archivelog.ErrUnproven, in)
-		}
-	}
-	for _, born := range was.Folders {
-		if !slices.Contains(foldersOf(r.archives), born) {
-			return fmt.Errorf("%w: it wrote to a folder that is not here, or only as a copy, and so will get no claim", archivelog.ErrUnproven)
-		}
-	}
-	for _, in := range r.archives {
-		if born := in.born.Load(); born != 0 && !slices.Contains(was.Folders, born) && slices.Contains(was.Archives, in.String()) {
-			return fmt.Errorf("%w: %v was out of its nodes' reach, and may be here only as a copy", archivelog.ErrUnproven, in)
-		}
-	}
 	for _, name := range was.Archives {
 		if !slices.Contains(namesOf(r.archives), name) {
 			return fmt.Errorf("%w: it also wrote to %s, which will get no claim", archivelog.ErrUnproven, name)
+		}
+	}
+	for i, in := range r.archives {
+		// An earlier release's record names none, so all that can be asked of its folder is a log.
+		doubted := slices.Contains(was.Archives, in.String()) || len(was.Archives) == 0 && len(listings[i].Objects) == 0
+		if in.Local() && doubted && !slices.Contains(was.Folders, in.folder.Load()) {
+			return fmt.Errorf("%w: nothing shows that %v is the folder which its nodes use, and not a copy", archivelog.ErrUnproven, in)
 		}
 	}
 	return nil
@@ -74,13 +81,13 @@ func namesOf(archives []archive) (names []string) {
 	return names
 }
 
-func foldersOf(archives []archive) (births []int64) {
+func foldersOf(archives []archive) (ids []int64) {
 	for _, in := range archives {
-		if born := in.born.Load(); born != 0 {
-			births = append(births, born)
+		if id := in.folder.Load(); id != 0 {
+			ids = append(ids, id)
 		}
 	}
-	return births
+	return ids
 }
 
 // awaitFence comes between the claim and the last reading. Only a break after the claim makes every node meet it.

@@ -40,9 +40,6 @@ func TestAnArchiveThatShowsNothingVouchesForNoDisk(t *testing.T) {
 }
 
 func TestABucketThatWentBackWithTheDisksVouchesForNone(t *testing.T) {
-	if known.Bug(t, "3261", "a node serves") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		old := wentBack(t, false)
 		old.expectNoStart()

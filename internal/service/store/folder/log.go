@@ -99,9 +99,9 @@ func (l Log) remove(name string) error {
 	return drafts.UnlessMissing(err)
 }
 
-// Born is for [archivelog.Born].
-func (l Log) Born(ctx context.Context) (int64, error) {
-	return drafts.Read(ctx, string(l), func() (int64, error) { return birth.Of(string(l)), nil })
+// FolderID is for [archivelog.FolderID].
+func (l Log) FolderID(ctx context.Context) (int64, error) {
+	return drafts.Read(ctx, string(l), func() (int64, error) { return birth.Identity(string(l)), nil })
 }
 
 // Local implements the interface.

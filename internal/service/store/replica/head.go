@@ -1,7 +1,8 @@
 package replica
 
 // Every disk at hand may have gone back, even to before other nodes joined, and a snapshot leaves no trace of that.
-// So each cold start is checked against the head of the cell's log in an archive, or waits for an operator's word.
+// So unless a running node vouches for them, they are checked against the head of the cell's log in every archive, or wait for an operator's word.
+// One archive is not enough: it may have gone back with the disks, and would then show just what a sound one does.
 
 import (
 	"context"
@@ -14,18 +15,24 @@ import (
 	"example.org/wick/internal/service/store/archivelog"
 )
 
-// ErrShowsNothing means that an archive has no objection to some disks, and would have none if they had gone back.
-var ErrShowsNothing = errors.New("it cannot vouch for these disks")
-
-var errHeadUnread = errors.New("none has answered in time")
+var errHeadUnread = errors.New("one has not answered in time")
 
 // awaitHead says what a start by all the nodes waits for, if anything. Disks that the log shows to be old do start,
 // so that package archiver can refuse them on every node, and for good: see [Replica.Outdated].
 func (s *Replica) awaitHead(ctx context.Context, copies []report, reports map[string]report) (waiting string) {
 	// An archive that hangs must soon be named, and a slow one must not read as hung for ever.
-	asking, cancel := context.WithTimeout(ctx, operatorPatience+time.Since(s.listening))
+	patience := operatorPatience + time.Since(s.listening)
+	q, found := quorumIn(reports[s.cfg.Address], reports)
+	vouched := found && q.doubt() == ""
+	if vouched {
+		patience = pollTimeout
+	}
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	err := s.checkHead(asking, copies, 0)
+	_, err := s.checkHead(asking, copies, func(int) bool {
+		// After a word, package archiver still asks the slow ones. And the others may reach an archive that this node does not.
+		return s.word.coversStart(copies, reports) || leaderOf(0, s.survey(asking, pollTimeout)).Leader
+	})
 	if isOutdated(err) {
 		// The others may have begun to serve since they reported.
 		now := s.survey(ctx, pollTimeout)
@@ -35,55 +42,43 @@ func (s *Replica) awaitHead(ctx context.Context, copies []report, reports map[st
 		s.outdated = err
 		return ""
 	}
-	if err == nil || s.word.coversStart(copies, reports) {
+	if err == nil || vouched || s.word.coversStart(copies, reports) {
 		return ""
 	}
-	return fmt.Sprintf("an archive to show the cell's log (%s): no node serves, and only that log can show that these disks are the latest. %s", oneLine(err), orProceed)
+	return fmt.Sprintf("every archive to show the cell's log (%s): no node serves, and any of them may know that these disks are not the latest. %s", oneLine(err), orProceed)
 }
 
 // Outdated returns what an archive said against the disks of this node's cold start. Unless that is nil, the node must not serve.
 func (s *Replica) Outdated() error { return s.outdated }
 
-// checkHead succeeds if some archive vouches for the copies, or all have answered, and none has a beat that the copies lack.
-// It waits for the slower ones only as long as it is told to. A cell with no archive passes.
-func (s *Replica) checkHead(ctx context.Context, copies []report, forAll time.Duration) error {
-	if s.cfg.CheckHead == nil || len(s.cfg.Archives) == 0 {
-		return nil
+// checkHead succeeds if every archive has answered, and none has a beat that the copies lack. A cell with no archive passes.
+// It gives up on the slower ones once it has had enough, and says how many had passed.
+func (s *Replica) checkHead(ctx context.Context, copies []report, enough func(passed int) bool) (passed int, _ error) {
+	if s.cfg.CheckHead == nil {
+		return 0, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := s.askHeads(ctx, copies)
-	began := time.Now()
 	var failures []error
-	passed := false
-	unanswered := len(s.cfg.Archives)
-	for pending := len(s.cfg.Archives); pending > 0; {
+	for passed+len(failures) < len(s.cfg.Archives) {
 		select {
 		case err := <-answers:
-			if isOutdated(err) {
-				return err
+			switch {
+			case isOutdated(err):
+				return passed, err
+			case err != nil:
+				failures = append(failures, err)
+			default:
+				passed++
 			}
-			pending--
-			if errors.Is(err, ErrShowsNothing) {
-				unanswered--
-			}
-			passed = passed || err == nil || unanswered == 0
-			failures = append(failures, err)
 		case <-time.After(pollEvery):
-		}
-		waited := time.Since(began)
-		if passed && waited >= forAll {
-			break
-		}
-		if waited >= operatorPatience && s.word.covers() {
-			failures = append(failures, errHeadUnread)
-			break
+			if enough(passed) {
+				return passed, errors.Join(append(failures, errHeadUnread)...)
+			}
 		}
 	}
-	if passed {
-		return nil
-	}
-	return errors.Join(failures...)
+	return passed, errors.Join(failures...)
 }
 
 // checkHeadBriefly is for a start that no archive need answer. It has longer once an operator has given his word.
@@ -94,7 +89,8 @@ func (s *Replica) checkHeadBriefly(ctx context.Context, copies []report, trusted
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return s.checkHead(ctx, copies, patience)
+	_, err := s.checkHead(ctx, copies, func(int) bool { return false })
+	return err
 }
 
 // askHeads has each archive checked by itself, and gives one answer for each.
@@ -104,17 +100,10 @@ func (s *Replica) askHeads(ctx context.Context, copies []report) <-chan error {
 		beats = append(beats, r.Beats...)
 	}
 	answers := make(chan error, len(s.cfg.Archives))
-	someElsewhere := slices.ContainsFunc(s.cfg.Archives, func(a archivelog.Archive) bool { return !a.Local() })
 	for one := range slices.Chunk(s.cfg.Archives, 1) {
 		cfg := s.cfg
 		cfg.Archives = one
-		go func() {
-			err := cfg.CheckHead(ctx, cfg, copies[0].Cluster, beats)
-			if err == nil && someElsewhere && one[0].Local() {
-				err = fmt.Errorf("%v may have gone back with this machine, so %w", one[0], ErrShowsNothing)
-			}
-			answers <- err
-		}()
+		go func() { answers <- cfg.CheckHead(ctx, cfg, copies[0].Cluster, beats) }()
 	}
 	return answers
 }

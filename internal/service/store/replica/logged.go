@@ -111,25 +111,29 @@ func (s *Replica) logged(kv *mvccpb.KeyValue, scratch *[]byte) (archivelog.Chang
 }
 
 // Follow tells of every logged change and every beat from a revision on, in order. It ends with an error.
+// A beat's record is a change too, so that a recovery knows the members and the archives as of the log's end.
 func (s *Replica) Follow(ctx context.Context, from int64, change func(archivelog.Change), beat func(Entry) error) error {
 	var scratch []byte
 	return s.events(ctx, from, func(events []*mvccpb.Event) error {
 		for _, ev := range events {
-			switch {
-			case isLogged(ev.Kv):
-				c, err := s.logged(ev.Kv, &scratch)
-				if err != nil {
-					return err
-				}
-				change(c)
-			case string(ev.Kv.Key) == beatKey:
-				e, err := s.decode(ev.Kv)
-				if err == nil {
-					err = beat(e)
-				}
-				if err != nil {
-					return err
-				}
+			isBeat := string(ev.Kv.Key) == beatKey
+			if !isBeat && !isLogged(ev.Kv) {
+				continue
+			}
+			c, err := s.logged(ev.Kv, &scratch)
+			if err != nil {
+				return err
+			}
+			change(c)
+			if !isBeat {
+				continue
+			}
+			e, err := s.decode(ev.Kv)
+			if err == nil {
+				err = beat(e)
+			}
+			if err != nil {
+				return err
 			}
 		}
 		return nil

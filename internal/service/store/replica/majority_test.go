@@ -224,7 +224,7 @@ func TestEveryColdStartWaitsForAnArchive(t *testing.T) {
 				openAside(t, cfg)
 			}
 			opened := launch(t, configs[0])
-			expectWait(t, configs[0], "an archive to show")
+			expectWait(t, configs[0], "every archive to show")
 			archive.Down.Store(false)
 			saveTip(t, opened())
 		})

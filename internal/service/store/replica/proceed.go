@@ -14,27 +14,35 @@ import (
 	"time"
 
 	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/archivelog"
 )
 
 const (
 	// proceedMethod takes the addresses of the nodes that are off.
 	proceedMethod peer.Method[[]string, peer.None] = "wick.proceed/2"
-	// vouchMethod says that no restore has replaced the cell. That can cease to be true, so no node keeps it for later.
+	// vouchMethod says that no restore has begun to replace these nodes. That can cease to be true, so no node keeps it for later.
 	vouchMethod peer.Method[int64, Vouched] = "wick.vouch/1"
 
 	// proceedFor is how long an operator's word holds: for a start and its elections.
 	proceedFor = time.Minute
 	// startPatience is how much of that the command may spend on waiting for nodes to start.
 	startPatience = proceedFor / 2
+	// clearPatience is how long sound archives may take to clear a lease.
+	clearPatience = 10 * time.Second
 
 	orProceed = "If that cannot be mended, see that each missing node is switched off, that no disk here was put back to a copy or a snapshot, " +
-		"and that no restore has replaced the cell. Then run `wick cluster proceed INTAKE_FILE`"
+		"and that no restore has begun to replace these nodes. Then run `wick cluster proceed INTAKE_FILE`"
+	// OrVouch is for a cell that has started, and so needs only that last part of the word.
+	OrVouch = "If one cannot be mended, see that no restore has begun to replace these nodes. Then run `wick cluster proceed INTAKE_FILE`"
 )
 
 // ErrNoneWaits means that [Admin.Proceed] found nothing to do.
 var ErrNoneWaits = errors.New("no node waits for this, so nothing was changed: see `wick cluster status`")
 
 var errNoneAsked = errors.New("the nodes are down, still starting, or wait for something else, so nothing was changed: see `wick cluster status`")
+
+var errWordTooOld = errors.New("the cell confirms nothing yet, since it heard the authorities so long after your word that a restore may have come between. " +
+	"If none has begun, run this again")
 
 // An operatorsWord is what a node was last told by [Admin.Proceed].
 type operatorsWord struct {
@@ -77,6 +85,7 @@ func (w *operatorsWord) heardFrom(address string) {
 // Vouched is a node's answer to an operator who vouches for one stretch of its hearing the authorities.
 type Vouched struct {
 	Stretch  int64 // names the present one, for the operator's next call
+	Lasted   time.Duration
 	Confirms bool
 }
 
@@ -87,19 +96,35 @@ func (s *Replica) vouch(_ context.Context, stretch int64) (Vouched, error) {
 	return s.cfg.Vouch(stretch), nil
 }
 
-// vouchFor reports whether a node confirms writes. It vouches only for a stretch that had begun when it asked.
-func (a *Admin) vouchFor(ctx context.Context, address string) bool {
+// askVouched vouches for a stretch, or only asks if that is zero. A node that does not answer confirms nothing.
+func (a *Admin) askVouched(ctx context.Context, address string, stretch int64) Vouched {
 	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
 	defer cancel()
-	answer, err := vouchMethod.Ask(ctx, a.peers.Apart(address), 0)
-	if err == nil && !answer.Confirms {
-		answer, err = vouchMethod.Ask(ctx, a.peers.Apart(address), answer.Stretch)
+	answer, err := vouchMethod.Ask(ctx, a.peers.Apart(address), stretch)
+	if err != nil {
+		return Vouched{}
 	}
-	return err == nil && answer.Confirms
+	return answer
 }
 
-// awaitAsking returns the reports once a node asks for the word. One that is still starting may be silent, or not have said
-// what it waits for, so only a leader that serves shows that none will ask.
+// vouchFor reports whether a node confirms writes, with a word that was given at some time. If that came too early
+// for the node's stretch, it fails once the archives have had their time to clear the lease.
+func (a *Admin) vouchFor(ctx context.Context, address string, given time.Time) (confirms bool, _ error) {
+	answer := a.askVouched(ctx, address, 0)
+	age := max(time.Since(given), time.Since(given.Round(0))) // this machine may have been suspended
+	switch {
+	case answer.Confirms:
+		return true, nil
+	case archivelog.WordCovers(age, answer.Lasted):
+		return a.askVouched(ctx, address, answer.Stretch).Confirms, nil
+	case answer.Lasted >= clearPatience:
+		return false, errWordTooOld
+	}
+	return false, nil
+}
+
+// awaitAsking returns the nodes that wait to be told which others are off, or none if only the lease waits. One that is still
+// starting may be silent, or not have said what it waits for, so only a leader that confirms shows that none will ask.
 func (a *Admin) awaitAsking(ctx context.Context) (map[string]report, error) {
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < startPatience; time.Sleep(2 * pollEvery) {
 		reports := a.survey(ctx)
@@ -107,7 +132,10 @@ func (a *Admin) awaitAsking(ctx context.Context) (map[string]report, error) {
 			return reports, nil
 		}
 		if chief := leaderOf(0, reports); chief.Leader && chief.Waiting == "" {
-			return nil, ErrNoneWaits
+			if a.askVouched(ctx, chief.Address, 0).Confirms {
+				return nil, ErrNoneWaits
+			}
+			return nil, nil
 		}
 	}
 	return nil, errNoneAsked
@@ -115,23 +143,25 @@ func (a *Admin) awaitAsking(ctx context.Context) (map[string]report, error) {
 
 // Proceed gives the operator's word to the nodes that answer. It returns once their leader can confirm a write.
 func (a *Admin) Proceed(ctx context.Context) error {
+	given := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, proceedFor)
 	defer cancel()
 	reports, err := a.awaitAsking(ctx)
 	if err != nil {
 		return err
 	}
-	off, _ := silentNodes(copiesOf(newestCluster(reports), reports), reports)
 	for address := range reports {
+		off, _ := silentNodes(copiesOf(newestCluster(reports), reports), reports)
 		if _, err := proceedMethod.Ask(ctx, a.peers.Apart(address), off); err != nil {
 			return fmt.Errorf("telling %s: %w", address, err)
 		}
 	}
-	for ctx.Err() == nil {
-		if chief := leaderOf(0, a.survey(ctx)); chief.Leader && chief.Waiting == "" && a.vouchFor(ctx, chief.Address) {
-			return nil
+	for ; ctx.Err() == nil; time.Sleep(2 * pollEvery) {
+		if chief := leaderOf(0, a.survey(ctx)); chief.Leader && chief.Waiting == "" {
+			if confirms, err := a.vouchFor(ctx, chief.Address, given); confirms || err != nil {
+				return err
+			}
 		}
-		time.Sleep(2 * pollEvery)
 	}
 	return errors.New("the nodes were told, and still do not serve, or hear too few authorities: see `wick cluster status`")
 }

@@ -3,11 +3,11 @@ package archiver_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store"
@@ -27,9 +27,6 @@ func (c *cell) expectUnproven() {
 }
 
 func TestARestoreNoticesThatItLacksAnArchiveThatWasJustAdded(t *testing.T) {
-	if known.Bug(t, "3541", "the restore gives <nil>") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		archives := twoArchives()
 		c := newCell(t, 1, archives[:1])
@@ -40,13 +37,13 @@ func TestARestoreNoticesThatItLacksAnArchiveThatWasJustAdded(t *testing.T) {
 	})
 }
 
-// A bornFolder says when it was made.
-type bornFolder struct {
+// A knownFolder can be told from a copy.
+type knownFolder struct {
 	*storetest.Archive
-	born int64
+	id int64
 }
 
-func (f bornFolder) Born(context.Context) (int64, error) { return f.born, nil }
+func (f knownFolder) FolderID(context.Context) (int64, error) { return f.id, nil }
 
 func TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
@@ -54,28 +51,25 @@ func TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart(t *testing.T) {
 		folder := archives[0]
 		folder.IsLocal = true
 		c := emptyCell(t, 1, archives)
-		c.nodes[0].cfg.Archives[0] = bornFolder{folder, 1}
+		c.nodes[0].cfg.Archives[0] = knownFolder{folder, 1}
 		must.Succeed(t, replica.Create(c.nodes[0].cfg))
 		c.runFor(2 * time.Second)
 		c.skew.Add(int64(2 * archivelog.SnapshotEvery))
 		folder.Down.Store(true)
-		c.start()
+		c.startOnAWord()
 		time.Sleep(5 * time.Second)
 		c.stop()
 		copied := archiveWith(folder.Objects())
 		copied.Name = folder.Name
 		copied.IsLocal = true
 		next := c.successor(1, archives...)
-		next.nodes[0].cfg.Archives[0] = bornFolder{copied, 2}
+		next.nodes[0].cfg.Archives[0] = knownFolder{copied, 2}
 		next.expectUnproven()
 	})
 }
 
 // A restore may have come during the break, and its claim have gone with the rest.
 func TestAnEmptiedBucketClearsNoLease(t *testing.T) {
-	if known.Bug(t, "3546", "a swap gives <nil>") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c := newCell(t, 1, twoArchives())
 		c.archives[0].Down.Store(true)
@@ -90,9 +84,6 @@ func TestAnEmptiedBucketClearsNoLease(t *testing.T) {
 }
 
 func TestOneOfTwoFoldersVouchesForNoDisk(t *testing.T) {
-	if known.Bug(t, "3544", "a node serves") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		old := wentBack(t, true)
 		old.archives[1].IsLocal = true
@@ -112,30 +103,73 @@ func stoppedWithNoArchive(t *testing.T) (*cell, *replica.Admin) {
 }
 
 func TestARunningProceedVouchesForNoStretchThatBeginsLongAfterIt(t *testing.T) {
-	if known.Bug(t, "3542", "a swap gives <nil>") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c, admin := stoppedWithNoArchive(t)
 		var operator sync.WaitGroup
 		defer operator.Wait()
 		operator.Go(func() {
 			time.Sleep(20 * time.Second)
-			admin.Proceed(patient(t))
+			if admin.Proceed(t.Context()) == nil {
+				t.Error("the command succeeds")
+			}
 		})
 		s := must.Get(store.Open(t.Context(), c.nodes[0].cfg))(t) // it hears no authority
 		defer s.Close()
 		c.nodes[0].store.Store(s)
-		time.Sleep(20 * time.Second) // enough for a restore
+		time.Sleep(archivelog.WordLasts) // enough for a restore
 		hear(c, time.Now())
 		expectSwaps(c, "after the break", false)
 	})
 }
 
+func TestARestoreClaimsNothingWhileAnEarlierWordIsGood(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 1, twoArchives())
+		c.stop()
+		before := c.archives[0].Puts.Load()
+		during := make(chan int64, 1)
+		time.AfterFunc(archivelog.WordLasts-time.Millisecond, func() { during <- c.archives[0].Puts.Load() })
+		must.Get(c.successor(1, c.archives...).recover(archiver.Order{Mode: archivelog.Restore, Authorities: sayingOnly{}}))(t)
+		if <-during != before {
+			t.Error("the restore claims too soon")
+		}
+	})
+}
+
+func TestDesksRestartInTurnBesideADeadArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 3, twoArchives())
+		time.Sleep(time.Second)
+		c.archives[0].Hung.Store(true)
+		for i, n := range c.nodes {
+			n.stop()
+			n.launch()
+			c.awaitServing()
+			expectSwaps(c, fmt.Sprint("after restart ", i), true)
+		}
+		for _, n := range c.nodes[1:] {
+			n.stop()
+			time.Sleep(2 * time.Second)
+		}
+		for _, n := range c.nodes[1:] {
+			n.launch()
+		}
+		c.awaitServing()
+		expectSwaps(c, "after two have stopped in turn, and returned together", true)
+	})
+}
+
+func TestOneWordStartsACellBesideADeadArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 3, twoArchives())
+		c.stop()
+		c.archives[0].Hung.Store(true)
+		c.startOnAWord()
+		expectSwaps(c, "on the word", true)
+	})
+}
+
 func TestProceedClearsTheLeaseOfANodeThatHasStarted(t *testing.T) {
-	if known.Bug(t, "3547", replica.ErrNoneWaits.Error()) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c, admin := stoppedWithNoArchive(t)
 		c.startOnAWord()
