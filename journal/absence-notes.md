@@ -1,5 +1,7 @@
 # Absence notes: when a majority may start alone
 
+[The list without notes](the-list-without-notes.md) has replaced this design, which was last in 558a14e7.
+
 **The problem** ([426](bugs/bug-426-two-of-three-wait-for-the-third.md)). One desk goes silent, another restarts, and the cell waits for ever. So it does after a power cut from which two of three return.
 The guard must fear that the restarted disk is old, and that only the silent desk has the last writes. [Pledges](pledges.md) help only if they were gathered in time.
 

@@ -1,4 +1,4 @@
-# The list without notes: modelled, and not yet built
+# The list without notes
 
 **The problem.** [Absence notes](absence-notes.md) put an archive into the cell's own safety. One old disk and an archive that has lost its note still lose a write (the rest of [2540](bugs/bug-2540-two-old-disks-start-without-the-third.md)).
 The cell waits if a desk and the archives fail together (2541), or if it has no archive and a second desk restarts (2503). And every commit waits for the slowest desk.
@@ -7,11 +7,11 @@ The cell waits if a desk and the archives fail together (2541), or if it has no 
 
 ## The verdict
 
-**It can be built, but not as it was first put.** It needs rules 3 and 6 below. With them no search loses a write, and no archive is part of any rule.
+**It is built, but not as it was first put.** It needs rules 3 and 6 below. With them no search loses a write, and no archive is part of any rule.
 
-**It does not end every wait that plain Raft would,** and notes do. It trades one loss and two waits for two other waits, both of which `proceed` ends. Safety comes first, so we would build it.
+**It does not end every wait that plain Raft would,** and notes do. It trades one loss and two waits for two other waits, both of which `proceed` ends. Safety comes first, so we built it.
 
-## The rules to build
+## The rules
 
 A desk is *listed* as of an entry if it is then a voter, and in the set. A log's *unsettled* entries run from its last commit to its end.
 
@@ -48,12 +48,12 @@ From every state of a search the faults stop, any minority may be gone for good,
 | A sound majority is back, no disk went back, and the operator gives his word. | serves |
 
 Neither wait can be mended without a third party. Say that A and B are listed, and A falls silent. It may only be cut off, and would then vouch for B on an old disk, which lacks what B and C had gone on to commit.
-The second wait is [pledges'](pledges.md) too. It lasts from a desk's loss until the roll call has noticed, and one commit. The fault model promises that case today, and `TestPairsAndTriplesOfFaults` and
-`TestANodeMayBeRestartedTheMomentAfterAnotherIsCutOff` try it within 0.7 s. So the promise and both tests must change with the build. A desk that is asked to stop could first wait for the list, which leaves only crashes.
+The second wait is [pledges'](pledges.md) too. It lasts from a desk's loss until the roll call has noticed, and one commit. The fault model promised that case, and `TestPairsAndTriplesOfFaults` and
+`TestANodeMayBeRestartedTheMomentAfterAnotherIsCutOff` tried it within 0.7 s. So the promise changed with the build. A desk that is asked to stop first waits for the list, which leaves only crashes.
 
 ## The searches
 
-`model/listworld_test.go` has the rules, on the desks and faults of `notesworld_test.go`. An emptied disk may get its data back, which counts as an old disk. Each search has three desks, three entries, one list and one old disk, unless it says otherwise.
+`model/listrules_test.go` has the rules, on the desks and faults of `listworld_test.go`. The model of notes was last in 558a14e7. An emptied disk may get its data back, which counts as an old disk. Each search has three desks, three entries, one list and one old disk, unless it says otherwise.
 Those marked large need `go test ./model -large -timeout 0 -run 'TheList|WhichWaits'`.
 
 | no write is lost | states |
@@ -98,17 +98,44 @@ Twelve planted bugs are caught, two of them as waits.
 
 We expected two starts that draw the same block to lose a write, as they do with notes. None did, in 5,253,645 states. That is too little to drop the random part, which costs nothing.
 
-## What it deletes
+## As built
 
-| where | what | lines, about |
+Package `notes`, `noting.go`, the probes, the claims and the gate's strikes are gone. `replica/roster.go` says when to list, and `listing.go` does it.
+
+**To list** takes three things. Every desk that the leader hears misses the others. Where the roll call has no verdict, as on a desk that was never heard or whose disk is slow, that desk gives no report, or says that it has hung.
+And each desk of the new list takes one more write. Without that, a follower that is heard and takes nothing would be listed during another's pause, and stop the cell.
+
+**To empty,** the leader hears the absent desk, and that says that it has a vote. It need not have caught up: with its vote, plain Raft could already go on. `Open` waits up to 3 s for that, and `whole` fails meanwhile.
+
+**A desk that is asked to stop** tells the leader, and waits up to 3 s for the list. On the real programs a stop took 0.02 to 0.17 s.
+
+**No new level.** An earlier release's leader may go on without a listed desk, so a set that names a book makes no voucher here. That release in turn can neither note nor claim without a book. So each waits where it cannot trust the other.
+A new leader empties such a set at once. If it is elected because an earlier release's leader has died, it waits for that desk, or for `proceed`.
+
+### What it gains
+
+One write every 20 ms for 20 s, at the leader of three, in virtual time with instant links. The figures are the slowest write, and the time that all spent waiting.
+
+| one follower | 558a14e7 | the list |
 | --- | --- | --- |
-| package `notes` | books, notes, claims, probes and places. `Block`, `BlockOf`, `Next` and `Ordinal` stay. | 270 |
-| `replica/noting.go` | all | 65 |
-| `replica/listing.go` | probes, `isClean` and the opening of books | 80 |
-| `replica/leader.go` | `leaveOut`, but for the operator's word, and `stall` | 50 |
-| `replica/majority.go`, `insync.go` | claims and their pauses, `notesFail`, and each use of a book or its absentees | 50 |
-| `replica/gate.go` | `pace`'s rests and witnesses. Something must still tell a desk that takes nothing. | 40 |
-| `model/` | books, notes, claims and the archive | 120 |
+| is well | 4 ms; 0.12 s | 4 ms; 0.12 s |
+| has syncs of 80 ms | 80 ms; 16.0 s | 4 ms; 0.12 s |
+| stalls for 200 ms in every 400 | 200 ms; 10.0 s | 4 ms; 0.12 s |
+| stalls for 600 ms every 3.6 s | 328 ms; 1.09 s | 4 ms; 0.12 s |
+| is cut off | 303 ms; 0.42 s | 4 ms; 0.13 s |
 
-`inSyncSet.Book` is stored, and is in each report, so it stays as a blank field until the next level. A cell of today has every desk listed. Its first leader needs them all, or the operator's word, to commit the empty list.
-The archives' folder of notes can then be removed.
+A desk that is cut off is unlisted, or the others listed, after 0.38 and 0.37 s. That is the second wait's window, and it is up to 2 s on machines that keep time badly.
+
+### Can the second wait be avoided?
+
+No. A runs, C is silent, and B returns from a crash. B and C may have elected a leader and committed while A was cut off, and B's disk may have gone back. To A that looks the same, unless it trusts a clock.
+To list a bare majority at all times would end this wait, and let one death stop the cell.
+
+### Wrong guesses
+
+| we thought | but |
+| --- | --- |
+| A desk that serves hears the others. | Its first call for signs of life failed, and the next came 250 ms later. A stop in that time made no list. Retries now begin at 20 ms, and a start waits to be heard. |
+| A listed desk that answers will ask to be let in. | One whose disk is full, or takes no writes, never asked, and `proceed` covers only the silent. Such a desk now asks the leader to go on without it. |
+| A list is harmless once the whole cell has stopped. | Desks that stop in turn leave one, and the next start then needs both of its desks. The converter drops it, since it applies entries that were never committed. |
+| A desk whose sync takes a second should count as absent. | By reading: the list would flap with each slow sync, and each list is a time in which one death stops the cell. |

@@ -8,8 +8,8 @@
 
 **Fix.** [A majority starts only on a running desk's word](../a-running-desks-word.md), or on an operator's.
 
-**What is left.** One old disk, a running desk that was left out, and an archive that has lost the note of that. `TestWhatNotesCanLose`, in `model`, shows it.
+**The rest** was one old disk, a running desk that was left out, and an archive that had lost the note of that. [The list without notes](../the-list-without-notes.md) ended it, since no archive is now part of the rule.
 
-**Test.** `TestTwoOldDisksWaitForTheThird`, the scenario `two-snapshots-return`, and in the model the planted bug "desks that have all restarted vouch for themselves".
+**Test.** `TestTwoOldDisksWaitForTheThird`, `TestARunningNodeThatWasLeftOutVouchesForNobody`, `TestTheListLosesNoWrite`, the scenario `two-snapshots-return`, and in the model the planted bug "desks that have all restarted vouch for themselves".
 
 **Cost.** If only two desks return from a power cut, they wait for the third, or for `wick cluster proceed`.

@@ -6,6 +6,8 @@
 
 **Cause.** The leader can neither [note the absence](../absence-notes.md) nor commit that the archives are down. Nothing is lost.
 
-**Fix.** None. It is [put as a limit](../copies-that-show.md#what-is-left-put-as-limits).
+**Fix.** [The list without notes](../the-list-without-notes.md): a commit needs only a majority.
 
-**Test.** `TestACellThatLosesADeskWithEveryArchiveGoesOnAtACommand` holds the wait, and the way on.
+**Test.** `TestNoCommitWaitsForALostNodeOrAnArchive`, and `TestACellThatLosesADeskWithEveryArchiveNeedsACommandOnlyIfBothOthersRestart`.
+
+**Cost.** The list's two waits, each of which takes two faults.

@@ -7,7 +7,8 @@ A start by all three sees no sign of that term, so another leader is elected in 
 
 **Cause.** A start by all takes its term from the disks, and an empty one shows none.
 
-**Fix.** Not built. Such a start must draw a block of terms, and have the running desks take it, as a start by a majority does. The model then loses nothing.
-With notes a block must also be claimed in a book, so this is left to [the list without notes](../the-list-without-notes.md), as its rule 6.
+**Fix.** Such a start draws a block of terms, and has the running desks take it, as a start by a majority does. That is rule 6 of [the list without notes](../the-list-without-notes.md).
 
-**Test.** `TestWhatNotesCanLose`, and the planted bug "a start by all never draws a block".
+**Test.** `TestAStartBesideAnEmptyDiskTakesTermsThatNoDiskCanHaveUsed`. In the model, the search "unmounted", and the planted bug "a start by all never draws a block".
+
+**Cost.** One more survey in such a start, and sometimes one more election.

@@ -480,5 +480,5 @@ func (c *cell) copyDisks() *cell {
 
 // names returns those of the cell's log.
 func names(a *storetest.Archive) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.Objects())), func(name string) bool { return strings.HasPrefix(name, "log/notes/") })
+	return slices.Sorted(maps.Keys(a.Objects()))
 }

@@ -49,7 +49,7 @@ type slowSurveys struct {
 }
 
 func (s slowSurveys) List(ctx context.Context, folder, after string) ([]string, error) {
-	if after == folder && !strings.HasPrefix(folder, "log/notes/") {
+	if after == folder {
 		when.Sleep(ctx, time.Duration(s.by.Load()))
 	}
 	return s.Archive.List(ctx, folder, after)
