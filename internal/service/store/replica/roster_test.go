@@ -59,6 +59,18 @@ func TestASlowFollowerHoldsNothingUpAndChangesNoList(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatTakesNothingIsNotListedWhileAnotherIsAway(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := startWired(t, 3)
+		c.nodes[1].timed.mu.Lock()
+		t.Cleanup(c.nodes[1].timed.mu.Unlock)
+		c.vanish(c.nodes[2])
+		time.Sleep(slowestSync / 2)
+		c.mend()
+		must.Succeed(t, c.nodes[0].testWrite(t.Context(), 30*time.Second))
+	})
+}
+
 func TestASetOfAnEarlierReleaseIsEmptied(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := startWired(t, 3)
