@@ -5,7 +5,10 @@ import (
 	"testing"
 )
 
-const firstTwo, firstThree deskSet = 0b11, 0b111
+const (
+	firstTwo   deskSet = 0b11
+	firstThree deskSet = 0b111
+)
 
 var (
 	listing        = listRules{desks: 3, voters: 3, entries: 3, draws: 1, oldDisks: 1, flips: 1}
