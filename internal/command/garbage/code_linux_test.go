@@ -6,6 +6,8 @@ import (
 	"unsafe"
 )
 
+var inTheHeap = make([]byte, 1<<20)
+
 func TestTheProgramsCodeIsFoundWithoutItsHeap(t *testing.T) {
 	from, to := mappingOf(reflect.ValueOf(hugeCode).Pointer())
 	within := func(address uintptr) bool { return from <= address && address < to }

@@ -1,44 +1,39 @@
 package garbage
 
 import (
-	"bytes"
+	"fmt"
 	"os"
+	"runtime"
+	"strings"
 	"testing"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"example.org/wick/internal/rigs/must"
 )
 
-// What the runtime has given back must stay given back, or a node would never shrink.
-func TestOnlyWhatIsNearlyAllInMemoryBecomesAHugePage(t *testing.T) {
-	memory := must.Get(unix.Mmap(-1, 0, 5*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))(t)
-	defer unix.Munmap(memory)
-	memory = memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePage:]
-	dense := memory[:hugePage]
-	sparse := memory[hugePage : 2*hugePage]
-	probe := memory[2*hugePage : 3*hugePage]
-	page := os.Getpagesize()
-	for stretch, absent := range map[*byte]int{&dense[0]: page, &sparse[0]: hugePage / 2, &probe[0]: page} {
-		all := unsafe.Slice(stretch, hugePage)
-		copy(all, bytes.Repeat([]byte{1}, hugePage))
-		must.Succeed(t, unix.Madvise(all[:absent], unix.MADV_DONTNEED))
+func residentPages(t *testing.T) (pages int) {
+	var size int
+	must.Get(fmt.Sscan(string(must.Get(os.ReadFile("/proc/self/statm"))(t)), &size, &pages))(t)
+	return pages
+}
+
+func TestTheHeapAsksForHugePagesAndTakesNoMemoryForThat(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
+		t.Skip("the kernel has no huge pages:", err)
 	}
-	if err := unix.Madvise(probe, unix.MADV_COLLAPSE); err != nil {
-		t.Skip("the kernel gives no huge page:", err)
+	const size = 512 << 20
+	before := residentPages(t)
+	hugeHeap(size)
+	if grown := (residentPages(t) - before) * os.Getpagesize(); grown > size/4 {
+		t.Errorf("the process has grown by %d MiB", grown>>20)
 	}
-	start := uintptr(unsafe.Pointer(&memory[0]))
-	firstPageIsPresent := func(at uintptr) bool {
-		var present [1]byte
-		unix.Syscall(unix.SYS_MINCORE, at, 1, uintptr(unsafe.Pointer(&present[0])))
-		return present[0] != 0
-	}
-	gather(start, hugePage)
-	if firstPageIsPresent(start + hugePage) {
-		t.Error("a stretch that was half given back is all in memory again")
-	}
-	if !firstPageIsPresent(start) {
-		t.Skip("the kernel had no second huge page")
+	later := make([]byte, size/4)
+	defer runtime.KeepAlive(later)
+	from, _ := mappingOf(uintptr(unsafe.Pointer(&later[len(later)-1])))
+	_, mapping, _ := strings.Cut(string(must.Get(os.ReadFile("/proc/self/smaps"))(t)), fmt.Sprintf("\n%x-", from))
+	_, flags, _ := strings.Cut(mapping, "VmFlags:")
+	flags, _, _ = strings.Cut(flags, "\n")
+	if !strings.Contains(flags, " hg") {
+		t.Errorf("a later allocation is in a mapping with the flags%s", flags)
 	}
 }

@@ -2,10 +2,8 @@
 
 package garbage
 
-import "context"
-
-// hugePages needs Linux, as nodes do.
-func hugePages(context.Context) {}
+// hugeHeap needs Linux, as nodes do.
+func hugeHeap(int64) {}
 
 func slackenTimers() {}
 
