@@ -33,25 +33,22 @@ func code(need int) reedsolomon.Encoder {
 
 func symbolSize(length, need int) int { return (length + need - 1) / need }
 
-// encode returns one symbol of data.
-func encode(data []byte, need, index int) []byte {
-	if need == 1 {
-		return data
-	}
+// appendSymbol appends one symbol of data. The first need are its parts, padded with zeros. Each of the rest is one row
+// of the code's Cauchy matrix, which is worked out here because the library would first invert a matrix for it.
+func appendSymbol(b, data []byte, need, index int) []byte {
 	size := symbolSize(len(data), need)
-	shards := make([][]byte, symbols)
+	part := func(i int) []byte { return data[min(i*size, len(data)):min((i+1)*size, len(data))] }
+	if index < need {
+		return append(append(b, part(index)...), make([]byte, size-len(part(index)))...)
+	}
+	if need == 1 {
+		return append(b, data...)
+	}
+	b = append(b, make([]byte, size)...)
 	for i := range need {
-		shards[i] = data[min(i*size, len(data)):min((i+1)*size, len(data))]
-		if short := size - len(shards[i]); short > 0 {
-			shards[i] = append(append([]byte(nil), shards[i]...), make([]byte, short)...)
-		}
+		reedsolomon.LowLevel{}.GalMulSliceXor(reedsolomon.Inv(byte(index^i)), part(i), b[len(b)-size:])
 	}
-	if index >= need {
-		required := make([]bool, symbols)
-		required[index] = true
-		_ = code(need).ReconstructSome(shards, required) // every data shard is there, and of one size
-	}
-	return shards[index]
+	return b
 }
 
 // A symbol is one packet's share of a piece.

@@ -128,12 +128,12 @@ func (s *sender) cutPiece(longest int) bool {
 	return true
 }
 
-// frame returns the next symbol of p.
-func (s *sender) frame(id ID, p *piece) data {
-	index := p.next % symbols
+// appendFrame appends the frame of p's next symbol.
+func (s *sender) appendFrame(b []byte, id ID, p *piece) []byte {
+	header := data{id, p.shape, symbol{index: p.next % symbols}}
 	p.next++
 	s.sent = max(s.sent, p.to)
-	return data{id, p.shape, symbol{index, encode(s.log.slice(p.from, p.to), p.need, index)}}
+	return appendSymbol(header.append(b), s.log.slice(p.from, p.to), p.need, header.index)
 }
 
 // acknowledge drops the bytes before received. It returns when the newest short piece among them

@@ -17,7 +17,7 @@ func TestAnySymbolsRebuildAPiece(t *testing.T) {
 			piece := noise(length)
 			var have []symbol
 			for _, index := range r.Perm(symbols)[:need] {
-				have = append(have, symbol{index, encode(piece, need, index)})
+				have = append(have, symbol{index, appendSymbol(nil, piece, need, index)})
 			}
 			if got, err := decode(have, length); err != nil || !bytes.Equal(got, piece) {
 				t.Fatalf("%d bytes in %d symbols came back wrong: %v", length, need, err)
@@ -274,7 +274,7 @@ func TestParityIsAsDocumented(t *testing.T) {
 			}
 			want ^= quotient
 		}
-		if got := encode(piece, len(piece), index); got[0] != want {
+		if got := appendSymbol(nil, piece, len(piece), index); got[0] != want {
 			t.Fatalf("symbol %d is %#x, not %#x", index, got[0], want)
 		}
 	}
