@@ -191,7 +191,8 @@ func (n *Node) haveTold(table string, revision int64) bool {
 
 // AsOfNow waits until this node has all that its cell has saved. In the context that it returns, reads of
 // that cell's records and entries do not wait again, so they are quick, and may miss what is saved later.
-func (n *Node) AsOfNow(ctx context.Context) (context.Context, error) { return n.store.AsOfNow(ctx) }
+// A busy node's callers wait together, for up to 60 ms more.
+func (n *Node) AsOfNow(ctx context.Context) (context.Context, error) { return n.store.AsOfBeat(ctx) }
 
 // Era names the history of this node's cell. It changes at a restore, which voids whatever was worked out from records.
 // In a cell with no archive it also changes if every node's folder has been replaced by a copy, which may lack confirmed writes.

@@ -64,7 +64,7 @@ func (n *Node) readPage(ctx context.Context, req pageRequest) (page remotePage, 
 	if !strings.HasPrefix(string(req.Prefix), recordSpace) && !strings.HasPrefix(string(req.Prefix), vault.Space) {
 		return page, errors.New("only records can be read from another cell")
 	}
-	ctx, err = n.AsOfNow(ctx) // another node may have named the revision
+	ctx, err = n.store.AsOfNow(ctx) // another node may have named the revision
 	if err != nil {
 		return page, err
 	}
