@@ -89,8 +89,8 @@ func (s *Intake) shelve() (Row, shelving) {
 func (s *Intake) unpark(now time.Time) {
 	first := supply.Places(s.config.Capacity)
 	end := 0
-	for i := range s.drafts {
-		if d := &s.drafts[i]; d.Parked {
+	for _, d := range s.drafts {
+		if d.Parked {
 			first = min(first, d.Place)
 			end = max(end, d.Place+1)
 		}
@@ -104,7 +104,7 @@ func (s *Intake) unpark(now time.Time) {
 			return
 		}
 	}
-	s.drafts = slices.DeleteFunc(s.drafts, func(d draft) bool { return d.Parked })
+	s.drafts = slices.DeleteFunc(s.drafts, func(d *draft) bool { return d.Parked })
 	for row := range s.config.Shelf(s.id, 0, supply.Places(s.config.Capacity)) {
 		s.discarded(s.stock.Audit(openRow(aead, row)))
 		break
@@ -118,8 +118,7 @@ func (s *Intake) unpark(now time.Time) {
 func (s *Intake) unparkFrom(aead cipher.AEAD, row Row) (whole bool) {
 	whole = true
 	buffer := make([]byte, 0, shelvedPlainSize)
-	for i := range s.drafts {
-		d := &s.drafts[i]
+	for _, d := range s.drafts {
 		if !d.Parked {
 			continue
 		}
