@@ -3,7 +3,9 @@ package store
 // This file says when package daybook's notes are posted, and their pages swept away.
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/base/when"
@@ -25,7 +27,7 @@ func (k *keeper) openBooks(tab *table) (books [Shards]*daybook.Book, err error) 
 	if gained == nil {
 		return books, nil
 	}
-	return daybook.Open(k.tenure.store.pagerAt(tab.revision), gained)
+	return daybook.Open(k.tenure.store.pagerAt(tab.revision), gained, tab.revisions[:]...)
 }
 
 // Recent returns most of the shard's keys that were lazily set in the last seconds, but for those that pack.
@@ -52,17 +54,32 @@ func (t *tenure) post(g *group, size int) {
 		case sh == nil:
 		case moves && sh.ctx.Err() != nil: // the fence would let a later group write over its heir
 			t.shards[i].CompareAndSwap(sh, nil)
+			if size < replica.MaxGroup && g.handsOver(i) { // which then need read no page
+				size += t.postBook(g, sh)
+			}
 		case size >= replica.MaxGroup, g.formed.Before(sh.postAt) && !t.closing:
 		case sh.book.Unposted():
-			changes := g.notes.Post(sh.book, t.store.Keys())
-			size += replica.Size(changes)
-			g.ops = append(g.ops, t.store.seal(changes)...)
-			g.posted = append(g.posted, sh)
+			size += t.postBook(g, sh)
 			fallthrough
 		default:
 			sh.postAt = nextPosting(i, g.formed)
 		}
 	}
+}
+
+// postBook returns how much it has added to the group.
+func (t *tenure) postBook(g *group, sh *Shard) (size int) {
+	changes := g.notes.Post(sh.book, t.store.Keys())
+	g.ops = append(g.ops, t.store.seal(changes)...)
+	g.posted = append(g.posted, sh)
+	return replica.Size(changes)
+}
+
+// handsOver reports whether the group gives that one shard away. A node that withdraws gives all, and has no time to post them.
+func (g *group) handsOver(shard int) bool {
+	return slices.ContainsFunc(g.commits, func(c commit) bool {
+		return c.shard == nil && len(c.ops) == 1 && c.ops[0].Then == nil && bytes.Equal(c.ops[0].Key, ownerKey(shard))
+	})
 }
 
 // closeBooks tries to post everything, for a node that is being stopped. Its last groups may or may not have been saved.

@@ -62,35 +62,47 @@ func parsePage(page replica.Entry, wanted func(shard int, epoch uint64) bool) (n
 	return notes, nil
 }
 
-type marks [limits.Shards]uint64
+type marks [limits.Shards]struct {
+	epoch    uint64
+	revision int64 // at which it was written
+}
 
 func readMarks(read Pager) (m marks, err error) {
 	entries, err := read(markSpace, "", 0)
 	for shard := range m {
 		if len(entries) > 0 && entries[0].Key == markKey(shard) {
-			m[shard], _ = binary.Uvarint(entries[0].Value)
+			m[shard].epoch, _ = binary.Uvarint(entries[0].Value)
+			m[shard].revision = entries[0].Revision
 			entries = entries[1:]
 		}
 	}
 	return m, err
 }
 
-func (m *marks) unposted(shard int, epoch uint64) bool { return epoch >= m[shard] }
+func (m *marks) unposted(shard int, epoch uint64) bool { return epoch >= m[shard].epoch }
 
 // Open returns the books of some shards, by shard, for their new owner. All reads must be of one instant, at which it owns them.
-func Open(read Pager, shards []int) (books [limits.Shards]*Book, err error) {
+//
+// moved may have, by shard, the revision at which each changed hands. One that was posted in that very write has no note
+// in any page. That spares a node which is given its shards one by one the reading of all pages for each.
+func Open(read Pager, shards []int, moved ...int64) (books [limits.Shards]*Book, err error) {
 	m, err := readMarks(read)
 	if err != nil {
 		return books, err
 	}
+	allPosted := true
 	for _, shard := range shards {
+		allPosted = allPosted && shard < len(moved) && moved[shard] != 0 && moved[shard] == m[shard].revision
 		books[shard] = newBook(shard)
-		books[shard].epoch = m[shard]
+		books[shard].epoch = m[shard].epoch
 		if err := books[shard].readSheets(read); err != nil {
 			return books, err
 		}
 	}
-	notes, err := readNotes(read, func(shard int, epoch uint64) bool { return books[shard] != nil && m.unposted(shard, epoch) })
+	var notes []*note
+	if !allPosted {
+		notes, err = readNotes(read, func(shard int, epoch uint64) bool { return books[shard] != nil && m.unposted(shard, epoch) })
+	}
 	slices.SortStableFunc(notes, func(a, b *note) int { return cmp.Compare(a.epoch, b.epoch) })
 	for _, n := range notes {
 		b := books[n.shard]

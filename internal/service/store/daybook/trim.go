@@ -36,7 +36,7 @@ func (*trimmer) Wants(key string) bool {
 
 func (t *trimmer) See(e replica.Entry) {
 	if shard, err := strconv.Atoi(strings.TrimPrefix(e.Key, markSpace)); err == nil && shard >= 0 && shard < len(t.marks) {
-		t.marks[shard], _ = binary.Uvarint(e.Value)
+		t.marks[shard].epoch, _ = binary.Uvarint(e.Value)
 	}
 	if !strings.HasPrefix(e.Key, pageSpace) {
 		return
