@@ -49,6 +49,10 @@ type progress struct {
 	// unheard is the same, but also counts the time in which it could send none.
 	unheard atomic.Int64
 
+	// When the empty pass that waits at the turnstile came, and how long the last one waited.
+	queuedAt atomic.Pointer[time.Time]
+	queued   atomic.Int64
+
 	// As of the last survey, to which they belong.
 	lastPulse time.Time
 	lastTaken int64
@@ -185,8 +189,23 @@ func (n *Node) stranded() func() bool {
 			return false
 		}
 		// One that is only behind stays, since to leave the view and come back would wake every source.
-		return w.stranded(time.Now(), n.store.Pulse()) && !n.store.Behind() || n.store.Verdict().SwallowsPackets()
+		return w.stranded(time.Now(), n.store.Pulse()) && !n.store.Behind() || n.store.SwallowsPackets()
 	}
+}
+
+// passQueue times an empty pass at the turnstile. That keeps commits quick however many passes wait, so they alone would hide a slow node.
+func (n *Node) passQueue() time.Duration {
+	h := &n.health
+	if came := h.queuedAt.Load(); came != nil {
+		return max(time.Since(*came), time.Duration(h.queued.Load()))
+	}
+	came := time.Now()
+	h.queuedAt.Store(&came)
+	n.turnstiles.passes.Start(func() {
+		h.queued.Store(int64(time.Since(came)))
+		h.queuedAt.Store(nil)
+	})
+	return time.Duration(h.queued.Load())
 }
 
 // A saveWatch follows a node's [store.Store.Pulse].

@@ -51,6 +51,7 @@ func (n *Node) measure() {
 	n.pressure.Measure(time.Now(), pressure.Measurement{
 		Keys: n.store.Keys(), Spool: used, Cap: spoolCap,
 		Full: n.store.Full(), DiskSpare: n.store.DiskSpare(), Share: n.share(), Sync: n.store.SyncTime(),
+		Spared:  n.store.Spared(),
 		Unsaved: time.Since(n.store.Pulse()), Outrun: n.store.Outrun(),
 	})
 }

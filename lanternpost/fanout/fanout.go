@@ -3,6 +3,7 @@
 // It promises that a cell which is down holds up only the first few questions. A cell that has
 // failed to answer counts as silent at once, until a probe in the background hears from it again.
 // One that is only busy is not silent: a question waits for as long as its cell answers probes, up to a limit.
+// A node that is itself short of processors waits longer for a probe.
 package fanout
 
 import (
@@ -170,9 +171,10 @@ func (c *Cells) awaitReturn(cell wick.Cell) {
 }
 
 func (c *Cells) isBack(cell wick.Cell) bool {
-	ctx, cancel := context.WithTimeout(c.ctx, Patience)
+	ctx, cancel := context.WithTimeout(c.ctx, busyPatience)
 	defer cancel()
-	err := c.probe(ctx, cell)
+	probe := func(ctx context.Context) error { return c.probe(ctx, cell) }
+	err := when.WhileAnswering(ctx, Patience, probe, probe)
 	return err == nil || errors.Is(err, intake.ErrNoCell)
 }
 

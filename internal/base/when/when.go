@@ -3,8 +3,6 @@ package when
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"time"
 )
 
@@ -55,37 +53,4 @@ const usualHold = 500 * time.Millisecond
 // mean hold. It never shortens one, since short holds leave the other delays as they are.
 func Stretch(timeout, hold time.Duration) time.Duration {
 	return max(timeout, time.Duration(float64(timeout)*float64(hold)/float64(usualHold)))
-}
-
-// ErrSilent means that a process has stopped answering.
-var ErrSilent = errors.New("it has stopped answering")
-
-// WhileAnswering runs work, which may take any time, and ends it with [ErrSilent] once no ping has succeeded for
-// so long. The kernel of a frozen process keeps its connections alive, so nothing else would.
-func WhileAnswering(ctx context.Context, patience time.Duration, ping, work func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var pinging sync.WaitGroup
-	defer pinging.Wait()
-	defer cancel(nil)
-	pinging.Go(func() {
-		alarm := time.AfterFunc(patience, func() { cancel(ErrSilent) })
-		defer alarm.Stop()
-		for {
-			select {
-			case <-time.After(patience / 10):
-			case <-ctx.Done():
-				return
-			}
-			asking, done := context.WithTimeout(ctx, patience/2)
-			if ping(asking) == nil {
-				alarm.Reset(patience)
-			}
-			done()
-		}
-	})
-	err := work(ctx)
-	if err != nil && context.Cause(ctx) == ErrSilent {
-		return ErrSilent
-	}
-	return err
 }

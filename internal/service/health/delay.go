@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-// A node is judged by the delay that it adds by itself, and not by how long its commits take. So distance, a slow
-// leader and a long queue are no fault of its own.
+// A slow disk is found sooner than commits could show it, and even at the leader, by the time of its own syncs.
 const (
 	// It is slow if it adds leastSlow, and slowTimes as much as a majority needs. A reply waits for about six syncs.
 	leastSlow = 75 * time.Millisecond
@@ -18,17 +17,18 @@ const (
 	leastSlowAfter = time.Second + TickEvery
 	slowAfter      = 2 * time.Second
 
-	// A process that waits leastStall for a processor at stalls of its last stallTicks is hardly running. The ticks between
-	// may be on time, since they fall in the moments in which it does run. A shorter wait is only load.
-	leastStall = 400 * time.Millisecond
-	stalls     = 3
-	stallTicks = 12
-	// One that waits leastBehind as often is behind: a commit, which takes some twenty turns at a processor, may then miss
-	// its fence's time. The longest such wait is forgotten by one part in waitMemory at each tick, or by half in 7 s.
+	// A process that waits leastBehind for a processor at stalls of its last stallTicks is behind. The ticks between may
+	// be on time, since they fall in the moments in which it does run. The longest such wait is forgotten by one part in
+	// waitMemory at each tick, or by half in 7 s.
 	leastBehind = 100 * time.Millisecond
+	stalls      = 3
+	stallTicks  = 12
 	waitMemory  = 50
-	// One that takes longestBacklog to apply what is committed, though it gets on, counts as having waited twice leastBehind.
+	// One that takes longestBacklog or more to apply what is committed, though it gets on, counts as having waited for a backlogShare'th of that time.
 	longestBacklog = time.Second
+	backlogShare   = 4
+	// commitTurns is how often a commit may wait for a processor, with a margin.
+	commitTurns = 30
 
 	// A disk that takes tooSlow for tooSlowAfter is trouble even if no other is quicker: saving a reply then takes seconds.
 	tooSlow      = 250 * time.Millisecond
@@ -42,9 +42,7 @@ type delay struct {
 
 	backlog backlog
 
-	// These are as of the last tick at which it was slow.
-	seen    time.Duration
-	stalled bool
+	seen time.Duration // as of the last tick at which it was slow
 
 	slower   spell
 	patience time.Duration // of that spell, as of the last tick at which it held
@@ -52,7 +50,7 @@ type delay struct {
 	tooSlow, tooSlowLately spell
 }
 
-// tick reports whether the node is slower than the others at this moment.
+// tick reports whether the node's disk is slower than the others' at this moment.
 func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 	copy(d.waits[1:], d.waits[:])
 	d.waits[0] = signs.Wait
@@ -64,35 +62,22 @@ func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 	}
 	d.lately = max(usualWait, d.lately-d.lately/waitMemory)
 	d.backlog.tick(signs)
-	if d.backlog.long {
-		d.lately = max(d.lately, 2*leastBehind)
-	}
+	d.lately = max(d.lately, d.backlog.lag/backlogShare)
 	queued := 2 * usualWait
 	if stall >= leastBehind {
 		queued = slowTimes * d.lately
 	}
 	disk := max(signs.Sync-queued, 0)
-	stalled := stall >= leastStall
 	d.own = disk
-	if stalled {
-		d.own = stall
-	}
 
 	all := []time.Duration{d.own}
 	for _, v := range others {
-		if stalled {
-			v.Delay = max(v.Delay, v.Wait) // or one that waits a little under leastStall would pass for well
-		}
 		all = append(all, v.Delay)
 	}
 	slices.Sort(all)
 	slower = len(all) >= majority && d.own >= leastSlow && d.own >= slowTimes*all[majority-1]
-	if slower && stalled && all[majority-1] >= leastStall {
-		slower = false // the others could not carry its share
-	}
 	if slower || disk >= tooSlow {
 		d.seen = d.own
-		d.stalled = stalled
 	}
 	if slower {
 		d.patience = min(slowSyncs*d.own, slowAfter)
@@ -106,13 +91,16 @@ func (d *delay) tick(signs Signs, others []Vitals, majority int) (slower bool) {
 // A backlog times one committed entry after another until it is applied.
 type backlog struct {
 	entry, applied uint64
-	waited         int // ticks
-	long           bool
+	waited         int           // ticks
+	lag            time.Duration // zero unless that is long, and the node gets on
 }
 
 func (b *backlog) tick(signs Signs) {
 	b.waited++
-	b.long = b.waited >= ticks(longestBacklog) && signs.Applied > b.applied
+	b.lag = 0
+	if b.waited >= ticks(longestBacklog) && signs.Applied > b.applied {
+		b.lag = min(time.Duration(b.waited)*TickEvery, backlogShare*longestBacklog)
+	}
 	b.applied = signs.Applied
 	if signs.Applied >= b.entry {
 		b.entry = signs.Committed
@@ -124,8 +112,6 @@ func (d *delay) troubles() []Trouble {
 	seconds := d.seen.Seconds()
 	slowDisk := fmt.Sprintf("its disk takes %.2f s for each sync: see what else uses it, or replace it", seconds)
 	switch {
-	case d.slower.on && d.stalled:
-		return []Trouble{{Kind: Stalled, Why: fmt.Sprintf("it waits %.1f s at a time for a processor: see what else runs on its machine, or limits it", seconds)}}
 	case d.slower.on:
 		return []Trouble{{Kind: SlowDisk, Why: slowDisk}}
 	case d.tooSlow.on && d.tooSlowLately.on:

@@ -67,7 +67,8 @@ func (m *Machine) moreCentral() (address string) {
 	own := m.distance.farthest
 	least := own - max(leastGain, own/gainShare)
 	for _, v := range m.peers.vitals() {
-		if v.Farthest > 0 && v.Farthest < least {
+		// One that waits for processors answers late and asks on time, which looks like being central.
+		if v.Farthest > 0 && v.Farthest < least && !isStarved(v.UsualWait, m.commits.wait.told) {
 			least = v.Farthest
 			address = v.Address
 		}

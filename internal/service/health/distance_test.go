@@ -59,3 +59,15 @@ func TestACentralNodeThatIsSlowNowAndThenDoesNotLead(t *testing.T) {
 		w.expect(w.leader == central, "it leads again")
 	})
 }
+
+func TestANodeThatAnswersLateIsNotTakenForCentral(t *testing.T) {
+	eachWorld(t, func(w *world, _, starved *node) {
+		starved.wait = 2 * leastWait
+		w.trips = map[[2]*node]time.Duration{}
+		for _, n := range w.others(starved) {
+			w.trips[[2]*node{n, starved}] = 50 * time.Millisecond
+		}
+		w.pass(2 * settleFor)
+		w.expect(w.moves == 0, "the lead has stayed")
+	})
+}

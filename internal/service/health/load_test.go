@@ -3,7 +3,11 @@ package health
 import (
 	"testing"
 	"time"
+
+	"example.org/wick/internal/service/limits"
 )
+
+func (n *node) excuses(other *node) bool { return n.Excuse(other.address) > limits.DeadAfter }
 
 // starve has every node wait for a processor, each for about as long.
 func (w *world) starve(least time.Duration, each func()) {
@@ -21,20 +25,20 @@ func TestNodesThatAreAllStarvedKeepTheirShardsAndExcuseEachOther(t *testing.T) {
 	eachWorld(t, func(w *world, first, second *node) {
 		w.starve(250*time.Millisecond, func() {
 			w.expectWithdrawn()
-			w.expect(first.Excuses(second.address), "its silence is excused")
+			w.expect(first.Excuse(second.address) > 3*limits.DeadAfter, "its silence is excused")
 		})
 		w.expect(w.moves == 0, "the lead has stayed")
 		w.mend()
 		w.pass(30 * time.Second)
-		w.expect(!first.Excuses(second.address), "that has ended")
+		w.expect(!first.excuses(second), "that has ended")
 	})
 }
 
 func TestAnIdleNodeExcusesABusyOne(t *testing.T) {
 	eachWorld(t, func(w *world, idle, busy *node) {
-		busy.wait = 200 * time.Millisecond
+		busy.wait = 150 * time.Millisecond
 		w.pass(2 * time.Second)
-		w.expect(idle.Excuses(busy.address) && !idle.Excuses(w.nodes[2].address), "only that is excused")
+		w.expect(idle.excuses(busy) && !idle.excuses(w.nodes[2]), "only that is excused")
 	})
 }
 
@@ -44,7 +48,7 @@ func TestANodeThatLagsIsExcusedOnlyWhileItGetsOn(t *testing.T) {
 		lagging.unapplied = 5
 		stuck.unapplied = 10
 		w.pass(2 * time.Second)
-		w.expect(judge.Excuses(lagging.address) && !judge.Excuses(stuck.address), "only that is excused")
+		w.expect(judge.excuses(lagging) && !judge.excuses(stuck), "only that is excused")
 	})
 }
 
@@ -68,10 +72,10 @@ func TestLoadExcusesNoNodeThatIsSick(t *testing.T) {
 				n.wait = 150 * time.Millisecond
 			}
 			w.pass(2 * time.Second)
-			w.expect(judge.Excuses(sick.address), "it is only busy")
+			w.expect(judge.excuses(sick), "it is only busy")
 			strike()
 			w.pass(1400 * time.Millisecond)
-			w.expect(!judge.Excuses(sick.address), "it has no excuse")
+			w.expect(!judge.excuses(sick), "it has no excuse")
 		}
 	})
 }

@@ -44,6 +44,8 @@ type Signs struct {
 	Peers []string      // the addresses of the cell's other voters
 	Sync  time.Duration // the quickest of its log's last few syncs
 	Wait  time.Duration // how long the tick waited for a processor
+	// Commit is how long its latest commit took, or the one that is under way has taken, if that is longer.
+	Commit time.Duration
 	// The log is committed as far as one entry, and applied as far as another.
 	Committed, Applied uint64
 	Leading            bool
@@ -54,12 +56,14 @@ type Signs struct {
 type Vitals struct {
 	Address  string
 	Troubles Set           // with those that it is resting from
-	Delay    time.Duration // that it adds to a commit by itself
+	Delay    time.Duration // that its disk adds to a sync
 	Hears    []string      // the nodes that it knows to be running
 	Farthest time.Duration `json:",omitempty"` // see distance
 	Wait     time.Duration `json:",omitempty"` // of late: see leastBehind
 	Mended   Set           `json:",omitempty"` // of its Troubles: see mendedShare
 	TooSlow  bool          `json:",omitempty"` // see [Machine.TooSlow]
+
+	Commit, UsualWait time.Duration `json:",omitempty"` // see commits
 }
 
 // A Machine is one node's judgement of itself. It is not safe for concurrent use.
@@ -67,6 +71,7 @@ type Machine struct {
 	address  string
 	peers    peers
 	delay    delay
+	commits  commits
 	distance distance
 
 	found   []Trouble // by the Machine itself
@@ -91,7 +96,8 @@ func (m *Machine) Tick(signs Signs) {
 	m.peers.tick(signs.Peers)
 	slow := m.delay.tick(signs, m.peers.vitals(), m.peers.majority())
 	m.slowNow.tick(slow, resignAfter)
-	m.found = slices.Concat(m.peers.troubles(), m.delay.troubles())
+	m.commits.tick(signs, &m.peers, m.delay.own, slow || m.delay.slower.on)
+	m.found = slices.Concat(m.peers.troubles(), m.delay.troubles(), m.commits.troubles())
 	m.current = 0
 	for _, t := range slices.Concat(signs.Troubles, m.found) {
 		m.current |= t.Kind.set()
@@ -172,7 +178,8 @@ func (m *Machine) own() Set { return m.current | m.held() }
 func (m *Machine) Vitals() Vitals {
 	return Vitals{
 		Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest,
-		Wait: m.delay.lately, Mended: m.mended(), TooSlow: m.Withdrawn() && m.delay.slower.on,
+		Wait: m.delay.lately, Mended: m.mended(), TooSlow: m.Withdrawn() && (m.delay.slower.on || m.commits.odd.on),
+		Commit: m.commits.took.told, UsualWait: m.commits.wait.told,
 	}
 }
 
@@ -185,6 +192,12 @@ func (m *Machine) TooSlow(address string) bool {
 
 // Withdrawn reports whether the node is to have no shards. That is never so of the one that is best off.
 func (m *Machine) Withdrawn() bool { return m.out && m.worseOff() }
+
+// SwallowsPackets reports whether sources should send their packets to the other nodes alone, since this one would not
+// pass them on in time. That lasts through its rest, since each return to the view wakes every source.
+func (m *Machine) SwallowsPackets() bool {
+	return m.Withdrawn() && (m.held().has(Stalled) || (m.held() & m.current).has(Mute))
+}
 
 // worseOff goes by the troubles that are not mended, and between equals by all.
 func (m *Machine) worseOff() bool {
@@ -201,16 +214,22 @@ func (m *Machine) Behind() bool {
 	return m.delay.lately >= leastBehind && len(reached)+1 >= m.peers.majority()
 }
 
-// Excuses reports whether load would explain why another node saves nothing for a while: that node is behind, or this one
-// is. To take its shards would then only move the load, and add that of the move.
-func (m *Machine) Excuses(address string) bool {
+// Excuse returns for how long load would explain that another node saves nothing: its own load, or this node's. To take
+// its shards sooner would only move the load, and add that of the move.
+func (m *Machine) Excuse(address string) time.Duration {
 	var theirs Vitals
 	if p := m.peers.at(address); p != nil && p.tells() {
 		theirs = p.vitals
 	}
 	sicker := theirs.Troubles.burden()&^Unsaved.set() > m.own().burden()
-	slower := theirs.Delay >= max(leastStall, slowTimes*m.delay.lately)
-	return max(theirs.Wait, m.delay.lately) >= leastBehind && !sicker && !slower
+	slower := max(theirs.UsualWait, theirs.Delay) >= slowTimes*max(m.delay.lately, leastBehind)
+	switch {
+	case sicker || slower:
+		return 0
+	case m.commits.odd.on:
+		return never // it is no judge of the others
+	}
+	return commitTurns * max(theirs.Wait, m.delay.lately)
 }
 
 // against returns the kinds that count against the node as a leader.
@@ -221,6 +240,9 @@ func (m *Machine) against() Set {
 	}
 	if m.slowNow.on {
 		against |= SlowDisk.set()
+	}
+	if m.commits.holdsUp.on {
+		against |= Stalled.set()
 	}
 	return against
 }

@@ -113,11 +113,13 @@ func TestATroubleThatAllShareHidesNoOther(t *testing.T) {
 	})
 }
 
-func TestABusyNodeIsNotSick(t *testing.T) {
-	eachWorld(t, func(w *world, busy, _ *node) {
+func TestNodesThatAreAllBusyAreNotSickAndBlameNoDisk(t *testing.T) {
+	eachWorld(t, func(w *world, _, _ *node) {
 		for range 300 {
-			busy.wait = time.Duration(20+w.dice.IntN(300)) * time.Millisecond
-			busy.sync = quickSync + busy.wait
+			for _, busy := range w.nodes {
+				busy.wait = time.Duration(20+w.dice.IntN(300)) * time.Millisecond
+				busy.sync = quickSync + busy.wait
+			}
 			w.pass(2 * time.Second)
 			w.expectWell()
 		}

@@ -138,7 +138,7 @@ func (ps *peers) best() (best Vitals, found bool) {
 		return Vitals{}, false
 	}
 	return slices.MinFunc(all, func(a, b Vitals) int {
-		return cmp.Or(cmp.Compare(a.Troubles.handicap(), b.Troubles.handicap()), cmp.Compare(a.Delay, b.Delay))
+		return cmp.Or(cmp.Compare(a.Troubles.handicap(), b.Troubles.handicap()), cmp.Compare(a.Delay+a.UsualWait, b.Delay+b.UsualWait))
 	}), true
 }
 

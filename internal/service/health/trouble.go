@@ -7,6 +7,7 @@
 //	trouble.go  the kinds of trouble, and what each check makes of them
 //	machine.go  compare this node with the others, and keep it from flapping
 //	peers.go    what the calls between the nodes show
+//	commits.go  tell a node that is the odd one out from a cell that is full
 //	delay.go    tell a slow disk from a busy machine
 package health
 
@@ -28,7 +29,7 @@ const (
 	DiskShort // its disk has little room
 	Service   // something that the application needs fails there, such as its archive
 	SlowDisk  // its disk is far slower than most nodes'
-	Stalled   // its process seldom gets to run
+	Stalled   // its commits take far longer than most nodes'
 	Mute      // it cannot call most nodes
 	DiskFull
 	NoRelays // it cannot reach the first layer
@@ -128,10 +129,4 @@ func (v Verdict) AgainstRestart() Verdict {
 		bars := t.Kind >= kinds || traits[t.Kind].fragile || t.Withdrawn && !traits[t.Kind].curable
 		return !bars
 	})
-}
-
-// SwallowsPackets reports whether sources should send their packets to the other nodes alone, since
-// this one would not pass them on in time.
-func (v Verdict) SwallowsPackets() bool {
-	return slices.ContainsFunc(v, func(t Trouble) bool { return t.Withdrawn && (t.Kind == Mute || t.Kind == Stalled) })
 }

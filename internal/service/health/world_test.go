@@ -15,6 +15,7 @@ const quickSync = 3 * time.Millisecond
 type node struct {
 	*Machine
 	sync, wait time.Duration
+	queue      time.Duration // that its commits stand in, while it has shards
 	troubles   []Kind
 	down, old  bool
 	unapplied  uint64  // of the ten entries that are committed in each tick
@@ -98,8 +99,23 @@ func (w *world) pass(d time.Duration) {
 	}
 }
 
+// commitTime has a commit wait for its own node, for the leader, and for the quickest majority.
+func (w *world) commitTime(n *node) time.Duration {
+	var parts []time.Duration
+	for _, other := range w.nodes {
+		parts = append(parts, other.sync+other.wait+w.trips[[2]*node{w.leader, other}])
+	}
+	slices.Sort(parts)
+	took := 2*(n.sync+n.wait) + w.trips[[2]*node{n, w.leader}] + w.leader.sync + 2*w.leader.wait + parts[len(parts)/2]
+	if !n.withdrawn {
+		took += n.queue
+	}
+	return took + time.Duration(w.dice.Int64N(int64(took/2)))
+}
+
 func (w *world) tick(n *node) {
 	signs := Signs{Sync: n.sync + time.Duration(w.dice.Int64N(int64(n.sync/4))), Wait: n.wait, Leading: w.leader == n, Troubles: n.seen()}
+	signs.Commit = w.commitTime(n)
 	signs.Committed = 10 * uint64(w.now)
 	signs.Applied = (10 - n.unapplied) * uint64(w.now)
 	for _, other := range w.others(n) {

@@ -21,7 +21,7 @@ const (
 const (
 	// DeadAfter is how long the fence of a node that still gives signs of life may stand still.
 	DeadAfter = 2 * time.Second
-	// ExcusedFor is the same while that node, or the one that would take over, is short of processor time.
+	// ExcusedFor is the most that it may, while that node, or the one that would take over, is short of processor time.
 	ExcusedFor = 20 * time.Second
 	// LogEntries are kept in memory, and at most LogBytes of them: ten seconds of a full line.
 	LogEntries = 2000

@@ -87,6 +87,7 @@ type Measurement struct {
 	Unsaved    time.Duration // since the last commit that is saved began
 	Outrun     bool          // the cell writes too fast for a node that is catching up
 	Share      float64       // of the cell's sessions that fall to this node
+	Spared     bool          // most of the cell's nodes commit quickly, so it is not full
 }
 
 // A Machine is the pressure on one node.

@@ -6,7 +6,7 @@ package pressure
 //	slow         one commit is. The node reads fewer of the strangers' packets.
 //	strained     commits have been slow for a second or two. The node takes fewer hellos and fewer
 //	             documents at a time, and tells nobody. A surge, a takeover or a flood ends here.
-//	overloaded   they have stayed slow for half a minute even so. Only a few newcomers are let in (door.go).
+//	overloaded   most nodes' have stayed slow for half a minute even so. Only a few newcomers are let in (door.go).
 
 import (
 	"math/bits"
@@ -78,7 +78,7 @@ func (m *Machine) Time(wait time.Duration, settling bool) {
 	// Slowness counts toward overload only once the milder cure, holding documents back, has been
 	// tried, and not while a takeover explains it.
 	switch {
-	case !s.strained || m.house.seated < leastOverload:
+	case !s.strained || m.measured.Spared || m.house.seated < leastOverload:
 		s.debt = max(s.debt-elapsed, 0)
 	case m.grants.drawn <= 2*leastPool && !settling:
 		s.debt = min(s.debt+elapsed, overloadedAt)

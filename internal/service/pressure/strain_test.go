@@ -95,3 +95,11 @@ func TestAnOverloadedNodeThatRefusesNewcomersTakesAReturn(t *testing.T) {
 		}
 	}
 }
+
+func TestStrainThatMostNodesAreSparedSetsNoPrice(t *testing.T) {
+	m := calmNode()
+	m.measured.Spared = true
+	if endure(m, slowWait, false, 5*time.Minute) {
+		t.Error("one node's trouble is charged to newcomers")
+	}
+}

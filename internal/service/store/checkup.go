@@ -6,11 +6,13 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/health"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/peer"
@@ -24,11 +26,18 @@ const vitalsMethod peer.Method[health.Vitals, health.Vitals] = "wick.vitals/1"
 type checkup struct {
 	service   atomic.Pointer[func() []health.Trouble] // see Examine
 	withdrawn atomic.Bool
+	serving   atomic.Pointer[serving] // nil outside Serve
+	tenure    atomic.Pointer[tenure]  // the latest
 	running   sync.WaitGroup
 
 	mu      sync.Mutex
 	machine *health.Machine
 	room    health.Kind // DiskShort or DiskFull, or else zero
+}
+
+type serving struct {
+	since time.Time
+	queue func() time.Duration // see Handler
 }
 
 func (c *checkup) with(use func(*health.Machine)) {
@@ -52,6 +61,34 @@ func (s *Store) Verdict() (v health.Verdict) {
 func (s *Store) Behind() (behind bool) {
 	s.checkup.with(func(m *health.Machine) { behind = m.Behind() })
 	return behind
+}
+
+// Spared is [health.Machine.Spared]. It never waits.
+func (s *Store) Spared() (spared bool) {
+	s.checkup.with(func(m *health.Machine) { spared = m.Spared() })
+	return spared
+}
+
+// SwallowsPackets is [health.Machine.SwallowsPackets]. It never waits.
+func (s *Store) SwallowsPackets() (swallows bool) {
+	s.checkup.with(func(m *health.Machine) { swallows = m.SwallowsPackets() })
+	return swallows
+}
+
+// commitTime is [health.Signs.Commit]. Even a node with no shard begins a commit at each beat.
+func (s *Store) commitTime() (took time.Duration) {
+	serving := s.checkup.serving.Load()
+	if serving == nil {
+		return 0
+	}
+	if t := s.checkup.tenure.Load(); t != nil {
+		took = time.Duration(t.took.Load())
+	}
+	took = max(took, time.Since(when.Latest(serving.since, s.Pulse()))-beatEvery)
+	if serving.queue != nil {
+		took += serving.queue()
+	}
+	return took
 }
 
 // troubles returns those that the machine cannot find for itself.
@@ -106,12 +143,11 @@ func (s *Store) keepChecking() {
 	c := &s.checkup
 	var calling sync.Map // has as keys the nodes to which a call is under way
 	var passedAt time.Time
-	ticker := time.NewTicker(health.TickEvery)
-	defer ticker.Stop()
 	for {
-		var due time.Time
+		// Ticks at even intervals could all fall in the part of each period in which a quota lets the process run.
+		due := time.Now().Add(health.TickEvery/2 + rand.N(health.TickEvery))
 		select {
-		case due = <-ticker.C:
+		case <-time.After(time.Until(due)):
 		case <-s.ctx.Done():
 			return
 		}
@@ -135,7 +171,7 @@ func (s *Store) keepChecking() {
 
 // tick returns the node that should lead in place of this one, if any.
 func (s *Store) tick(peers []string, wait time.Duration) (heir string) {
-	signs := health.Signs{Peers: peers, Sync: s.replica.SyncTime(), Wait: wait, Leading: s.replica.Leading(), Troubles: s.troubles()}
+	signs := health.Signs{Peers: peers, Sync: s.replica.SyncTime(), Wait: wait, Commit: s.commitTime(), Leading: s.replica.Leading(), Troubles: s.troubles()}
 	signs.Committed, signs.Applied = s.replica.LogIndexes()
 	var withdrawn bool
 	var verdict health.Verdict

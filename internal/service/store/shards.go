@@ -26,7 +26,7 @@ const (
 	deadAfter  = limits.DeadAfter
 	deadRounds = 4
 	roundEvery = beatEvery
-	// excusedFor takes the place of deadAfter while load explains the silence.
+	// excusedFor is the longest silence that load can explain.
 	excusedFor = limits.ExcusedFor
 	// handOverEvery spreads out the loading of sessions that follows each move of a shard. It is also the notice that a shard gets.
 	handOverEvery = 500 * time.Millisecond
@@ -57,6 +57,8 @@ type Handler struct {
 	Returned func(away time.Duration)
 	// Ready, if set, reports whether this node could load a shard quickly. Until then it gets only those that have no owner.
 	Ready func() bool
+	// Queue, if set, returns how long work waits before it is committed. That counts as part of a commit's time.
+	Queue func() time.Duration
 }
 
 // A Shard is this node's ownership of one shard, from when it was gained until
@@ -118,9 +120,12 @@ func (sh *Shard) loseIfStopped() {
 // when it gives them up and returns nil, or until the store stops.
 func (s *Store) Serve(ctx context.Context, h Handler) error {
 	gatherUntil := time.Now().Add(gatherFor)
+	s.checkup.serving.Store(&serving{since: time.Now(), queue: h.Queue})
+	defer s.checkup.serving.Store(nil)
 	for ctx.Err() == nil {
 		t, err := s.beginTenure(ctx)
 		if err == nil {
+			s.checkup.tenure.Store(t)
 			if pulse := s.Pulse(); h.Returned != nil && !pulse.IsZero() {
 				h.Returned(time.Since(pulse))
 			}
@@ -164,11 +169,13 @@ type fence struct {
 	rounds   int       // since then, in which our own fence moved
 	// heard says that the roll call has had the node present during this tenure. One that comes
 	// back may begin a tenure before its signs of life get through again.
-	heard   bool
-	missed  bool // a majority does not hear it now
-	gone    bool // it was heard, and is missed
-	excused bool // see [health.Machine.Excuses]
-	tooSlow bool // see [health.Machine.TooSlow]
+	heard  bool
+	missed bool // a majority does not hear it now
+	gone   bool // it was heard, and is missed
+
+	excuse   time.Duration // see [health.Machine.Excuse]
+	tooSlow  bool          // see [health.Machine.TooSlow]
+	burdened bool          // see [health.Machine.Burdened]
 }
 
 // A table is who is alive and who owns what, at one revision.
@@ -394,13 +401,13 @@ func (k *keeper) claims(tab *table) (ops []replica.Op) {
 // for it go first, and no more can follow.
 func (k *keeper) handOver(tab *table) []replica.Op {
 	load := tab.load()
-	// Moving a shard helps only if the two differ by two or more, and the heir is ready, is saving and can be called.
+	// Moving a shard helps only if the two differ by two or more, and the heir is ready, is saving in good time and can be called.
 	if load[k.tenure.name] == 0 || load[k.tenure.name] < load[lightest(load)]+2 {
 		k.giveNotice(nil)
 		return nil
 	}
 	heir := lightest(load)
-	if !tab.settled() || tab.unready[heir] || k.fences[heir].rounds > 1 || k.fences[heir].missed {
+	if f := k.fences[heir]; !tab.settled() || tab.unready[heir] || f.rounds > 1 || f.missed || f.burdened {
 		return nil
 	}
 	i := slices.Index(tab.owners[:], k.tenure.name)

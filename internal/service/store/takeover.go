@@ -22,18 +22,19 @@ func (k *keeper) noteGone(isGone func(address string) bool) {
 func (k *keeper) noteHealth(tab *table, m *health.Machine) {
 	for name, f := range k.fences {
 		owns := slices.Contains(tab.owners[:], name)
-		f.excused = m.Excuses(addressOf(name)) || !tab.mayOwn(name) && !owns
+		f.excuse = m.Excuse(addressOf(name))
+		if !tab.mayOwn(name) && !owns {
+			f.excuse = excusedFor
+		}
+		f.burdened = m.Burdened(addressOf(name))
 		f.tooSlow = owns && m.TooSlow(addressOf(name))
 	}
 }
 
 // patience returns how long a fence may stand still. A node whose own commits are slow asks no more of another's.
 func (k *keeper) patience(f *fence) time.Duration {
-	if f.excused {
-		return excusedFor
-	}
 	own := deadRounds * slices.Max(k.took[:])
-	return min(max(deadAfter, own), excusedFor)
+	return min(max(deadAfter, own, f.excuse), excusedFor)
 }
 
 // silent returns the other nodes' tenures that are to be ended, in order.

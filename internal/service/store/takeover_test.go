@@ -38,8 +38,8 @@ func TestWhichTenuresAreEnded(t *testing.T) {
 	k.took[0] = deadAfter
 	check(nil)
 	k.took[0] = 0
-	slow.excused = true
-	k.fences["dead/1"].excused = true
+	slow.excuse = time.Hour
+	k.fences["dead/1"].excuse = time.Hour
 	check([]string{"dead"}, "dead/1")
 	slow.since = time.Now().Add(-excusedFor)
 	check(nil, "slow/1")
@@ -55,7 +55,7 @@ func TestANodeThatHasWithdrawnIsExcusedOnceItOwnsNothing(t *testing.T) {
 	k := &keeper{tenure: &tenure{name: "self/1"}}
 	k.observe(tab, false)
 	k.noteHealth(tab, health.New("self"))
-	if !k.fences["done/1"].excused || k.fences["owner/1"].excused {
+	if k.fences["done/1"].excuse != excusedFor || k.fences["owner/1"].excuse != 0 {
 		t.Errorf("they stand as %+v and %+v", k.fences["done/1"], k.fences["owner/1"])
 	}
 }

@@ -62,6 +62,13 @@ func (c *rollCall) greet(from string, misses []string) {
 	c.hear(from, misses)
 }
 
+// refused notes that nothing listens at an address. That is no lateness, so it needs no patience.
+func (c *rollCall) refused(address string) {
+	if a := c.others[address]; a != nil {
+		a.quiet = max(a.quiet, mostPatience+1)
+	}
+}
+
 // tick lets one signEvery pass.
 func (c *rollCall) tick() {
 	c.ticks++

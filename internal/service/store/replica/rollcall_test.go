@@ -97,3 +97,13 @@ func TestAQuickRestartIsNotLateness(t *testing.T) {
 		t.Errorf("patience is %d ticks", patience)
 	}
 }
+
+func TestARefusedConnectionNeedsNoPatienceButStillAMajority(t *testing.T) {
+	h := newHall("a", "b", "c")
+	h.pass(mostPatience/2, without("c"))
+	h.pass(1, allLinks) // so that all are as patient as they can be
+	h["a"].refused("c")
+	h.expect(t, 1, without("c"))
+	h["b"].refused("c")
+	h.expect(t, 1, without("c"), "c")
+}

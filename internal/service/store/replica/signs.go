@@ -3,12 +3,15 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/base/sockets"
 )
 
 const (
@@ -192,6 +195,9 @@ func (s *Replica) keepListening(ctx context.Context, address string) {
 // listenTo takes one node's signs until the connection fails.
 func (s *Replica) listenTo(ctx context.Context, address string) {
 	body, err := s.peers.Follow(ctx, address, signsStream)
+	if errors.Is(err, sockets.ErrRefused) {
+		s.updateRoll(func(roll *rollCall) { roll.refused(address) })
+	}
 	if err != nil {
 		return
 	}
