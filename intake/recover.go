@@ -59,7 +59,7 @@ type Recovery struct {
 	Remote bool
 	// Progress, if set, is told how much of the work is done. The total may grow.
 	Progress func(done, total int)
-	// Waiting, if set, is called if the recovery has to wait for the authorities to give the cell up. That takes under a minute.
+	// Waiting, if set, is called if the recovery has to wait for the authorities to give the cell up. That takes about a minute.
 	Waiting func()
 }
 

@@ -28,6 +28,8 @@ const (
 	downStarts       = "an archive that the disk knows to be down need not answer a start"
 	wordCoversAll    = "an operator's word covers a stretch that begins long after it"
 	claimsAtOnce     = "a restore does not outwait an operator's word"
+	claimsInABreak   = "a restore does not outwait a short break"
+	memoryOfAnyDisk  = "a machine's memory vouches for any disk"
 	copyPasses       = "a restore takes a copy for the archive"
 	firstNamesCount  = "a restore goes by the names in an old snapshot"
 	wordOnlyAtAStart = "an operator's word is taken only at a start"
@@ -79,6 +81,8 @@ type witnessState struct {
 	copied         witnessArchive // of archive 0, the only one that is put back
 	damaged        archiveSet     // since it last took a write or a claim
 	wentBack       bool
+	short          bool // the lease was cleared under a ShortBreak before this stretch, or before now if there is none
+	memory         int8 // the machine's, of the disk's last write; zero after a reboot
 	word           wordAge
 	restore        restorePhase
 	fences         archiveSet // which of the archives must stop the replaced cell
@@ -104,6 +108,10 @@ func (w witnessWorld) steps(s *witnessState, to func(*witnessState, step, string
 	try := func(how step, change func(*witnessState)) {
 		next := *s
 		change(&next)
+		if next.confirms() {
+			next.short = true
+			next.memory = next.disk.write
+		}
 		to(&next, how, w.judge(&next))
 	}
 	if s.serves && s.wentBack || s.confirms() && s.restore == hasEnded {
@@ -138,6 +146,12 @@ func (s *witnessState) confirms() bool { return s.serves && s.hears && s.cleared
 
 func (w witnessWorld) deskSteps(s *witnessState, try witnessTry) {
 	try(step{format: "the desk restarts"}, func(s *witnessState) { s.witnessDesk = witnessDesk{} })
+	if !s.hears {
+		try(step{format: "the break grows long, or the machine reboots"}, func(s *witnessState) {
+			s.short = false
+			s.memory = 0
+		})
+	}
 	if !s.serves && w.goesBack {
 		try(step{format: "the disk is copied"}, func(s *witnessState) { s.diskCopy = s.disk })
 		try(step{format: "the disk is put back"}, func(s *witnessState) {
@@ -193,6 +207,8 @@ func (w witnessWorld) answer(s *witnessState, a int) {
 	switch {
 	case s.serves && (w.bug == anyClears || w.bug == ownLogClears && showsLog), !s.serves && w.bug == ownLogStarts && showsLog:
 		needed = 1 << a
+	case !s.serves && s.memory != 0 && (s.memory <= s.disk.write || w.bug == memoryOfAnyDisk):
+		needed = 1 << a
 	case s.serves && w.bug == downClears, !s.serves && w.bug == downStarts:
 		needed = needed&^s.disk.down | 1<<a
 	}
@@ -211,7 +227,10 @@ func (w witnessWorld) answer(s *witnessState, a int) {
 		}
 	}
 	var l archivelog.Lease
-	l.Clear(listed...)
+	if s.short {
+		l.Last = ago(2)
+	}
+	l.Listed(ago(1), listed...)
 	s.cleared = s.cleared || l.IsCleared(ago(1))
 }
 
@@ -254,7 +273,7 @@ func (w witnessWorld) restoreSteps(s *witnessState, try witnessTry) {
 	if s.restore == notBegun && w.restores {
 		try(step{format: "a restore begins"}, func(s *witnessState) { s.restore = foundQuiet })
 	}
-	if s.restore != foundQuiet || s.hears || s.word == freshWord && w.bug != claimsAtOnce {
+	if s.restore != foundQuiet || s.hears || s.word == freshWord && w.bug != claimsAtOnce || s.short && w.bug != claimsInABreak {
 		return
 	}
 	for given := archiveSet(1); given < 1<<witnessArchives; given++ {
@@ -327,10 +346,10 @@ func TestOnlyEveryArchiveOrAnOperatorVouchesForACell(t *testing.T) {
 	if *large {
 		check("large/both", witnessWorld{restores: true, goesBack: true}, "")
 	}
-	for _, bug := range []string{anyClears, ownLogClears, downClears, wordCoversAll, claimsAtOnce, copyPasses, firstNamesCount} {
+	for _, bug := range []string{anyClears, ownLogClears, downClears, wordCoversAll, claimsAtOnce, claimsInABreak, copyPasses, firstNamesCount} {
 		check("planted: "+bug, witnessWorld{restores: true, bug: bug}, replacedConfirms)
 	}
-	for _, bug := range []string{ownLogStarts, downStarts} {
+	for _, bug := range []string{ownLogStarts, downStarts, memoryOfAnyDisk} {
 		check("planted: "+bug, witnessWorld{goesBack: true, bug: bug}, oldDiskServes)
 	}
 	check("planted: "+wordOnlyAtAStart, witnessWorld{bug: wordOnlyAtAStart}, waitsForGood)

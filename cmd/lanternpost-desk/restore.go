@@ -110,7 +110,7 @@ func (c restoreCmd) run(ctx context.Context) error {
 	cfg.node.Archives = store.Logs()
 	r := intake.Recovery{Root: c.Root, Force: c.Force, Stopped: c.DesksAreOff}
 	r.Waiting = func() {
-		fmt.Println("\nWaiting for the authorities to give the old desks up. That takes under a minute.")
+		fmt.Println("\nWaiting for the authorities to give the old desks up. That takes about a minute.")
 	}
 	if c.Rehearse {
 		return c.rehearse(ctx, cfg, store, r)

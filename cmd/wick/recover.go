@@ -32,7 +32,7 @@ type fromArchives struct {
 func (c *clusterRestore) recover(ctx context.Context, cfg intake.Config) error {
 	r := intake.Recovery{Root: c.Root, Died: c.Died, Force: c.Force, GoBack: c.GoBack, Stopped: c.NodesAreOff}
 	r.Waiting = func() {
-		fmt.Println("Waiting for the authorities to give the old nodes up. That takes under a minute.")
+		fmt.Println("Waiting for the authorities to give the old nodes up. That takes about a minute.")
 	}
 	if c.File != "" {
 		backup, err := openCellBackup(c.File, uint8(cfg.Cell))

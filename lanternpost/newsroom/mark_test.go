@@ -155,19 +155,18 @@ func testAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 	if _, err := archive.Copy(ctx, theirs, ours); err == nil {
 		t.Error("a restore takes it from its own newsroom")
 	}
-	if _, err := rig.Start(t, 1, 0, newsroom.Config{Archive: archive.Mirror(theirs, newsroom.Folder(t.TempDir()))}).Rooms[0].Archive().Keep(ctx, []byte("more")); err == nil {
-		t.Error("a new newsroom uses it")
-	}
 	logged := must.Get(theirs.Logs()[0].List(ctx, "log/0/", ""))(t)
-	brief, stop := context.WithTimeout(ctx, time.Minute)
-	defer stop()
-	alone, err := newsroom.Open(brief, newsroom.Config{Intake: testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0], Archive: theirs})
-	if err == nil {
-		_, err = alone.Archive().Keep(ctx, []byte("more"))
-		alone.Close()
-	}
-	if err == nil || !slices.Equal(logged, must.Get(theirs.Logs()[0].List(ctx, "log/0/", ""))(t)) || archive.CheckMark(ctx, theirs, neighbour.Dir()) != nil {
-		t.Error("a new newsroom that has no other uses it")
+	for _, given := range []newsroom.Archive{archive.Mirror(theirs, newsroom.Folder(t.TempDir())), theirs} {
+		brief, stop := context.WithTimeout(ctx, time.Minute)
+		defer stop()
+		fresh, err := newsroom.Open(brief, newsroom.Config{Intake: testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0], Archive: given})
+		if err == nil {
+			_, err = fresh.Archive().Keep(ctx, []byte("more"))
+			fresh.Close()
+		}
+		if err == nil || !slices.Equal(logged, must.Get(theirs.Logs()[0].List(ctx, "log/0/", ""))(t)) || archive.CheckMark(ctx, theirs, neighbour.Dir()) != nil {
+			t.Errorf("a new newsroom with %v uses it", given)
+		}
 	}
 	backup := newsroom.Folder(t.TempDir())
 	must.Get(archive.BackUp(ctx, backup, ours))(t)

@@ -79,6 +79,11 @@ func (h History) beat(number uint64) Beat {
 
 func (h History) has(b Beat) bool { return h.beat(b.Number) == b }
 
+// Extends reports whether h has the last beat of another history.
+func (h History) Extends(g History) bool {
+	return h.Era == g.Era && g.Last != 0 && h.has(g.beat(g.Last))
+}
+
 // lacks is not the opposite of has: neither holds of a beat that has been forgotten.
 func (h History) lacks(b Beat) bool {
 	return b.Number > h.Last || !h.has(b) && h.beat(b.Number) != Beat{}

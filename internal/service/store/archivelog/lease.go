@@ -14,9 +14,11 @@ const (
 	// OutwaitStall is for a forced recovery of a cell that may still run. A stall is either a break, or over in time
 	// for the cell to meet the claim within this. model/stalls_test.go searches that.
 	OutwaitStall = 10 * time.Second
-	// WordLasts is how long an operator's word that no recovery has begun stays good: none claims sooner after it begins.
-	// It outlasts a cell's start beside an archive that hangs.
+	// WordLasts is how long a recovery waits before it claims, once the authorities have shown the cell to be quiet. So an operator's
+	// word that none has begun stays good for that long, which outlasts a cell's start beside an archive that hangs.
 	WordLasts = 30 * time.Second
+	// ShortBreak is too short for that wait, though a node takes 6 s to notice a silence.
+	ShortBreak = WordLasts - 10*time.Second
 )
 
 // A Lease lets a node confirm writes that some archive lacks. It holds if every archive has shown no claim in the last
@@ -29,6 +31,7 @@ const (
 type Lease struct {
 	Until    time.Time // it holds until then, whoever is heard
 	Cleared  time.Time // every archive has shown no claim since then, or a cleared node or an operator has answered for them
+	Last     time.Time // when it was last seen to be cleared
 	Archived int64     // every archive has the writes before this revision, so those need no lease
 }
 
@@ -45,9 +48,28 @@ func (l *Lease) Renew(stored ...time.Time) {
 	l.Until = later(l.Until, oldest.Add(LeaseFor))
 }
 
-// Clear takes, for every archive, when its last listing began that has shown no claim.
-func (l *Lease) Clear(listed ...time.Time) {
-	l.Cleared = later(l.Cleared, slices.MinFunc(listed, time.Time.Compare))
+// Clear takes the time as of which no recovery had replaced the cell.
+func (l *Lease) Clear(asOf time.Time) { l.Cleared = later(l.Cleared, asOf) }
+
+// Listed takes, for every archive, when its last listing began that has shown no claim. After a [ShortBreak] one is enough,
+// since only a forced recovery can have come.
+func (l *Lease) Listed(heardSince time.Time, began ...time.Time) {
+	if !heardSince.IsZero() && Between(l.Last, heardSince) < ShortBreak {
+		l.Clear(slices.MaxFunc(began, time.Time.Compare))
+	}
+	l.Clear(slices.MinFunc(began, time.Time.Compare))
+}
+
+// Note keeps [Lease.Last]. The less often it is called, the longer a break seems.
+func (l *Lease) Note(now, heardSince time.Time) {
+	if l.IsCleared(heardSince) {
+		l.Last = now
+	}
+}
+
+// Between goes by the time of day too, since the monotonic clock stands still while a machine is suspended.
+func Between(from, to time.Time) time.Duration {
+	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
 
 // WordCovers reports whether an operator's word, of some age, may clear a stretch of hearing that has lasted so long.

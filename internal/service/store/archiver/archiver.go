@@ -20,6 +20,7 @@
 //	reach.go     by way of the other nodes, if only they reach an archive
 //	barrier.go   wait until they are stored
 //	lease.go     confirm writes meanwhile, and store the last of them when the cell is replaced
+//	memory.go    and let the machine vouch for a quick restart
 //	archive.go   an archive's folder, with a limit on each request
 //	recover.go   rebuild a spool, with replay.go
 //	stopped.go   once the earlier cluster is proved to confirm no more
@@ -76,6 +77,7 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 		return nil, err
 	}
 	a.origin = rec.Origin
+	a.lease.held.Last = recall(a.cfg, rec.History)
 	if !a.origin.Rehearsal {
 		a.archives, err = archivesOf(a.cfg, &a.metrics)
 		if err != nil {
@@ -213,10 +215,14 @@ func (a *Archiver) keepLeading() {
 	}
 }
 
-// keepReading stops the node once the record has a refusal.
+// keepReading has the machine remember each record, and stops the node once one has a refusal.
 func (a *Archiver) keepReading() {
 	for sleep(a.ctx, pollEvery*2) {
-		if _, _, err := a.read(); isRefusal(err) {
+		rec, _, err := a.read()
+		if err == nil {
+			a.remember(rec.History)
+		}
+		if isRefusal(err) {
 			if !a.replica.Lone() {
 				sleep(a.ctx, farewell)
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -56,7 +58,7 @@ func TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart(t *testing.T) {
 		c.runFor(2 * time.Second)
 		c.skew.Add(int64(2 * archivelog.SnapshotEvery))
 		folder.Down.Store(true)
-		c.startOnAWord()
+		c.start()
 		time.Sleep(5 * time.Second)
 		c.stop()
 		copied := archiveWith(folder.Objects())
@@ -75,7 +77,7 @@ func TestAnEmptiedBucketClearsNoLease(t *testing.T) {
 		c.archives[0].Down.Store(true)
 		c.archives[1].Down.Store(true)
 		hear(c, time.Time{})
-		time.Sleep(archivelog.OutwaitStall)
+		time.Sleep(archivelog.WordLasts)
 		c.archives[0].Change(func(objects map[string][]byte) { clear(objects) })
 		c.archives[0].Down.Store(false)
 		hear(c, time.Now())
@@ -159,10 +161,48 @@ func TestDesksRestartInTurnBesideADeadArchive(t *testing.T) {
 	})
 }
 
+func TestAQuickRestartNeedsOneArchive(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			c := newCell(t, size, twoArchives())
+			time.Sleep(time.Second)
+			c.archives[0].Hung.Store(true)
+			for _, when := range []string{"after a restart", "after another"} {
+				c.stop()
+				c.start()
+				time.Sleep(10 * time.Second) // a lone node's write waits that long for an archive that hangs
+				expectSwaps(c, when, true)
+			}
+			hear(c, time.Time{})
+			time.Sleep(archivelog.OutwaitStall)
+			hear(c, time.Now())
+			expectSwaps(c, "after a short break", true)
+		})
+	}
+}
+
+func TestAMachineVouchesForNoDiskThatHasJustGoneBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 1, twoArchives())
+		c.runFor(2 * time.Second)
+		snapshot := c.copyDisks()
+		objects := c.archives[0].Objects()
+		c.runFor(2 * time.Second)
+		c.archives[1].Down.Store(true)
+		c.archives[0].Change(func(now map[string][]byte) {
+			clear(now)
+			maps.Copy(now, objects)
+		})
+		must.Succeed(t, errors.Join(os.RemoveAll(c.nodes[0].cfg.Dir), os.Rename(snapshot.nodes[0].cfg.Dir, c.nodes[0].cfg.Dir)))
+		c.expectNoStart()
+	})
+}
+
 func TestOneWordStartsACellBesideADeadArchive(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCell(t, 3, twoArchives())
 		c.stop()
+		time.Sleep(archivelog.ShortBreak)
 		c.archives[0].Hung.Store(true)
 		c.startOnAWord()
 		expectSwaps(c, "on the word", true)

@@ -29,7 +29,7 @@ const grantMethod peer.Method[peer.None, archivelog.Grant] = "wick.lease/1"
 type lease struct {
 	mu      sync.Mutex
 	held    archivelog.Lease
-	listed  []time.Time      // by archive, for [archivelog.Lease.Clear]
+	listed  []time.Time      // by archive, for [archivelog.Lease.Listed]
 	network func() time.Time // nil until there is one
 	warned  time.Time
 }
@@ -203,9 +203,9 @@ func (a *Archiver) lookForClaim(i int, in archive) {
 	listing, unlisted := in.listWithin(a.ctx, latest.Prefix(), requestPatience)
 	rec, _, err = a.read()
 	if cmp.Or(unlisted, err, rec.History.Check(listing)) == nil {
-		a.lease.with(func(held *archivelog.Lease, _ time.Time) {
+		a.lease.with(func(held *archivelog.Lease, heardSince time.Time) {
 			a.lease.listed[i] = began
-			held.Clear(a.lease.listed...)
+			held.Listed(heardSince, a.lease.listed...)
 		})
 	}
 }

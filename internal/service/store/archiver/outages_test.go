@@ -66,17 +66,13 @@ func testALoneNodeGoesOnWithoutArchivesThatHang(t *testing.T) {
 			}
 		}
 	}
-	for _, when := range []string{"as it runs", "after a start at which both answered"} {
+	for _, when := range []string{"as it runs", "after a start at which one answered"} {
 		expectWrites(when)
 		c.stop()
-		for _, a := range c.archives {
-			a.Hung.Store(false)
-		}
+		c.archives[1].Hung.Store(false)
 		c.start()
 		time.Sleep(time.Second)
-		for _, a := range c.archives {
-			a.Hung.Store(true)
-		}
+		c.archives[1].Hung.Store(true)
 	}
 	c.stop()
 	c.startOnAWord()

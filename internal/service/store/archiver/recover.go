@@ -144,7 +144,7 @@ func (r *recovery) run(ctx context.Context) error {
 		return err
 	}
 	listened := time.Now().Add(archivelog.Outwait) // rule 17
-	wordEnds := r.endOfWord()
+	mustWait := r.Mode == archivelog.Restore && !r.Stopped && r.Authorities != nil
 	if r.Copy != nil {
 		if err := r.takeCopy(ctx, listings); err != nil {
 			return err
@@ -180,12 +180,13 @@ func (r *recovery) run(ctx context.Context) error {
 		if err != nil || step.Done() {
 			return err
 		}
-		if step.Claim != (archivelog.Era{}) && listened.Before(wordEnds) {
+		if step.Claim != (archivelog.Era{}) && mustWait {
 			if err := r.checkBeforeWaiting(ctx, listings); err != nil {
 				return err
 			}
 			r.rules = undecided
-			listened = wordEnds
+			mustWait = false
+			listened = time.Now().Add(archivelog.WordLasts)
 			continue
 		}
 		if err := cmp.Or(r.replay(ctx, step.Read), ctx.Err()); err != nil {

@@ -23,15 +23,7 @@ type Authorities interface {
 	EndedAt(end time.Time) bool
 }
 
-// endOfWord returns when a recovery that begins now may claim. An operator may just have vouched that none had begun.
-func (r *recovery) endOfWord() time.Time {
-	if r.Mode != archivelog.Restore || r.Stopped || r.Authorities == nil {
-		return time.Time{}
-	}
-	return time.Now().Add(archivelog.WordLasts)
-}
-
-// checkBeforeWaiting spares the operator that wait, if it would end in a refusal.
+// checkBeforeWaiting begins the wait of [archivelog.WordLasts]. The next check fails if the authorities have heard the cell meanwhile.
 func (r *recovery) checkBeforeWaiting(ctx context.Context, listings []archivelog.Listing) error {
 	err := r.checkStopped(ctx, listings)
 	if err == nil && r.Waiting != nil {

@@ -2,7 +2,7 @@ package replica
 
 // Every disk at hand may have gone back, even to before other nodes joined, and a snapshot leaves no trace of that.
 // So unless a running node vouches for them, they are checked against the head of the cell's log in every archive, or wait for an operator's word.
-// One archive is not enough: it may have gone back with the disks, and would then show just what a sound one does.
+// One archive may have gone back with the disks, and would show just what a sound one does. So it is enough only after a quick restart.
 
 import (
 	"context"
@@ -29,9 +29,11 @@ func (s *Replica) awaitHead(ctx context.Context, copies []report, reports map[st
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := s.checkHead(asking, copies, func(int) bool {
+	// That shows only this disk to be sound. But the others each need as much, and a majority of sound disks has every write.
+	remembered := s.cfg.Remembers != nil && s.cfg.Remembers(s.cfg, reports[s.cfg.Address].Beats)
+	passed, err := s.checkHead(asking, copies, func(passed int) bool {
 		// After a word, package archiver still asks the slow ones. And the others may reach an archive that this node does not.
-		return s.word.coversStart(copies, reports) || leaderOf(0, s.survey(asking, pollTimeout)).Leader
+		return remembered && passed > 0 || s.word.coversStart(copies, reports) || leaderOf(0, s.survey(asking, pollTimeout)).Leader
 	})
 	if isOutdated(err) {
 		// The others may have begun to serve since they reported.
@@ -42,7 +44,7 @@ func (s *Replica) awaitHead(ctx context.Context, copies []report, reports map[st
 		s.outdated = err
 		return ""
 	}
-	if err == nil || vouched || s.word.coversStart(copies, reports) {
+	if err == nil || vouched || remembered && passed > 0 || s.word.coversStart(copies, reports) {
 		return ""
 	}
 	return fmt.Sprintf("every archive to show the cell's log (%s): no node serves, and any of them may know that these disks are not the latest. %s", oneLine(err), orProceed)

@@ -111,7 +111,7 @@ func (a *Admin) askVouched(ctx context.Context, address string, stretch int64) V
 // for the node's stretch, it fails once the archives have had their time to clear the lease.
 func (a *Admin) vouchFor(ctx context.Context, address string, given time.Time) (confirms bool, _ error) {
 	answer := a.askVouched(ctx, address, 0)
-	age := max(time.Since(given), time.Since(given.Round(0))) // this machine may have been suspended
+	age := archivelog.Between(given, time.Now())
 	switch {
 	case answer.Confirms:
 		return true, nil

@@ -1,0 +1,78 @@
+package volatile
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	prefix  = "/dev/shm/wick-volatile-"
+	keptFor = time.Minute
+	// Each file begins with the machine's uptime.
+	stampSize = 8
+)
+
+var sweeping sync.Once
+
+func pathOf(name string) string { return fmt.Sprintf("%s%x", prefix, sha256.Sum256([]byte(name))) }
+
+// uptime counts a suspend too, and nobody can set it.
+func uptime() time.Duration {
+	var now unix.Timespec
+	unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every kernel that Go runs on has it
+	return time.Duration(now.Nano())
+}
+
+// Put replaces a value, or else removes the earlier one.
+func Put(name string, value []byte) {
+	sweeping.Do(sweep)
+	path := pathOf(name)
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path))
+	if err != nil {
+		os.Remove(path)
+		return
+	}
+	_, err = f.Write(append(binary.BigEndian.AppendUint64(nil, uint64(uptime())), value...))
+	if errors.Join(err, f.Close()) != nil || os.Rename(f.Name(), path) != nil {
+		os.Remove(f.Name())
+		os.Remove(path)
+	}
+}
+
+// Get returns a value and how long ago it was put, or nil.
+func Get(name string) (value []byte, age time.Duration) { return read(pathOf(name)) }
+
+func read(path string) (value []byte, age time.Duration) {
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0) // any user may have put something there
+	if err != nil {
+		return nil, 0
+	}
+	defer f.Close()
+	var file unix.Stat_t
+	if unix.Fstat(int(f.Fd()), &file) != nil || int(file.Uid) != os.Geteuid() {
+		return nil, 0
+	}
+	text, err := io.ReadAll(f)
+	if err != nil || len(text) < stampSize {
+		return nil, 0
+	}
+	return text[stampSize:], uptime() - time.Duration(binary.BigEndian.Uint64(text))
+}
+
+func sweep() {
+	paths, _ := filepath.Glob(prefix + "*") // the pattern is well formed
+	for _, path := range paths {
+		if _, age := read(path); age > keptFor {
+			os.Remove(path)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package archiver
+
+// When every node restarts at once, as a lone one always does, no running node can vouch for the others. Each machine's memory still can,
+// since no snapshot of a disk takes that back. It says how far the spool had got, and when the lease was last cleared.
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/base/volatile"
+	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/replica"
+)
+
+type memory struct {
+	History archivelog.History
+	Time    time.Time
+	Ago     time.Duration // since the lease was last cleared
+}
+
+func memoryName(cfg replica.Config) string {
+	dir, _ := filepath.Abs(cfg.Dir) // the history is what tells spools apart
+	return cfg.Address + " " + dir
+}
+
+// remember has the lease note that it is cleared, and passes that on to the node's next process.
+func (a *Archiver) remember(h archivelog.History) {
+	m := memory{History: h, Time: time.Now()}
+	a.lease.with(func(held *archivelog.Lease, heardSince time.Time) {
+		held.Note(m.Time, heardSince)
+		m.Ago = min(archivelog.Between(held.Last, m.Time), archivelog.ShortBreak)
+	})
+	if len(a.archives) > 1 {
+		text, _ := json.Marshal(m) // it always encodes
+		volatile.Put(memoryName(a.cfg), text)
+	}
+}
+
+// recall returns when the lease was last cleared. It is zero unless that was under [archivelog.ShortBreak] ago,
+// and one of a disk's histories has all that the memory does.
+func recall(cfg replica.Config, histories ...archivelog.History) (cleared time.Time) {
+	var m memory
+	text, age := volatile.Get(memoryName(cfg))
+	if json.Unmarshal(text, &m) != nil || !slices.ContainsFunc(histories, func(h archivelog.History) bool { return h.Extends(m.History) }) {
+		return time.Time{}
+	}
+	if ago := m.Ago + max(age, time.Since(m.Time)); ago < archivelog.ShortBreak {
+		return time.Now().Add(-ago)
+	}
+	return time.Time{}
+}
+
+// Remembers reports whether this machine vouches for its node's disk, given every record that the disk's log has.
+func Remembers(cfg replica.Config, records [][]byte) bool {
+	var histories []archivelog.History
+	for _, text := range records {
+		rec, _ := parseRecord(text) // one that is malformed extends nothing
+		histories = append(histories, rec.History)
+	}
+	return !recall(cfg, histories...).IsZero()
+}
