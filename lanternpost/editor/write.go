@@ -58,7 +58,7 @@ func (p *Program) Submit(ctx context.Context, s screens.Submission) ([]int, erro
 // submit gives errMayRepeat, and sends nothing, if it is to look first and the first message may be a repeat that a desk would refuse.
 func (p *Program) submit(ctx context.Context, s screens.Submission, lookFirst bool) ([]int, error) {
 	return p.write(ctx, s.Target, p.backlog.vouchesFor(s.ID), func(k *keyring, c *conversation) (batch, error) {
-		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages), Content: s.Content}}
+		b := batch{Submission: screens.Submission{Target: s.Target, Messages: slices.Clone(s.Messages), Content: s.Content, Queued: s.Queued}}
 		if !c.plain(k) || slices.ContainsFunc(s.Messages, func(m filing.Message) bool { return m.Note }) {
 			err := p.checkWriter(k, c)
 			if err == nil && lookFirst && len(s.Messages) > 0 && p.mayRepeat(k, c, s.Messages[0]) {

@@ -153,7 +153,7 @@ func (m method[Q, A]) askPatiently(ctx context.Context, desk string, ask try[A])
 	for {
 		value, rest, err := ask(desk)
 		after := screens.RetryAfter(err)
-		if after == 0 || time.Until(until) < after+slack {
+		if after == 0 || m.impatient || time.Until(until) < after+slack {
 			return value, rest, err
 		}
 		when.Sleep(waiting, after)

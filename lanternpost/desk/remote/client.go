@@ -83,7 +83,9 @@ func (c *Client) Submit(ctx context.Context, s screens.Submission) ([]int, error
 	if s.Content != nil {
 		return attach.call(ctx, c, s)
 	}
-	positions, _, err := submit.atEachDesk(ctx, c, func(desk string) ([]int, io.ReadCloser, error) {
+	m := submit
+	m.impatient = s.Queued
+	positions, _, err := m.atEachDesk(ctx, c, func(desk string) ([]int, io.ReadCloser, error) {
 		positions, err := c.SubmitTo(ctx, desk, s)
 		return positions, nil, err
 	})

@@ -74,6 +74,9 @@ func TestABusyDeskIsAskedAgainWhenItSays(t *testing.T) {
 
 		began := time.Now()
 		freeAt = began.Add(time.Hour)
+		if _, err := c.Submit(t.Context(), screens.Submission{Queued: true}); screens.RetryAfter(err) != 3*time.Second || asked.Load() != 4 {
+			t.Errorf("a batch, which its script may add to, gave %v after %d tries", err, asked.Load()-3)
+		}
 		if _, err := c.Submit(t.Context(), screens.Submission{}); screens.RetryAfter(err) != 3*time.Second || time.Since(began) > screens.Patience {
 			t.Errorf("a desk that stays busy gave %v, after %v", err, time.Since(began))
 		}

@@ -35,6 +35,8 @@ type terms struct {
 	open bool
 	// repeatable says that it does no harm for two desks to serve one call, in either order.
 	repeatable bool
+	// impatient says that a busy desk is not asked again. That is left to the caller.
+	impatient bool
 	// limit is the time that a desk gives it. Zero is no limit.
 	limit time.Duration
 }

@@ -242,7 +242,7 @@ type batchJSON struct {
 }
 
 func (s *Screens) apiSend(v *visit, m messageJSON) error {
-	positions, err := s.send(v, m.Plain, m.message(m.Note))
+	positions, err := s.send(v, Submission{Messages: []filing.Message{m.message(m.Note)}, Plain: m.Plain})
 	if err != nil {
 		return err
 	}
@@ -257,7 +257,7 @@ func (s *Screens) apiSendBatch(v *visit, batch batchJSON) error {
 	if len(messages) == 0 {
 		return BadInput("The batch is empty. List its messages.")
 	}
-	positions, err := s.send(v, batch.Plain, messages...)
+	positions, err := s.send(v, Submission{Messages: messages, Plain: batch.Plain, Queued: true})
 	if err != nil {
 		return err
 	}

@@ -237,13 +237,14 @@ func (s *Screens) answering(v *visit) error {
 var errSealedTwice = BadInput("Give this program the text. It does the sealing.")
 
 // send saves one note, or some replies, and returns their positions.
-func (s *Screens) send(v *visit, plain bool, messages ...filing.Message) ([]int, error) {
-	for _, m := range messages {
+func (s *Screens) send(v *visit, submission Submission) ([]int, error) {
+	for _, m := range submission.Messages {
 		if err := s.check(m); err != nil {
 			return nil, err
 		}
 	}
-	return s.store.Submit(v.ctx, Submission{Target: v.Target, Messages: messages, Plain: plain})
+	submission.Target = v.Target
+	return s.store.Submit(v.ctx, submission)
 }
 
 func (s *Screens) check(m filing.Message) error {
@@ -297,7 +298,7 @@ func (s *Screens) sendForm(v *visit, m filing.Message, box string) error {
 		return ErrNoID
 	}
 	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", id, m.Note, m.Text)))
-	_, err := s.send(v, v.r.PostForm.Has("plain"), m)
+	_, err := s.send(v, Submission{Messages: []filing.Message{m}, Plain: v.r.PostForm.Has("plain")})
 	if err == nil && v.r.PostForm.Has("next") && !v.live() {
 		return v.redirect(nextAfter(v.r.PostForm.Get("next")))
 	}

@@ -141,6 +141,8 @@ type Submission struct {
 	Content func() io.Reader `json:"-"`
 	// Plain says that the editor knows that the source has no key, and that a reply goes unsealed.
 	Plain bool `json:",omitempty"`
+	// Queued says that the caller batches what has queued. It is told at once that a desk is busy, so that its next try can have more.
+	Queued bool `json:"-"`
 	// FromSafe tells the audit log that the messages are the safe's answer.
 	FromSafe bool `json:",omitempty"`
 	// Repeats, if set, is the position at which the editor's program has found the one message, which then has no text.
