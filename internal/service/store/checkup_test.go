@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/base/netio"
 	"example.org/wick/internal/rigs/virtual"
@@ -50,6 +51,32 @@ func testANodeThatCannotBeCalledGivesUpItsShards(t *testing.T) {
 	shut.anyShard(t)
 	countAll(t, l, sound)
 	eventually(t, "all to be well", func() bool { return len(shut.Verdict())+len(sound.Verdict()) == 0 })
+}
+
+func TestANodeWhoseWorkQueuesGivesUpItsShardsUnlessMostNodesDo(t *testing.T) {
+	virtual.Test(t, testANodeWhoseWorkQueuesGivesUpItsShardsUnlessMostNodesDo)
+}
+
+func testANodeWhoseWorkQueuesGivesUpItsShardsUnlessMostNodesDo(t *testing.T) {
+	nodes := start(t, create(t, 3)...)
+	slow := nodes[0]
+	l := &ledger{t: t}
+	slow.anyShard(t)
+	time.Sleep(3 * time.Second)
+
+	slow.queue.Store(int64(time.Second))
+	time.Sleep(6 * time.Second)
+	if len(slow.shards()) > 0 || slow.replica.Leading() || !slow.SwallowsPackets() {
+		t.Fatalf("it has %d shards, and the verdict %v", len(slow.shards()), slow.Verdict())
+	}
+	countAll(t, l, nodes[1])
+
+	nodes[1].queue.Store(int64(time.Second))
+	slow.anyShard(t)
+	if nodes[1].Spared() || len(nodes[1].Verdict()) > 0 {
+		t.Errorf("in a full cell the verdict is %v", nodes[1].Verdict())
+	}
+	countAll(t, l, nodes[1])
 }
 
 type firewalled struct {

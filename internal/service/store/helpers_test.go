@@ -55,6 +55,7 @@ type counters struct {
 	counts                map[*Shard]int
 	packets               atomic.Int64
 	slowToCatchUp, behind atomic.Bool
+	queue                 atomic.Int64 // see Handler
 }
 
 // A countRequest is for one shard. With a Refusal, it fails with that.
@@ -78,6 +79,7 @@ func (c *counters) handler(s *Store) Handler {
 	return Handler{
 		Own: c.own, Packet: func(*Shard, []byte) { c.packets.Add(1) },
 		Returned: func(time.Duration) { c.behind.Store(c.slowToCatchUp.Load()) },
+		Queue:    func() time.Duration { return time.Duration(c.queue.Load()) },
 		Ready:    func() bool { return !c.behind.Load() },
 	}
 }
