@@ -4,11 +4,14 @@ package intake
 // The relays of the first layer can tell: see watermarks.go.
 
 import (
+	"context"
+	"errors"
 	"iter"
 	"path/filepath"
 	"time"
 
 	"example.org/wick/api"
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/service/store"
@@ -22,6 +25,13 @@ const (
 	unlistedFor = witnessTimeout + 3*time.Second
 	// Until it has a view it keeps out only for viewlessFor, since a silent node might never be sent one.
 	viewlessFor = 6 * time.Second
+
+	// A node that has lost a shard looks so often for its heir, which is given as long again to learn that it is one.
+	heirEvery = time.Second
+	// heirWithin is about as long as a source counts on first aid that has had no snapshot.
+	heirWithin = time.Minute
+	// passOnEvery spaces out one shard's packets, so that a third of a cell's come to 10 MB a second.
+	passOnEvery = 5 * time.Millisecond
 )
 
 // openShelf opens the place where the sessions' reply blocks are kept, unless the spool has gone back. It needs a view.
@@ -61,6 +71,42 @@ func (n *Node) serves(id shelf.ID) bool {
 // rows yields copies of the whole of a session's row.
 func (n *Node) rows(id api.SessionID) iter.Seq[session.Row] {
 	return n.shelf.Rows(n.ctx, id, 0, supply.Places(n.protocol.Capacity))
+}
+
+// keepForHeir is for a session that has stopped, and may have had blocks only in memory.
+func (r *resident) keepForHeir(why error) {
+	if !errors.Is(why, store.ErrLost) || !r.supplied.Load() {
+		return
+	}
+	if packet := r.machine.ForHeir(); packet != nil {
+		r.shard.mu.Lock()
+		defer r.shard.mu.Unlock()
+		r.shard.forHeir = append(r.shard.forHeir, packet)
+	}
+}
+
+// passOnSupplies sends those blocks to the heir of a shard whose sessions have all stopped. It needs no commit, so it
+// serves a node that could not save them in time, or was given no notice.
+func (sh *shard) passOnSupplies() {
+	n := sh.node
+	sh.mu.Lock()
+	packets := sh.forHeir
+	sh.forHeir = nil
+	sh.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(n.ctx, heirWithin)
+	defer cancel()
+	for routed := false; !routed && len(packets) > 0 && ctx.Err() == nil; {
+		routed = n.store.Routed(sh.Index)
+		when.Sleep(ctx, heirEvery)
+	}
+	for _, packet := range packets {
+		if ctx.Err() != nil {
+			return
+		}
+		n.store.Send(sh.Index, packet)
+		when.Sleep(ctx, passOnEvery)
+	}
 }
 
 // opensShelf returns a check of whether the node is still to keep out of the view for that.

@@ -6,6 +6,6 @@
 
 **Fix (1980).** A shard gets half a second's notice, in which its sessions save such blocks. [The options and their figures](../recovery.md#1-aid-was-dropped-when-a-shard-was-handed-back-1980).
 
-**Open (1981), by reading.** A desk that withdraws, or is taken for dead by the others while the authorities still list it, gives no notice, and may be unable to save.
+**[1981](bug-1981-aid-lost-with-no-notice.md), by reading.** A desk that withdraws, or is taken for dead by the others while the authorities still list it, gives no notice, and may be unable to save.
 
 **Tests.** `TestFirstAidOutlastsAHandover` and `TestRepliesFlowAgainSoonAfterCorrelatedLoss`.

@@ -80,3 +80,33 @@ func TestOnlyASessionWithBytesToSendLooksForItsRowAgain(t *testing.T) {
 	w.run(10 * unloaded(w.View))
 	w.require(9 <= looks && looks <= 11, "it looked %d times in ten round trips", looks)
 }
+
+// No packet of the source's arrives after the takeover. The old owner's last commit may have landed, with its blocks on no shelf.
+func TestAnHeirIsSentTheAidThatItsOwnerCouldNotSave(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		w.Crash(w.Rand.IntN(3), w.Rand.Perm(w.Relays), 0, time.Second)
+		w.run(time.Second)
+		stocked := w.intake.stockedSince()
+		w.require(w.until(time.Minute, func() bool { return stocked() && w.intake.ForHeir() != nil }), "no aid came")
+		w.Filter = func(reply bool) bool { return reply }
+		w.run(w.Uniform(0, 5*time.Second))
+
+		if seed%2 == 0 {
+			w.intake.SaveSupply()
+			for _, c := range w.intake.Flush(w.Now, w.View).Changes {
+				w.ends[stream.Intake].disk[c.Key] = c.Value
+			}
+		}
+		packet := w.intake.ForHeir()
+		w.crashIntake(time.Second)
+		w.run(2 * time.Second)
+		arrived := w.say(stream.Intake, id, 100)
+		w.run(time.Second)
+		w.reachIntake(packet, false)
+		w.reachIntake(packet, true)
+		w.require(w.within([]stage{timer(2, time.Second), commit, crossing}, arrived), "the reply did not arrive within the bound")
+	}
+}

@@ -189,6 +189,16 @@ func (s *Intake) lookAgain(now time.Time, net supply.Network) {
 	}
 }
 
+// ForHeir returns a packet that brings the session's next owner its newest blocks, or nil. It is for an owner that
+// has lost the session with a supply unsaved: no view shows that, so the source would go on counting on the supply.
+func (s *Intake) ForHeir() []byte {
+	p := body{life: s.life, supply: s.stock.Unsaved(), replies: gentleReplies}
+	if p.supply == nil || !s.Confirmed() || s.cause != Running {
+		return nil
+	}
+	return s.keys.forward.seal(kindForward, s.id, nil, p.appendHeader(nil, false))
+}
+
 // openRow leaves out what does not open: it is damaged, or from another life or era.
 func openRow(aead cipher.AEAD, row Row) []supply.Placed {
 	blocks := make([]supply.Placed, 0, len(row))

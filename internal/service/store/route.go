@@ -95,6 +95,12 @@ func (s *Store) Send(shard int, packet []byte) {
 	}
 }
 
+// Routed reports whether this node knows of an owner for Send to pass a shard's packets to.
+func (s *Store) Routed(shard int) bool {
+	r := s.routes.Load()
+	return r.owned(shard) != nil || r.remote[shard] != ""
+}
+
 // An outbox gathers the packets for one node.
 type outbox struct {
 	wake  chan struct{}
