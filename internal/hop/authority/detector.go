@@ -201,9 +201,7 @@ func (d *detector) back(now time.Time, p *probe) {
 		if at.After(r.passed) {
 			if at.Sub(r.passed) > outage {
 				r.resumed = at
-				for _, l := range r.losses {
-					l.excused = true
-				}
+				d.excuse(r)
 			}
 			r.passed = at
 			r.losses = slices.DeleteFunc(r.losses, func(l *probe) bool { return !l.reaches[i].After(at) })
@@ -218,6 +216,17 @@ func (d *detector) back(now time.Time, p *probe) {
 	}
 	if p.tries != nil {
 		d.weighTrial(p)
+	}
+}
+
+// excuse is for a node whose outage has ended. It goes through every node's losses, since the node's own have
+// only the latest, and none from before a restart.
+func (d *detector) excuse(resumed *record) {
+	for _, r := range d.records {
+		for _, p := range r.losses {
+			met := p.nodes[resumed.Tier] == resumed && p.reaches[resumed.Tier].After(resumed.passed)
+			p.excused = p.excused || met
+		}
 	}
 }
 

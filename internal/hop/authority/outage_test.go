@@ -49,3 +49,19 @@ func TestARestartOfAllGatewaysIsNoOutage(t *testing.T) {
 		}
 	})
 }
+
+// Some of a layer die, and the rest pass nothing. The probes that were lost meanwhile say nothing of anybody else.
+func TestTheEndOfAnOutageEvictsNoBystander(t *testing.T) {
+	eachSeed(t, 9, 12, func(t *testing.T, w *world) {
+		layer := w.tiers[1]
+		silence(layer[5:], true)
+		w.kill(layer[:5]...)
+		w.run(30*time.Second + w.within(10*time.Second))
+		silence(layer, false)
+		for _, n := range layer[:5] {
+			w.start(n)
+		}
+		w.run(15 * time.Second)
+		w.onlyDeparted(layer...)
+	})
+}
