@@ -15,6 +15,7 @@ const (
 	drainWithin = 3.0 // seconds
 	// maxCatchUp bounds how far a late driver is hurried, so that waking from sleep is no burst.
 	maxCatchUp = 100 * time.Millisecond
+	earlySlots = 10 // may be brought forward after each view that loses a node
 )
 
 var constantRates = slices.Repeat(pace.Rates{1 / limits.ConstantInterval.Seconds()}, int(pace.Uploading+1))
@@ -27,10 +28,12 @@ type Pacer struct {
 	rates     pace.Rates
 	quietSlot time.Duration // the mean gap of a session that dozes; zero if none may
 
-	level    pace.Level
-	stepDown time.Time // zero while the level is needed
-	next     time.Time
-	gaps     []time.Duration // after the next slots, if bringForward has drawn them
+	level       pace.Level
+	stepDown    time.Time // zero while the level is needed
+	next        time.Time
+	early       int           // slots that may still be brought forward
+	earlyWithin time.Duration // the time in which each then comes
+	brought     bool          // the next slot is one of them
 
 	favour   bool      // it last began to race for the service's sake, with no bytes of its own
 	repaidAt time.Time // when all the slots that were spent so will have been earned again
@@ -44,9 +47,9 @@ func (p *Pacer) exponential(mean time.Duration) time.Duration {
 func (p *Pacer) draw(after time.Time) {
 	if p.constant {
 		p.next = after.Add(limits.ConstantInterval)
-	} else if len(p.gaps) > 0 {
-		p.next = after.Add(p.gaps[0])
-		p.gaps = p.gaps[1:]
+	} else if p.brought {
+		p.next = after.Add(p.meanGap()*2/3 + p.exponential(p.meanGap()))
+		p.brought = false
 	} else {
 		p.next = after.Add(p.exponential(p.meanGap()))
 	}
@@ -60,17 +63,13 @@ func (p *Pacer) useSlot(now time.Time) {
 	p.draw(when.Latest(p.next, now.Add(-maxCatchUp)))
 }
 
-// bringForward has a quiet source's next slots each come within a time, and puts off the one after: a crowd sends sooner, and not much more.
-func (p *Pacer) bringForward(now time.Time, within time.Duration, slots int) {
-	if p.constant || p.level != pace.Quiet {
-		return
+// BringForward has a quiet source's next slot come within a round trip, and puts off the one after. Only a view that loses nodes allows that.
+func (p *Pacer) BringForward(now time.Time) {
+	if !p.constant && p.level == pace.Quiet && !p.brought && p.early > 0 {
+		p.early--
+		p.brought = true
+		p.next = when.Earliest(p.next, now.Add(time.Duration(p.rand.Float64()*float64(p.earlyWithin))))
 	}
-	gaps := make([]time.Duration, slots)
-	for i := range gaps {
-		gaps[i] = time.Duration(p.rand.Float64() * float64(within))
-	}
-	p.next = when.Earliest(p.next, now.Add(gaps[0]))
-	p.gaps = append(gaps[1:], time.Duration(slots)*p.meanGap()*2/3+p.exponential(p.meanGap()))
 }
 
 func (p *Pacer) meanGap() time.Duration {
@@ -160,7 +159,6 @@ func (p *Pacer) Pace(now time.Time, least pace.Level, backlog float64, ceiling p
 		return
 	case p.level > pace.Talking:
 		needed = max(needed, pace.Talking)
-		p.stepDown = time.Time{}
 	}
 	if needed != p.level {
 		p.take(now, needed)
@@ -171,7 +169,7 @@ func (p *Pacer) Pace(now time.Time, least pace.Level, backlog float64, ceiling p
 func (p *Pacer) take(now time.Time, level pace.Level) {
 	p.level = level
 	p.stepDown = time.Time{}
-	p.gaps = nil
+	p.brought = false
 	p.draw(now)
 }
 

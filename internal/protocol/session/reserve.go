@@ -121,12 +121,18 @@ func plainReserve(full int) int { return int(float64(min(full, limits.PlainCapac
 // reached reports whether the next pair would take from the reserve.
 func (r *reserve) reached(usable, full int) bool { return usable < r.size(full)+minCopies }
 
-// keeps returns how many of the usable blocks are not to be spent now.
-func (r *reserve) keeps(usable, full int) int {
-	if r.nextAt.IsZero() && r.reached(usable, full) {
-		return min(r.size(full), usable) - minCopies
+// keeps returns how many of the usable blocks are not to be spent now, if that is what each is worth. After a view that
+// the source will act on, a try takes as many as are worth a pair. The last few still go a pair at a time.
+func (r *reserve) keeps(usable, full int, each float64) int {
+	if !r.nextAt.IsZero() || !r.reached(usable, full) {
+		return r.size(full)
 	}
-	return r.size(full)
+	held := min(r.size(full), usable)
+	if !r.warned {
+		return held - minCopies
+	}
+	last := min(held-minCopies, plainReserve(full)/2)
+	return max(held-int(minCopies/each), last)
 }
 
 // spent takes what a flight has left. If that is only the reserve, the next pair must wait: at least for an

@@ -5,7 +5,7 @@ package supply
 // for more: any reply that arrives starts a conversation, and a conversation is supplied at once.
 //
 // So for a quiet source the blocks that survive stand in for a part of its first aid, and earn it a grace period. It
-// refills in place of cover meanwhile, and hurries only if its slots have been too few.
+// refills in place of cover meanwhile, in slots that are brought forward one at a time, and hurries only if those have been too few.
 
 import (
 	"time"
@@ -21,9 +21,6 @@ const (
 	thinShare = 2
 	// With less than one part in bareShare of its stock working, the intake would spend most replies on the rest.
 	bareShare = 8
-	// After a great loss every source sends one supply early. It sends more, up to mostEarly, in place of blocks that it lacks of safeStock.
-	safeStock = 16
-	mostEarly = 3
 	// roundsGrace is the grace period that a whole round of first aid would earn.
 	roundsGrace = 28 * time.Second
 	// convictedWithin of the relays that a fault has killed, those that it has silenced leave the view too.
@@ -34,13 +31,9 @@ const (
 type grace struct {
 	from  time.Time // when the stock ran dry; zero if it is not
 	until time.Time // zero if there is none now
-}
-
-// EarlySupplies returns how many supplies a quiet source sends early, after a view that has thinned its stock.
-// Most of the stocks that are then lost whole are among the smallest.
-func EarlySupplies(blocks Blocks) int {
-	_, held := blocks.Count(0, MaxNumber)
-	return min(1+max(safeStock-held, 0)/blocksPerSupply, mostEarly)
+	// Half of roundsGrace before that, the next slot is brought forward.
+	earlyAt time.Time // zero once that time has come, or if it will not
+	early   bool      // it has come
 }
 
 // survivors returns how many blocks a quiet source can count on to tell it of a waiting reply.
@@ -59,22 +52,29 @@ func (s *Supplier) survivors(c Conditions) int {
 // thousands of sessions may have to rely on them.
 func (s *Supplier) spared(c Conditions) int { return max(s.survivors(c)/blocksPerSupply-1, 0) }
 
-// planGrace works out the grace period. It grows with each survivor and each supply, so those most at risk hurry first.
-func (s *Supplier) planGrace(now time.Time, c Conditions, dry, earned bool) {
-	s.grace.until = time.Time{}
+// planGrace works out the grace period, and when the next supply's slot is to be brought forward. Both are later by
+// each survivor and each supply, so those most at risk go first, and at any time all sources run the same risk.
+func (s *Supplier) planGrace(now time.Time, c Conditions, dry, thin bool) {
+	s.grace = grace{from: s.grace.from}
 	switch {
-	case !dry:
+	case !dry && !thin:
 		s.grace.from = time.Time{}
 	case s.grace.from.IsZero():
 		s.grace.from = now
 	}
-	if !earned {
+	sent := s.doubt.sent + s.spared(c)
+	if !thin || sent >= c.Sure+c.Sure/2 {
 		return
 	}
 	given := float64(s.survivors(c))/blocksPerSupply + float64(s.doubt.sent)
 	until := s.grace.from.Add(time.Duration(given / float64(c.Sure) * float64(roundsGrace)))
-	if until.After(now) {
+	if sent < c.Sure && until.After(now) {
 		s.grace.until = until
+	}
+	s.grace.earlyAt = until.Add(-roundsGrace / 2)
+	if !s.grace.earlyAt.After(now) {
+		s.grace.earlyAt = time.Time{}
+		s.grace.early = true
 	}
 }
 
