@@ -13,3 +13,5 @@
 **Cost.** A starved node can take 12 s longer to start.
 
 **Open.** A relay that lies, or is listed and stays silent, still costs every block. To drop only those that begin there, a row would have to say which start it is from.
+Or each shelf could list the relays that it doubts, and no heir take a block that begins at one. That list must reach every node that fetches a row, and outlast restarts, or a block is spent twice. It needs `model/watermark.pml` first, and was not built.
+The sources are told of the drop, so promise 5 holds.

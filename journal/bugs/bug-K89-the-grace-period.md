@@ -6,6 +6,8 @@
 
 **The fix.** The last six [go a pair at a time](bug-K86-a-burst-takes-the-whole-stock.md), within the grace period.
 
-**Left.** If those are lost too, the reply waits for the period's end. After a restore no block survives, and it waits for the source's turn in 30 s. Both waits keep all sources from refilling at once, which has [made a collapse](../long-tail.md#first-aid). No shorter one was tried.
+If those were lost too, and the source's one early supply, the reply waited for the period's end. The source's slots are now [brought forward one at a time](../lost-sites-tail.md) from 10 s on, and the reserve's tries are sized by what a block is worth.
 
-**The test.** `TestABurstDoesNotTakeAllThatALostSiteHasLeft`.
+**Left.** Random loss allows only a bound in probability: by the simulation one full run in three still has a reply of 12 to 15 s. After a restore no block survives, and a reply waits for the source's turn in 30 s, which keeps all sources from refilling at once.
+
+**The tests.** `TestABurstDoesNotTakeAllThatALostSiteHasLeft`, `TestALostSitesSuppliesComeSteadilyAndNoneHurries` and `TestASessionCanBringForwardOnlyAFewSlotsAndOnlyAfterALoss`.

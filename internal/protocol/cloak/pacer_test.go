@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/network/pace"
 	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/sphinx"
 )
 
 // A wish is what a session asks of its pacer before every slot.
@@ -177,5 +178,27 @@ func TestAViewThatLosesMostPathsBringsOneQuietSlotForward(t *testing.T) {
 	}
 	if usual := 60 * pace.Default[pace.Quiet]; slots < sources*usual || slots > sources*(usual+1) {
 		t.Errorf("%d sources had %v slots in a minute", sources, slots)
+	}
+}
+
+func TestASessionCanBringForwardOnlyAFewSlotsAndOnlyAfterALoss(t *testing.T) {
+	p := newSeededPair(64, 1)
+	brought := func() (count int) {
+		for range 100 {
+			p.Pacer.BringForward(p.now)
+			if p.Pacer.brought {
+				count++
+			}
+			p.now = p.NextSlot()
+			p.Slot(p.now)
+		}
+		return count
+	}
+	if count := brought(); count > 0 {
+		t.Errorf("%d slots came early with no node lost", count)
+	}
+	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{new(network).Nodes(0)[0].Node}}, mailboxesAt(0, 1))
+	if count := brought(); count != 10 {
+		t.Errorf("%d slots came early after one view", count)
 	}
 }

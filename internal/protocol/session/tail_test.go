@@ -64,3 +64,23 @@ func BenchmarkLostSitesTail(b *testing.B) {
 			3*i, scale*float64(s.slots), scale*float64(s.forward), scale*float64(s.issued), scale*float64(s.commits))
 	}
 }
+
+// No snapshot comes, so every source sends its whole round. Three survivors are as good as a supply.
+func TestALostSitesSuppliesComeSteadilyAndNoneHurries(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		w := newWorld(t, seed, threeSites()).open()
+		w.run(time.Minute)
+		w.Filter = func(bool) bool { return false }
+		w.run(5 * time.Second)
+		w.CrashSite(0, 0, time.Hour)
+		w.run(0)
+		w.tally = tally{}
+		survivors := w.source.Stock()
+		if survivors < 12 || w.source.Pacer.Level() > quiet {
+			continue
+		}
+		hurried := w.until(21*time.Second, func() bool { return w.source.Pacer.Level() > quiet })
+		w.require(!hurried && w.tally.forward+survivors/3 >= 8, "%d supplies have left, beside %d survivors; it hurried: %v", w.tally.forward, survivors, hurried)
+	}
+}

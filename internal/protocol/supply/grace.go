@@ -10,6 +10,7 @@ package supply
 import (
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/limits"
 )
 
@@ -21,6 +22,10 @@ const (
 	thinShare = 2
 	// With less than one part in bareShare of its stock working, the intake would spend most replies on the rest.
 	bareShare = 8
+	// For busyFirst the network is left to conversations, and to sources whose survivors and supplies come to safeStock at most.
+	// Most of the stocks that are lost whole are among those.
+	busyFirst = 10 * time.Second
+	safeStock = 16
 	// roundsGrace is the grace period that a whole round of first aid would earn.
 	roundsGrace = 28 * time.Second
 	// convictedWithin of the relays that a fault has killed, those that it has silenced leave the view too.
@@ -71,8 +76,8 @@ func (s *Supplier) planGrace(now time.Time, c Conditions, dry, thin bool) {
 	if sent < c.Sure && until.After(now) {
 		s.grace.until = until
 	}
-	s.grace.earlyAt = until.Add(-roundsGrace / 2)
-	if !s.grace.earlyAt.After(now) {
+	s.grace.earlyAt = when.Latest(until.Add(-roundsGrace/2), s.grace.from.Add(busyFirst))
+	if s.survivors(c)+blocksPerSupply*s.doubt.sent <= safeStock || !s.grace.earlyAt.After(now) {
 		s.grace.earlyAt = time.Time{}
 		s.grace.early = true
 	}
