@@ -99,7 +99,9 @@ func (s *server) deliver(t *testing.T, kind string, key Key, size int) {
 		}
 		time.Sleep(pause)
 	}
-	t.Errorf("a request of the %s never got through", kind)
+	if !t.Failed() {
+		t.Errorf("a %s request never got through", kind)
+	}
 }
 
 // offer makes so many requests a second, each for a new key.
@@ -139,6 +141,9 @@ func TestWhateverTheOverloadItRecoversOnceThatEnds(t *testing.T) {
 			light.Wait()
 			s.clients.Wait()
 
+			if t.Failed() {
+				return
+			}
 			count := len(s.waits["heavy"]) + len(s.waits["light"])
 			least := time.Duration(count) * s.cost
 			if most := s.answers[len(s.answers)*95/100] - 5*time.Second; most > least*95/85 {
