@@ -25,9 +25,11 @@ const (
 	// The budget begins once fewer than jammedBelow are on time, and does not fall while more than mostOnTime are.
 	jammedBelow = 0.3
 	mostOnTime  = 0.5
-	// While more than clearAbove are, nothing queues. It then has headroom times as much at once, and needs no sharing.
-	clearAbove = 0.85
-	headroom   = 2
+	// If more than clearAbove are, and they earn it over risingAbove times what it is, the cause has gone. It then gets headroom
+	// times as much at once. With so much to spare it needs no sharing.
+	clearAbove  = 0.85
+	risingAbove = 1.1
+	headroom    = 2
 	// It also needs more than queuedAbove of the acknowledgements to come late. Those of sources that have just left never come, and show no queue.
 	queuedAbove = 0.25
 	// A write of several packets takes longer with no queue, since it needs them all. So it earns the budget so much more.
@@ -85,9 +87,9 @@ type replies struct {
 	cohorts []*cohort // that are not yet due, the oldest first
 	due     time.Duration
 
-	budget           float64 // zero while there is none
-	inFlight         float64
-	sharing, waiting int // the writers that have or want a part of it, and those that have lately been refused
+	budget   float64 // zero while there is none
+	inFlight float64
+	sharing  int // the writers that have or want a part of it
 
 	sent, onTime                     float64 // of the cohorts that have lately fallen due
 	landed, landedWeight, landedLate float64 // lately, a second
@@ -113,28 +115,26 @@ func (m *Machine) Admit(now time.Time, a *Account, size int, written, acked uint
 	}
 	switch {
 	case w.end > acked+mostInFlight && now.Sub(w.ackedAt) < 2*r.due:
-		return r.retryAfter(r.due.Seconds())
+		return r.retryAfter()
 	case r.budget > 0 && !r.hasRoom(now, w):
 		w.refused = now
 		r.refusedAt = now
-		return r.retryAfter(float64(r.waiting) / max(r.landed, leastLanding))
+		return r.retryAfter()
 	}
 	w.admitted += uint64(size)
 	return 0
 }
 
-func (w *writer) held(now time.Time) bool { return now.Sub(w.refused) < 2*mostRetry }
+func (w *writer) held(now time.Time) bool { return now.Sub(w.refused) < mostRetry+liftAfter }
 
 func (r *replies) hasRoom(now time.Time, w *writer) bool {
 	spared := len(w.writes) == 0 || w.inFlight < fewInFlight && !w.held(now)
-	fair := r.onTimeShare() > clearAbove || w.inFlight < r.budget/float64(max(r.sharing, 1))
+	fair := r.inFlight < r.budget/headroom || w.inFlight < r.budget/float64(max(r.sharing, 1))
 	return spared || fair && r.inFlight < r.budget
 }
 
-// retryAfter has a writer ask about twice for one turn, which takes so many seconds.
-func (r *replies) retryAfter(turn float64) time.Duration {
-	return min(max(time.Duration(turn/2*float64(time.Second)), leastRetry), mostRetry)
-}
+// retryAfter has a writer ask about twice in the time that its writes have. Once those have landed it has room.
+func (r *replies) retryAfter() time.Duration { return min(max(r.due/2, leastRetry), mostRetry) }
 
 // Follow takes how many of that stream's bytes have been written, and acknowledged. It reports whether it is to be told again.
 // With lean, the session is to send what is likely to arrive, and leave the rest to repairs.
@@ -241,8 +241,8 @@ func (r *replies) steer(now time.Time, fading float64) {
 		}
 	case !r.pushingBack(now) && r.inFlight < r.budget, now.Sub(r.flowingAt) >= liftAfter:
 		r.budget = 0
-	case share > clearAbove:
-		r.budget = max(r.budget, headroom*carried)
+	case share > clearAbove && carried > r.budget*risingAbove:
+		r.budget = headroom * carried
 	case carried > r.budget || share <= mostOnTime: // or else loss, and no queue, delays the rest
 		r.budget = carried + (r.budget-carried)*fading
 	}
@@ -251,16 +251,12 @@ func (r *replies) steer(now time.Time, fading float64) {
 // sweep gives up old writes, counts the writers, and forgets those that are done.
 func (r *replies) sweep(now time.Time) {
 	r.sharing = 0
-	r.waiting = 0
 	for a, w := range r.writers {
 		for len(w.writes) > 0 && now.Sub(w.writes[0].cohort.due) > (lostAfter-1)*r.due {
 			r.dropFirst(w)
 		}
 		switch {
-		case w.held(now):
-			r.waiting++
-			r.sharing++
-		case len(w.writes) > 0:
+		case w.held(now) || len(w.writes) > 0:
 			r.sharing++
 		case w.admitted == 0 && (w.end <= w.acked || now.Sub(w.ackedAt) > lostAfter*r.due):
 			delete(r.writers, a)
