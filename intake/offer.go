@@ -31,6 +31,13 @@ func (m SessionMethod[In, Out]) Offer(ctx context.Context, n *Node, id api.Sessi
 	return out, retryAfter, err
 }
 
+// Busy reports that work which can wait some minutes should: the cell's commits are slow, and its spool is under half full.
+func (n *Node) Busy() bool {
+	used, spoolCap := n.store.Usage()
+	state := n.state()
+	return state.Strained && !state.Rationed && used < spoolCap/2
+}
+
 // limiters has one for each node of this cell, so that a slow node holds up no other's sessions, and one for each other cell.
 type limiters struct{ byOwner sync.Map }
 
