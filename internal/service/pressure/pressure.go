@@ -75,7 +75,6 @@ type Account struct {
 	tab     int64     // all that it has cost
 	leaving bool      // it has been told to make way
 	loan    loan
-	flight  *flight // nil while it has no replies on their way
 }
 
 // A Measurement is the node's spool, which has all the cell's sessions in it.
@@ -119,6 +118,7 @@ type Machine struct {
 func New(cfg Config) *Machine {
 	return &Machine{
 		cfg: cfg, accounts: map[*Account]bool{}, strain: strain{pace: mostPace, quickest: time.Hour},
+		replies: replies{writers: map[*Account]*writer{}, cohorts: []*cohort{{}}},
 	}
 }
 
@@ -135,7 +135,7 @@ func (m *Machine) Measure(now time.Time, measured Measurement) {
 	m.measuredAt = now
 	m.ration.refill(elapsed, rationDepth, m.roomRate()*measured.Share, measured.Full || m.indexIsShort())
 	m.strain.refill(elapsed)
-	m.replies.due = m.stretch(dueAfter) + dueSyncs*measured.Sync
+	m.replies.measure(now, elapsed, m.stretch(dueAfter)+dueSyncs*measured.Sync)
 	m.uploads.measure(m.wholePool(), elapsed, m.strain.overdue(measured))
 	m.grants.paused = m.uploads.jammed || measured.Outrun
 	m.grants.pool = m.uploads.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
@@ -165,9 +165,6 @@ func (m *Machine) Report(now time.Time, a *Account, status Status) {
 		m.accounts[a] = true
 	} else if a.status.Seated && !status.Seated {
 		delete(m.accounts, a)
-	}
-	if status == (Status{}) {
-		m.replies.forget(a)
 	}
 	m.charge(a, max(status.Memory-a.status.Memory, 0)) // or pieces out of order would be free until they were saved
 	m.count(a.status, -1)
@@ -218,6 +215,6 @@ func (m *Machine) State(now time.Time) State {
 		Granted: m.grants.drawn, HeldBack: m.grants.heldBack,
 		Rationed: m.ration.short, IndexShort: m.indexIsShort(), Closed: m.strangersRoom() <= 0, Brimming: m.brimming(),
 		Strained: m.strain.strained, Overloaded: m.strain.overloaded,
-		RepliesInFlight: int64(m.replies.inFlight),
+		RepliesInFlight: int64(m.replies.inFlight), RepliesBudget: int64(m.replies.budget),
 	}
 }

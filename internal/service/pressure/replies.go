@@ -1,108 +1,140 @@
 package pressure
 
-// A reply costs the relays and the source, whose next blocks come only once it has got through the last. If either is short,
-// replies that are written meanwhile only queue, and spend every stock on copies and repairs. That shows as late acknowledgements.
-// So a session that has many replies in flight, and gets those late, is held to a window, as in TCP. The window halves in
-// each round of late acknowledgements, and doubles in each round of timely ones.
+// A reply costs the node, the relays and the source, whose next blocks come only once it has got through the last. Whichever
+// is short, replies that are written meanwhile only queue, and spend every stock on copies and repairs. All those queues show
+// as late acknowledgements. So while most are late, the node has a budget for the writes that it has in flight.
 //
-// A session with few in flight is never refused, whatever the delay. Nor is any in an outage, when nothing is acknowledged.
+// The budget holds back only sessions that have writes in flight. So a delay that is no queue, which shrinks it too, costs little.
+// An outage is no overload: nothing is acknowledged then, and writes are taken, to wait for its end.
 
 import (
 	"math"
 	"slices"
 	"time"
 
-	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/protocol/limits"
 )
 
 const (
 	// A write is on time if it is acknowledged within dueAfter, and dueSyncs of the disk's syncs. With no queue nine in ten are.
 	dueAfter = 4 * time.Second
 	dueSyncs = 4
-	// The node's replies are queueing once more than jammedAbove of its latest lateOver acknowledgements were late, until fewer than clearBelow are.
-	jammedAbove = 0.6
-	clearBelow  = 0.3
-	lateOver    = 64
+	// One that has waited for lostAfter times as long no longer counts, since its source may have gone.
+	lostAfter = 4
 
-	// Writes are weighed in packets. A session gets a window if it has more than fewInAJam in flight while the node's replies are
-	// queueing, or more than fewAlone while only its own are.
-	packetSize = 3000
-	fewInAJam  = 4
-	fewAlone   = 16
-	// A window is dropped once it has refused nothing for liftAfter beyond the time that it last named.
-	liftAfter = 5 * time.Second
-	// A stream that has under drainedBelow bytes in flight has room for any write, so none waits for it.
+	// The budget begins once fewer than jammedBelow are on time, and does not fall while more than mostOnTime are.
+	jammedBelow = 0.3
+	mostOnTime  = 0.5
+	// If more than clearAbove are, and they earn it over risingAbove times what it is, the cause has gone. It then gets headroom
+	// times as much at once. With so much to spare it needs no sharing.
+	clearAbove  = 0.85
+	risingAbove = 1.1
+	headroom    = 2
+	// It also needs more than queuedAbove of the acknowledgements to come late. Those of sources that have just left never come, and show no queue.
+	queuedAbove = 0.25
+	// A write of several packets takes longer with no queue, since it needs them all. So it earns the budget so much more.
+	batchCredit = 1.25
+	// The budget is in packets' worth of replies. It is never under leastBudget, and so spares a small newsroom whatever its network does.
+	packetSize  = 3000
+	leastBudget = 128
+	// A session that has under fewInFlight is spared. Once it has been refused, it is spared only with none.
+	fewInFlight = 4
+	// With no budget too, a session may have no more in flight than fills its stream, while its source acknowledges.
+	mostInFlight = limits.InteractiveWindow
+	// A stream that has under drainedBelow bytes in flight has room, so no write waits for that.
 	drainedBelow = 16 << 10
-	// mostWrites are told apart. Later ones are counted with the last.
-	mostWrites = 256
+	// Acknowledgements have stalled at under leastLanding a second, or under stalledBelow of the most that there have lately been.
+	leastLanding = 8
+	stalledBelow = 0.33
+	// The budget is lifted once it has refused nothing for liftAfter, or they have stalled for as long.
+	liftAfter = 5 * time.Second
+
+	// Measurements fade over recentMemory, the budget over budgetMemory, and the most that has landed over bestMemory.
+	recentMemory = 1500 * time.Millisecond
+	budgetMemory = 3 * time.Second
+	bestMemory   = 15 * time.Second
 
 	leastRetry = time.Second
 	mostRetry  = 10 * time.Second
 )
 
+// A cohort is the writes that were admitted between two measurements.
+type cohort struct {
+	due          time.Time
+	sent, onTime float64
+}
+
 type write struct {
-	at     time.Time
+	cohort *cohort
 	end    uint64 // in the session's stream
 	weight float64
 }
 
-// A flight is one session's writes that are not yet acknowledged.
-type flight struct {
-	writes   []write // the oldest first
-	weight   float64
-	admitted int    // bytes, since the last flush
+// A writer is a session that has lately been written to.
+type writer struct {
+	writes   []write // in flight, the oldest first
+	inFlight float64
+	admitted uint64 // bytes, since the last flush
 	written  uint64 // as of that
-
-	ackedAt   time.Time
-	took      time.Duration // the latest write to be acknowledged
-	lateSince time.Time     // zero if that was on time
-	window    float64       // zero while there is none
-	liftAt    time.Time
+	end      uint64 // what written will be, once the writes that wait for room have had it
+	acked    uint64
+	ackedAt  time.Time
+	refused  time.Time
 }
 
-// replies is what the node knows of all its sessions' acknowledgements.
 type replies struct {
-	due          time.Duration
-	inFlight     float64
-	late         float64 // their share, of late
-	jammed       bool
-	ackedAt      time.Time
-	flowingSince time.Time // the end of the last outage
+	writers map[*Account]*writer
+	cohorts []*cohort // that are not yet due, the oldest first
+	due     time.Duration
+
+	budget   float64 // zero while there is none
+	inFlight float64
+	sharing  int // the writers that have or want a part of it
+
+	sent, onTime                     float64 // of the cohorts that have lately fallen due
+	landed, landedWeight, landedLate float64 // lately, a second
+	mostLanded                       float64
+	refusedAt, flowingAt, stalledAt  time.Time
 }
 
 // Admit decides on a write of some size to a session's stream, which has had so many bytes. It returns zero, or else when to ask again.
 // [Machine.Follow] must then be told of the stream at each flush.
-func (m *Machine) Admit(now time.Time, a *Account, size int, written, _ uint64) (retryAfter time.Duration) {
+//
+// The budget is shared equally by the sessions that want it.
+func (m *Machine) Admit(now time.Time, a *Account, size int, written, acked uint64) (retryAfter time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if a.flight == nil {
-		a.flight = &flight{written: written}
+	r := &m.replies
+	w := r.writers[a]
+	if w == nil {
+		w = &writer{acked: acked}
+		r.writers[a] = w
 	}
-	f := a.flight
-	if now.After(f.liftAt) {
-		f.window = 0
+	if len(w.writes) == 0 && w.admitted == 0 {
+		w.written = written
 	}
-	silent := now.Sub(f.ackedAt) > max(f.took, m.replies.due)*2
-	if f.window == 0 || f.weight < f.window || silent {
-		f.admitted += size
-		return 0
+	switch {
+	case w.end > acked+mostInFlight && now.Sub(w.ackedAt) < 2*r.due:
+		return r.retryAfter()
+	case r.budget > 0 && !r.hasRoom(now, w):
+		w.refused = now
+		r.refusedAt = now
+		return r.retryAfter()
 	}
-	retryAfter = min(max(f.roomAt().Sub(now), leastRetry), mostRetry)
-	f.liftAt = now.Add(retryAfter + liftAfter)
-	return retryAfter
+	w.admitted += uint64(size)
+	return 0
 }
 
-// roomAt returns when the window will have room, if writes take as long as the last did.
-func (f *flight) roomAt() (at time.Time) {
-	left := f.weight
-	for _, w := range f.writes {
-		if left >= f.window {
-			at = w.at.Add(f.took)
-		}
-		left -= w.weight
-	}
-	return at
+func (w *writer) held(now time.Time) bool { return now.Sub(w.refused) < mostRetry+liftAfter }
+
+func (r *replies) hasRoom(now time.Time, w *writer) bool {
+	spared := len(w.writes) == 0 || w.inFlight < fewInFlight && !w.held(now)
+	fair := r.inFlight < r.budget/headroom || w.inFlight < r.budget/float64(max(r.sharing, 1))
+	return spared || fair && r.inFlight < r.budget
 }
+
+// retryAfter has a writer ask about twice in the time that its writes have. Once those have landed it has room.
+func (r *replies) retryAfter() time.Duration { return min(max(r.due/2, leastRetry), mostRetry) }
 
 // Follow takes how many of that stream's bytes have been written, and acknowledged. It reports whether it is to be told again.
 // With lean, the session is to send what is likely to arrive, and leave the rest to repairs.
@@ -110,99 +142,124 @@ func (m *Machine) Follow(now time.Time, a *Account, written, acked uint64) (agai
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.replies
-	f := a.flight
-	if f == nil {
+	w := r.writers[a]
+	if w == nil {
 		return false, false
 	}
-	r.inFlight -= f.weight
-	f.flush(now, written, acked)
-	r.land(now, f, acked)
-	r.inFlight += f.weight
-	if len(f.writes) == 0 && now.After(f.liftAt) {
-		a.flight = nil
-		return false, false
+	r.place(w, written, acked)
+	if acked > w.acked {
+		w.acked = acked
+		w.ackedAt = now
 	}
-	return true, r.jammed && (f.window > 0 || f.weight > fewInAJam/2)
+	for len(w.writes) > 0 && min(w.writes[0].end, w.end) <= acked {
+		first := w.writes[0]
+		if now.Before(first.cohort.due) {
+			first.cohort.onTime++
+		} else {
+			r.landedLate += 1 / recentMemory.Seconds()
+		}
+		r.landed += 1 / recentMemory.Seconds()
+		earned := first.weight
+		if earned > 1 {
+			earned *= batchCredit
+		}
+		r.landedWeight += earned / recentMemory.Seconds()
+		r.dropFirst(w)
+	}
+	return w.end > acked, r.pushingBack(now) && w.held(now)
 }
 
-// flush places what has been admitted in the stream. If that has no room for it yet, it will end behind the write before.
-func (f *flight) flush(now time.Time, written, acked uint64) {
-	end := written
-	if n := len(f.writes); n > 0 {
-		end = max(end, f.writes[n-1].end+uint64(f.admitted))
-	}
+// place puts in flight what has been admitted since the last flush, as one write. If the stream has had no room for that, it will come
+// behind the write before.
+func (r *replies) place(w *writer, written, acked uint64) {
+	w.end = max(w.end+w.admitted, written)
 	drained := written-acked < drainedBelow
-	if f.admitted > 0 && (written > f.written || !drained) { // or else it was a repeat
-		w := write{at: now, end: end, weight: math.Ceil(float64(f.admitted) / packetSize)}
-		f.weight += w.weight
-		if len(f.writes) == mostWrites {
-			w.weight += f.writes[mostWrites-1].weight
-			f.writes = f.writes[:mostWrites-1]
-		}
-		f.writes = append(f.writes, w)
+	if drained {
+		w.end = written
 	}
-	for i := len(f.writes) - 1; drained && i >= 0 && f.writes[i].end > written; i-- {
-		f.writes[i].end = written
+	repeat := drained && written == w.written
+	if w.admitted > 0 && !repeat {
+		last := write{cohort: r.cohorts[len(r.cohorts)-1], end: w.end, weight: math.Ceil(float64(w.admitted) / packetSize)}
+		last.cohort.sent++
+		w.writes = append(w.writes, last)
+		w.inFlight += last.weight
+		r.inFlight += last.weight
 	}
-	f.admitted = 0
-	f.written = written
+	w.admitted = 0
+	w.written = written
 }
 
-// land takes the writes that have been acknowledged. They are judged by the newest, since the others may have waited for a repair.
-func (r *replies) land(now time.Time, f *flight, acked uint64) {
-	n := 0
-	weight := 0.0
-	for ; n < len(f.writes) && f.writes[n].end <= acked; n++ {
-		weight += f.writes[n].weight
-	}
-	if n == 0 {
-		return
-	}
-	if now.Sub(r.ackedAt) > r.due {
-		r.flowingSince = now
-	}
-	r.ackedAt = now
-	f.ackedAt = now
-	f.took = now.Sub(when.Latest(f.writes[n-1].at, r.flowingSince))
-	f.writes = slices.Delete(f.writes, 0, n)
-	f.weight -= weight
-	r.count(f.took > r.due)
-	r.steer(now, f, weight)
+func (r *replies) dropFirst(w *writer) {
+	w.inFlight -= w.writes[0].weight
+	r.inFlight -= w.writes[0].weight
+	w.writes = slices.Delete(w.writes, 0, 1)
 }
 
-func (r *replies) count(late bool) {
-	r.late -= r.late / lateOver
-	if late {
-		r.late += 1.0 / lateOver
-	}
-	r.jammed = r.late > jammedAbove || r.jammed && r.late >= clearBelow
+func (r *replies) pushingBack(now time.Time) bool {
+	return r.budget > 0 && now.Sub(r.refusedAt) < liftAfter
 }
 
-// steer moves a session's window, when writes of some weight have been acknowledged.
-func (r *replies) steer(now time.Time, f *flight, weight float64) {
-	if f.took <= r.due {
-		f.lateSince = time.Time{}
-		if f.window > 0 && r.jammed {
-			f.window += min(weight/f.window, 1)
-		} else if f.window > 0 {
-			f.window += weight
-		}
-		return
+// measure lets time pass. due is how long the next writes have.
+func (r *replies) measure(now time.Time, elapsed, due time.Duration) {
+	for len(r.cohorts) > 0 && !now.Before(r.cohorts[0].due) {
+		r.sent += r.cohorts[0].sent
+		r.onTime += r.cohorts[0].onTime
+		r.cohorts = r.cohorts[1:]
 	}
-	f.lateSince = when.Earliest(f.lateSince, now)
+	r.due = due
+	r.cohorts = append(r.cohorts, &cohort{due: now.Add(due)})
+	r.steer(now, fading(elapsed, budgetMemory))
+	for _, recent := range []*float64{&r.sent, &r.onTime, &r.landed, &r.landedWeight, &r.landedLate} {
+		*recent *= fading(elapsed, recentMemory)
+	}
+	r.mostLanded *= fading(elapsed, bestMemory)
+	r.sweep(now)
+}
+
+func fading(elapsed, memory time.Duration) float64 {
+	return math.Exp(-elapsed.Seconds() / memory.Seconds())
+}
+
+func (r *replies) onTimeShare() float64 { return r.onTime / max(r.sent, 1) }
+
+// steer has the budget follow the rate of acknowledgements. So it grows while writes are quick, and shrinks while they are slow.
+func (r *replies) steer(now time.Time, fading float64) {
+	r.mostLanded = max(r.mostLanded, r.landed)
+	if r.landed >= max(leastLanding, r.mostLanded*stalledBelow) {
+		r.flowingAt = now
+	} else {
+		r.stalledAt = now
+	}
+	share := r.onTimeShare()
+	carried := max(r.landedWeight*r.due.Seconds(), leastBudget)
 	switch {
-	case f.window > 0:
-		f.window = max(f.window-weight/2, 1)
-	case r.jammed && f.weight > fewInAJam, now.Sub(f.lateSince) > r.due && f.weight > fewAlone:
-		f.window = f.weight * r.due.Seconds() / f.took.Seconds() / 2
-		f.liftAt = now.Add(liftAfter)
+	case r.budget == 0:
+		flowed := now.Sub(r.stalledAt) > r.due // since the writes that are being judged were admitted
+		queued := r.landedLate > r.landed*queuedAbove
+		if flowed && queued && r.sent >= leastLanding && share < jammedBelow && r.inFlight > carried {
+			r.budget = carried
+		}
+	case !r.pushingBack(now) && r.inFlight < r.budget, now.Sub(r.flowingAt) >= liftAfter:
+		r.budget = 0
+	case share > clearAbove && carried > r.budget*risingAbove:
+		r.budget = headroom * carried
+	case carried > r.budget || share <= mostOnTime: // or else loss, and no queue, delays the rest
+		r.budget = carried + (r.budget-carried)*fading
 	}
 }
 
-// forget is for a session that has stopped.
-func (r *replies) forget(a *Account) {
-	if a.flight != nil {
-		r.inFlight -= a.flight.weight
-		a.flight = nil
+// sweep gives up old writes, counts the writers, and forgets those that are done.
+func (r *replies) sweep(now time.Time) {
+	r.sharing = 0
+	for a, w := range r.writers {
+		for len(w.writes) > 0 && now.Sub(w.writes[0].cohort.due) > (lostAfter-1)*r.due {
+			r.dropFirst(w)
+		}
+		switch {
+		case w.held(now) || len(w.writes) > 0:
+			r.sharing++
+		case w.admitted == 0 && (w.end <= w.acked || now.Sub(w.ackedAt) > lostAfter*r.due):
+			delete(r.writers, a)
+		}
 	}
 }

@@ -195,8 +195,8 @@ func TestNothingIsKeptOfRepliesThatAreNeverAcknowledged(t *testing.T) {
 	r.down = func(time.Duration) bool { return true }
 	r.add(50, time.Second, 0, 5*time.Second)
 	r.run(2 * time.Minute)
-	if left := &r.m.replies; left.inFlight != 0 {
-		t.Errorf("%v are in flight", left.inFlight)
+	if left := &r.m.replies; len(left.writers) > 0 || left.inFlight != 0 {
+		t.Errorf("%d sessions are kept, with %v in flight", len(left.writers), left.inFlight)
 	}
 }
 
