@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// An owner that has no backlog answers a call within callTarget, and callSyncs of the disks' syncs.
+	// An owner that has no backlog answers a call within callTarget, and callSyncs of the disks' syncs, or of a lone node's waits for its archives.
 	callTarget = 800 * time.Millisecond
 	callSyncs  = 4
 )
@@ -53,7 +53,7 @@ func (n *Node) limiterFor(id api.SessionID) *limiter.Limiter {
 	}
 	l, known := n.limiters.byOwner.Load(to)
 	if !known {
-		target := func() time.Duration { return callTarget + callSyncs*n.store.SyncTime() }
+		target := func() time.Duration { return callTarget + callSyncs*(n.store.SyncTime()+n.store.Settling()) }
 		l, _ = n.limiters.byOwner.LoadOrStore(to, limiter.New(target))
 	}
 	return l.(*limiter.Limiter)

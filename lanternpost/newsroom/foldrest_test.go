@@ -2,6 +2,8 @@ package newsroom
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/rigs/virtual"
@@ -24,4 +26,19 @@ func testAFoldThatAlwaysFailsEndsNoRound(t *testing.T) {
 	if p := b.waiting[box]; !p.rests.After(p.due) {
 		t.Error("it is due again at once")
 	}
+}
+
+func TestAFoldFallsOverdueThoughItsConversationGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var box wick.SessionID
+		n := &Newsroom{backlog: backlog{waiting: map[wick.SessionID]*pending{}}}
+		h := &head{Stage: conversation.Live, Unfolded: conversation.FullFold}
+		h.Entries = 1
+		for began := time.Now(); time.Since(began) < 2*foldPatience; time.Sleep(time.Minute) {
+			n.noteUnfolded(box, h)
+			if n.backlog.overdue(n.backlog.waiting[box]) != (time.Since(began) > foldPatience) {
+				t.Error("it is misjudged after", time.Since(began))
+			}
+		}
+	})
 }

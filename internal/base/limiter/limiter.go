@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	// The places double in each round of answers that take under half the target, and halve in each round that misses it.
+	// The places double in each round of answers that take under half the target, grow by a quarter in each that is
+	// within it, and halve in each that misses it.
 	firstPlaces = 128
 	leastPlaces = 32
 	// queueTargets is the longest wait for a place, in targets. To be refused would cost about half of that.
@@ -198,11 +199,14 @@ func (w *waiter) dequeue() {
 func (l *Limiter) leave(took time.Duration, places float64, answered bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case took > l.target():
+	wanted := answered && (l.places < firstPlaces || l.underWay >= int(l.places))
+	switch target := l.target(); {
+	case took > target:
 		l.places = max(l.places-0.5, leastPlaces)
-	case answered && took < l.target()/2 && (l.places < firstPlaces || l.underWay >= int(l.places)):
+	case wanted && took < target/2:
 		l.places++
+	case wanted:
+		l.places += 0.25
 	}
 	if answered {
 		l.answered = time.Now()

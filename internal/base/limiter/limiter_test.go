@@ -13,7 +13,6 @@ import (
 const (
 	target   = 800 * time.Millisecond
 	patience = 20 * time.Second
-	commit   = 100 * time.Millisecond
 )
 
 // A server has one processor, which also pays for refusals. It serves requests whose askers have gone, and
@@ -22,6 +21,7 @@ type server struct {
 	*Limiter
 	began   time.Time
 	cost    time.Duration
+	delay   time.Duration // that takes no processor
 	clients sync.WaitGroup
 
 	mu        sync.Mutex
@@ -36,7 +36,7 @@ type server struct {
 func newServer(seed uint64, capacity int) *server {
 	return &server{
 		Limiter: New(func() time.Duration { return target }), began: time.Now(), cost: time.Second / time.Duration(capacity),
-		random: rand.New(rand.NewPCG(seed, 1)), waits: map[string][]time.Duration{},
+		delay: 100 * time.Millisecond, random: rand.New(rand.NewPCG(seed, 1)), waits: map[string][]time.Duration{},
 	}
 }
 
@@ -63,7 +63,7 @@ func (s *server) serve(ctx context.Context) error {
 	})
 	defer s.locked(func() { s.inside-- })
 	select {
-	case <-time.After(time.Until(done) + commit):
+	case <-time.After(time.Until(done) + s.delay):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -223,5 +223,18 @@ func TestNothingIsBegunForAnAskerThatHasGoneOrSoonWill(t *testing.T) {
 			})
 		}
 		askers.Wait()
+	})
+}
+
+func TestADelayThatIsNoQueueLimitsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(0, 5000)
+		s.delay = target * 3 / 4
+		s.offer(t, "rising", 500, 300, 5*time.Second)
+		s.offer(t, "steady", 500, 500, 10*time.Second)
+		s.clients.Wait()
+		if s.refusals > 0 {
+			t.Errorf("%d were refused", s.refusals)
+		}
 	})
 }
