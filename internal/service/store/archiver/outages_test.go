@@ -220,3 +220,44 @@ func testOutagesMoveNoLeadAndOneThatIsTheLeadersAloneLosesNoMore(t *testing.T) {
 	next.start()
 	c.judge(next, least)
 }
+
+// A narrowRoute takes seconds over a large put, and counts them.
+type narrowRoute struct {
+	archivelog.Archive
+	large *atomic.Int64
+}
+
+func (r narrowRoute) Put(ctx context.Context, name string, body []byte) error {
+	if len(body) > 100<<10 {
+		r.large.Add(1)
+		time.Sleep(4 * time.Second)
+	}
+	return r.Archive.Put(ctx, name, body)
+}
+
+func TestALargeSegmentIsCopiedOnlyIfItsWayIsCut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := emptyCell(t, 3, twoArchives())
+		var large atomic.Int64
+		cut := map[*node]*atomic.Bool{}
+		for _, n := range c.nodes {
+			cut[n] = new(atomic.Bool)
+			for i, a := range n.cfg.Archives {
+				n.cfg.Archives[i] = route{narrowRoute{a, &large}, cut[n], new(atomic.Bool)}
+			}
+			must.Succeed(t, replica.Create(n.cfg))
+		}
+		c.start()
+		c.awaitArchived()
+		for _, isCut := range []bool{false, true} {
+			large.Store(0)
+			cut[story{cell: c}.leader()].Store(isCut)
+			began := time.Now()
+			must.Succeed(t, c.serving()[0].Swap(patient(t), store.Change{Key: fmt.Sprint(isCut), Value: make([]byte, 512<<10)}, 0))
+			c.awaitArchived()
+			if took := time.Since(began); !isCut && large.Load() != 2 || took > 15*time.Second {
+				t.Errorf("with the leader cut off %v, two archives were sent it %d times, in %v", isCut, large.Load(), took)
+			}
+		}
+	})
+}

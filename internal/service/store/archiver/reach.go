@@ -1,12 +1,15 @@
 package archiver
 
 // Only the leader writes the log, and it alone may be cut off from an archive. So a put or a listing that fails, or is
-// overdue, is also made through the other nodes. A second copy of a put does no harm, since it has the same name and bytes.
+// overdue, is also made through the other nodes. A second copy of a put has the same name and bytes. But it leaves by the
+// same link, which may be what is slow, so only a small one is copied without a test of its way.
 
 import (
 	"context"
+	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/base/stall"
@@ -16,9 +19,12 @@ import (
 
 const (
 	// A request is overdue once it has stood still for overdueAfter, or twice as long as the last of its kind took.
-	// So an archive that is slow for all gets no copies, and nor does a narrow link.
+	// So an archive that is slow for all gets no copies.
 	overdueAfter = archivelog.BeatEvery / 3
+	smallPut     = 16 << 10
 	largePut     = 256 << 10
+	// A way that takes slowerBy times as long as another over a small request is taken for cut.
+	slowerBy = 4
 	// detourFor is how long the node that last succeeded is asked first, before this one tries again.
 	detourFor = time.Minute
 )
@@ -97,19 +103,25 @@ func (d *detour) make(ctx context.Context, q request) (_ []string, failure error
 	defer cancel()
 	ways, patience := d.plan(q.kind())
 	outcomes := make(chan outcome, len(ways))
-	overdue := time.NewTimer(patience)
-	defer overdue.Stop()
-	ctx = stall.Notify(ctx, func() { overdue.Reset(patience) })
+	var moved atomic.Pointer[time.Time]
+	ctx = stall.Notify(ctx, func() { moved.Store(new(time.Now())) })
+	var overdue chan struct{}
 	var deadline <-chan time.Time
 	begun := 0
 	for ended := 0; ended < len(ways); {
 		if begun < len(ways) {
-			go func(via string) { outcomes <- d.try(ctx, via, q) }(ways[begun])
+			via := ways[begun]
 			begun++
-			overdue.Reset(patience)
+			moved.Store(new(time.Now()))
+			go func() { outcomes <- d.try(ctx, via, q) }()
+			if begun < len(ways) {
+				overdue = make(chan struct{})
+				go d.closeIfOverdue(ctx, overdue, via, q, patience, &moved)
+			}
 		}
 		select {
-		case <-overdue.C:
+		case <-overdue:
+			overdue = nil
 		case o := <-outcomes:
 			if o.err == nil {
 				d.note(q.kind(), o)
@@ -129,6 +141,52 @@ func (d *detour) make(ctx context.Context, q request) (_ []string, failure error
 	return nil, failure
 }
 
+// closeIfOverdue waits until a request has stood still for its patience. A put whose way still answers is only queued,
+// unless it stands still for nearly all the time that it is given.
+func (d *detour) closeIfOverdue(ctx context.Context, overdue chan<- struct{}, via string, q request, patience time.Duration, moved *atomic.Pointer[time.Time]) {
+	for pause := patience; sleep(ctx, pause); {
+		still := time.Since(*moved.Load())
+		pause = patience - still
+		if pause > 0 {
+			continue
+		}
+		if len(q.Body) <= smallPut || still > patienceFor(len(q.Body))-requestPatience/2 || d.isCut(ctx, via, q.Name) {
+			close(overdue)
+			return
+		}
+		pause = archivelog.BeatEvery
+	}
+}
+
+// isCut lists what follows a name, by every way. One is cut if it fails, or another is far quicker. A full link slows all alike.
+func (d *detour) isCut(ctx context.Context, via, name string) bool {
+	apart, cancel := context.WithCancel(context.Background()) // since this is no progress of the put's
+	defer cancel()
+	folder, _ := path.Split(name)
+	q := request{Archive: d.String(), Folder: folder, After: name}
+	ways, _ := d.plan(q.kind())
+	outcomes := make(chan outcome, len(ways))
+	for _, way := range ways {
+		go func() { outcomes <- d.try(apart, way, q) }()
+	}
+	var outdone <-chan time.Time
+	for {
+		select {
+		case o := <-outcomes:
+			if o.via == via {
+				return o.err != nil
+			}
+			if o.err == nil && outdone == nil {
+				outdone = time.After(max(overdueAfter, slowerBy*o.took) - o.took)
+			}
+		case <-outdone:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 func (d *detour) plan(k kind) (ways []string, patience time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -142,9 +200,6 @@ func (d *detour) plan(k kind) (ways []string, patience time.Duration) {
 		}
 	}
 	patience = max(overdueAfter, 2*d.lasted[k])
-	if k.large {
-		patience = max(patience, archivelog.BeatEvery)
-	}
 	if k.large && !k.put { // no segment waits for a survey, and each copy has the store walk the whole log
 		patience = max(patience, requestPatience)
 	}

@@ -22,9 +22,9 @@ const (
 	retryPartFor = time.Minute
 	// An archive on this machine may share the spool's disk. It gets a snapshot once its segments have leastRenewed, and twice the spool.
 	leastRenewed = 64 << 20
-	// A slow archive has up to mostAhead segments in hand, while they are small. More would slow a narrow link further.
+	// A slow archive has up to mostAhead segments in hand, while they are small. Each repeats those before it, and would slow a narrow link further.
 	mostAhead    = 5
-	largestAhead = 1 << 20
+	largestAhead = 128 << 10
 	// Segments go on for an hour while listings fail.
 	mostUnconfirmed = int(time.Hour / archivelog.BeatEvery)
 )
