@@ -13,4 +13,7 @@ That covers a frozen process, a hung disk, a learner and a slow link alike.
 
 **Found by** the outside review of 2100203, where it looked at the store.
 
-**`status`** now says how many writes such a follower lacks, and that its disk or link is too slow if that keeps growing (`TestANodeThatIsFarBehindIsToldHowFarAndWhy`). It still cannot catch up.
+**`status`** now says how many writes such a follower lacks, and that its disk or link is too slow if that keeps growing (`TestANodeThatIsFarBehindIsToldHowFarAndWhy`).
+
+**Later,** uploads were made to wait for such a follower. Once the cell has written 12 MiB more than half of what a sending has carried, the leader says so in its signs of life, and no desk grants more (`replica/outrun.go`). A sending that stands still holds nothing back.
+The test is `TestEveryNodeHearsThatTheCellOutrunsOneThatIsSentTheSpool`. So uploads keep to half the pace of the slowest desk that is being sent the spool. Chat is not held back, and a link too narrow for chat alone still never catches up.

@@ -185,12 +185,14 @@ func (s *Replica) entriesAfter(index uint64) ([]*raftpb.Entry, error) {
 // keepWatching notices a standstill, and lets the cell go on without a listed node that an operator says is off.
 func (k *gatekeeper) keepWatching() {
 	s := k.s
+	var waiting backlog
 	for s.sleep(s.ctx, signEvery) == nil {
 		s.standstill.observe(time.Now(), s.etcd.CommittedIndex(), s.voter.last().Index)
 		g, err := k.refresh()
 		if err != nil {
 			continue
 		}
+		k.yieldIfNarrow(g, &waiting)
 		if k.leavesRemoval(g) {
 			s.enterTerm(s.ctx, g.term+1)
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
+	"example.org/wick/internal/service/store/storetest"
 )
 
 // The link takes 21 s over the write, which is longer than a node waits for its next entry.
@@ -27,41 +27,32 @@ func TestANodeCatchesUpOverAVeryNarrowLinkAtItsFirstTry(t *testing.T) {
 	})
 }
 
-func TestALeaderWhoseHeirCannotCatchUpLetsTheLeadBeTaken(t *testing.T) {
+// narrowTheLeader gives it a write that takes 21 s to leave.
+func narrowTheLeader(t *testing.T, leader *testNode, links storetest.Links) {
+	time.Sleep(leastLead)
+	links[leader.cfg.Address].BitsPerSecond.Store(0.4e6)
+	go leader.Write(patient(t), large(leader))
+	time.Sleep(tickEvery)
+}
+
+func TestALeaderOnANarrowLinkLetsTheLeadBeTaken(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		nodes, links := startLinked(t)
-		links[nodes[0].cfg.Address].BitsPerSecond.Store(0.4e6)
-		go nodes[0].Write(patient(t), large(nodes[0]))
-		time.Sleep(tickEvery)
-		failTwice(t, nodes[0], nodes[1])
-		ctx, cancel := context.WithTimeout(t.Context(), yieldFor)
-		defer cancel()
-		must.Succeed(t, nodes[2].testWrite(ctx, yieldFor))
+		narrowTheLeader(t, nodes[0], links)
+		must.Succeed(t, nodes[2].testWrite(t.Context(), stuckAfter+yieldFor))
 	})
 }
 
 func TestALeaderThatTheOthersNeedKeepsTheLead(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		nodes, _ := startLinked(t)
+		nodes, links := startLinked(t)
 		nodes[2].halt()
-		failTwice(t, nodes[0], nodes[2])
-		term := nodes[0].etcd.Term()
-		time.Sleep(2 * yieldFor)
-		if nodes[0].etcd.Term() != term {
-			t.Error("there was an election")
+		narrowTheLeader(t, nodes[0], links)
+		time.Sleep(stuckAfter + 2*yieldFor)
+		if nodes[0].yielded.Load() != nil {
+			t.Error("it has yielded")
 		}
 	})
-}
-
-func failTwice(t *testing.T, leader, heir *testNode) {
-	for range 2 {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		err := leader.PassLead(ctx, heir.cfg.Address)
-		cancel()
-		if err == nil {
-			t.Fatal("the lead was passed")
-		}
-	}
 }
 
 func TestEveryNodeHearsThatTheCellOutrunsOneThatIsSentTheSpool(t *testing.T) {
@@ -88,4 +79,22 @@ func TestEveryNodeHearsThatTheCellOutrunsOneThatIsSentTheSpool(t *testing.T) {
 		back()
 		eventually(t, "that to end", func() bool { return !nodes[1].Outrun() })
 	})
+}
+
+func TestALeaderThatKeepsYieldingIsGivenTimeToFinish(t *testing.T) {
+	var b backlog
+	now := time.Now()
+	var led time.Duration
+	for term := range uint64(4) {
+		elected := now
+		b.observe(now, term+1, 1, 0)
+		for yielded := false; !yielded; {
+			now = now.Add(time.Second)
+			yielded = b.takeYield(now)
+		}
+		led = now.Sub(elected)
+	}
+	if led != 8*leastLead {
+		t.Error("the fourth time, it led for", led)
+	}
 }

@@ -1,7 +1,7 @@
 package replica
 
 // An admission takes a commit, and that commit may wait for the very node that asks. So a leader gives way to a stopped node
-// that it lists, and to any once it commits nothing. Nothing else does, so an overloaded cell holds no election.
+// that it lists, and to any once it commits nothing. Only a narrow link does so too (yield.go), so an overloaded cell holds no election.
 
 import (
 	"context"
@@ -52,7 +52,11 @@ func (st *standstill) takeStepDown(now time.Time) bool {
 
 // stuck reports whether this node leads, and commits nothing.
 func (s *Replica) stuck() bool {
-	return s.leading() && s.standstill.exceeds(time.Now(), max(stuckAfter, 2*timeoutSyncs*s.MajoritySync()))
+	return s.leading() && s.standstill.exceeds(time.Now(), s.stuckPatience())
+}
+
+func (s *Replica) stuckPatience() time.Duration {
+	return max(stuckAfter, 2*timeoutSyncs*s.MajoritySync())
 }
 
 // A stoppedNode asks a leader to give way.

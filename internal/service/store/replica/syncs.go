@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -165,6 +167,15 @@ func (s *Replica) SyncTime() time.Duration { return s.timed.quickest(time.Now())
 
 // Leading reports whether this node leads its cluster.
 func (s *Replica) Leading() bool { return s.leading() }
+
+// PassLead makes the node at an address the leader, if this one is. No write is taken meanwhile.
+func (s *Replica) PassLead(ctx context.Context, address string) error {
+	m, found := s.memberAt(address)
+	if !found {
+		return errors.New("it is no member")
+	}
+	return s.etcd.MoveLeader(ctx, uint64(s.etcd.MemberID()), m.ID)
+}
 
 // OtherVoters returns the addresses of the other nodes that have a vote.
 func (s *Replica) OtherVoters() []string { return s.otherVoters() }
