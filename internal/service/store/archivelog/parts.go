@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
-	"sync"
+	"slices"
 
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/base/wire"
@@ -46,15 +46,23 @@ const (
 // onlyNonce will do, since each key seals one part.
 var onlyNonce [12]byte
 
-// spareBuffers hold changes until they fill a part. A new one would be copied five times over as it grew.
-var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 var errTooLarge = errors.New("a change is too large for the log")
 
 // A Change sets or deletes one key outright.
 type Change struct {
 	Key, Value []byte
 	Delete     bool
+}
+
+func (c Change) append(b []byte) []byte {
+	return wire.AppendBlob(wire.AppendBlob(wire.AppendFlags(b, c.Delete), c.Key), c.Value)
+}
+
+// size returns how many bytes append adds.
+func (c Change) size() int {
+	var room [3 * binary.MaxVarintLen64]byte
+	framing := wire.AppendUints(wire.AppendFlags(room[:0], c.Delete), uint64(len(c.Key)), uint64(len(c.Value)))
+	return len(framing) + len(c.Key) + len(c.Value)
 }
 
 // A Part is an object and its contents.
@@ -64,7 +72,7 @@ type Part struct {
 }
 
 // Seal yields the parts of what a [Writer] gave out, to be stored in that order. After an error there is no last part.
-// If two writers gave out the same, both archives may have the same parts.
+// If two writers gave out the same, both archives may have the same parts. The changes' bytes must stay as they are.
 func (k Keys) Seal(o Object, h History, changes iter.Seq2[Change, error]) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
 		next := o
@@ -73,36 +81,34 @@ func (k Keys) Seal(o Object, h History, changes iter.Seq2[Change, error]) iter.S
 		next.Draw = binary.BigEndian.Uint64(draw[:])
 		header := h.Append(nil)
 		room := fullPadded - len(header) - len(wire.AppendUints(nil, fullPadded))
-		buffer := spareBuffers.Get().(*[]byte)
-		pending := (*buffer)[:0]
-		defer func() {
-			*buffer = pending
-			spareBuffers.Put(buffer)
-		}()
+		var pending []Change
+		size := 0
 		for c, err := range changes {
 			if err != nil {
 				yield(Part{}, err)
 				return
 			}
-			before := len(pending)
-			pending = wire.AppendBlob(wire.AppendBlob(wire.AppendFlags(pending, c.Delete), c.Key), c.Value)
-			if before == 0 || len(pending) <= room {
-				continue
+			if size > 0 && size+c.size() > room {
+				part, err := k.seal(next, header, pending, size)
+				if !yield(part, err) || err != nil {
+					return
+				}
+				pending = pending[:0]
+				size = 0
+				next.Part++
 			}
-			part, err := k.seal(next, header, pending[:before])
-			if !yield(part, err) || err != nil {
-				return
-			}
-			pending = append(pending[:0], pending[before:]...)
-			next.Part++
+			pending = append(pending, c)
+			size += c.size()
 		}
 		next.Last = true
-		yield(k.seal(next, header, pending))
+		yield(k.seal(next, header, pending, size))
 	}
 }
 
-func (k Keys) seal(o Object, header, changes []byte) (Part, error) {
-	size := len(wire.AppendUints(header, uint64(len(changes)))) + len(changes)
+// seal takes some changes, and the sum of their sizes.
+func (k Keys) seal(o Object, header []byte, changes []Change, changesSize int) (Part, error) {
+	header = wire.AppendUints(slices.Clip(header), uint64(changesSize))
+	size := len(header) + changesSize
 	if size > mostPadded {
 		return Part{}, errTooLarge
 	}
@@ -117,7 +123,10 @@ func (k Keys) seal(o Object, header, changes []byte) (Part, error) {
 	}
 	body := append(partFormat.Append(make([]byte, 0, 1+len(enc)+padded+aead.Overhead()+sha256.Size)), enc...)
 	plain := body[len(body):][:padded] // it is encrypted where it stands
-	wire.AppendBlob(append(plain[:0], header...), changes)
+	filled := append(plain[:0], header...)
+	for _, c := range changes {
+		filled = c.append(filled)
+	}
 	body = aead.Seal(body, onlyNonce[:], plain, nil)
 	return Part{o, append(body, k.tag(o, body)...)}, nil
 }
