@@ -27,7 +27,24 @@ func (k *keeper) openBooks(tab *table) (books [Shards]*daybook.Book, err error) 
 	if gained == nil {
 		return books, nil
 	}
-	return daybook.Open(k.tenure.store.pagerAt(tab.revision), gained, tab.revisions[:]...)
+	read := func(prefix, after string, limit int) ([]Entry, error) {
+		return k.tenure.store.replica.RangeUrgently(tab.revision, prefix, after, limit)
+	}
+	return daybook.Open(read, gained, func(shard int, after int64) ([]string, bool) { return k.writers(tab, shard, after) })
+}
+
+// writers is a [daybook.Writers], for a shard that tab has newly given to this tenure. It goes only by a revision
+// that was made during this tenure, since a restore does not keep the order of those before it.
+func (k *keeper) writers(tab *table, shard int, after int64) (tenures []string, known bool) {
+	moved := tab.revisions[shard]
+	if after == moved { // it was posted as it was handed over
+		return nil, true
+	}
+	former, err := k.tenure.store.replica.TableAt(moved-1, string(ownerKey(shard)))
+	if err != nil || former.Value == nil || after < former.Revision || after <= k.tenure.since || k.tenure.since == 0 {
+		return nil, false
+	}
+	return []string{wordOf(string(former.Value))}, true
 }
 
 // Recent returns most of the shard's keys that were lazily set in the last seconds, but for those that pack.

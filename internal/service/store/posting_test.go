@@ -104,3 +104,46 @@ func testABackupAndASalvageHaveWhatIsNotYetPosted(t *testing.T) {
 		n.halt()
 	}
 }
+
+// The first heir reads only the dead node's pages. The second must read those too, though it inherits from another.
+func TestANoteOutlastsTwoOwnersThatNeverPostIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		nodes := start(t, create(t, 5)...)
+		all := func() (shards []*Shard) {
+			eventually(t, "equal shares", func() bool {
+				shards = nil
+				for _, n := range nodes {
+					owned := n.shards()
+					if len(owned) != Shards/len(nodes) {
+						return false
+					}
+					shards = append(shards, owned...)
+				}
+				return true
+			})
+			return shards
+		}
+		saveAll := func(value string) {
+			var outcomes []<-chan error
+			for _, sh := range all() {
+				outcomes = append(outcomes, startSaving(sh, lazily(sh, value)))
+			}
+			for _, saved := range outcomes {
+				must.Succeed(t, <-saved)
+			}
+		}
+		saveAll("posted")
+		time.Sleep(limits.PostEvery + time.Second)
+		saveAll("noted")
+		for range 2 {
+			nodes[0].Close() // first, so that it posts nothing as it stops
+			nodes[0].halt()
+			nodes = nodes[1:]
+			for _, sh := range all() {
+				if e := must.Get(sh.Get(lazily(sh, "").Key))(t); string(e.Value) != "noted" {
+					t.Errorf("with %d nodes left, shard %d has %q", len(nodes), sh.Index, e.Value)
+				}
+			}
+		}
+	})
+}

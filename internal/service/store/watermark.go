@@ -125,7 +125,9 @@ func (t *tenure) next(group []commit) *Progress {
 	return &Progress{Tenure: t.word(), Commits: uint64(t.version), Since: t.since}
 }
 
-func (t *tenure) word() string { return t.name[strings.LastIndexByte(t.name, '/')+1:] }
+func (t *tenure) word() string { return wordOf(t.name) }
+
+func wordOf(tenure string) string { return tenure[strings.LastIndexByte(tenure, '/')+1:] }
 
 func countOp(p *Progress) replica.Op {
 	return putOp([]byte(countSpace+p.Tenure), binary.BigEndian.AppendUint64(nil, p.Commits))

@@ -70,7 +70,7 @@ func (w *world) newTenure() *tenure { return &tenure{name: fmt.Sprint(w.dice.Uin
 
 func (w *world) give(shard int) {
 	w.owners[shard] = w.tenures[w.dice.IntN(len(w.tenures))]
-	w.books[shard] = must.Get(Open(w.spool.read, []int{shard}))(w.T)[shard]
+	w.books[shard] = must.Get(Open(w.spool.read, []int{shard}, nil))(w.T)[shard]
 }
 
 // change draws one for a shard, whose keys will by then be as in ahead.
@@ -269,7 +269,7 @@ func TestALostSheetCostsOnlyItsOwnValuesAndLeavesNoneBehind(t *testing.T) {
 	lost := must.Get(parsePage(replica.Entry{Value: s[sheetKey(0, 3)]}, everyNote))(t)
 	delete(s, sheetKey(0, 3))
 
-	b = must.Get(Open(s.read, []int{0}))(t)[0]
+	b = must.Get(Open(s.read, []int{0}, nil))(t)[0]
 	if left := must.Get(b.Range(s.read, "s/", "", 0))(t); len(left)+len(lost) != values || len(lost) == 0 || len(s) > values/50 {
 		t.Errorf("%d are left in %d keys, and %d lost", len(left), len(s), len(lost))
 	}
@@ -304,7 +304,7 @@ func TestADaybookOfEveryLevelIsRead(t *testing.T) {
 	sheet := (&note{7, 1, "packed", []byte("earlier"), true}).append(nil)
 	create := func() spool { return spool{sheetKey(7, 0): sheet, markKey(7): {2}, pageKey("T", 1, 0): samplePage()} }
 	for _, sample := range golden.Values(t, "daybook", replica.SpoolFormat, create) {
-		books := must.Get(Open(sample.read, []int{7, 59}))(t)
+		books := must.Get(Open(sample.read, []int{7, 59}, nil))(t)
 		if string(books[7].Get("key")) != "value" || string(books[7].Get("packed")) != "earlier" || books[59].Get("gone") != nil || books[59].epoch != 301 {
 			t.Errorf("read %+v and %+v", books[7], books[59])
 		}
@@ -351,6 +351,6 @@ func BenchmarkOpen(b *testing.B) {
 		return all[from:min(to, from+cmp.Or(limit, to))], nil
 	}
 	for b.Loop() {
-		must.Get(Open(read, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}))(b)
+		must.Get(Open(read, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, nil))(b)
 	}
 }

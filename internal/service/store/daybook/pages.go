@@ -81,18 +81,17 @@ func readMarks(read Pager) (m marks, err error) {
 
 func (m *marks) unposted(shard int, epoch uint64) bool { return epoch >= m[shard].epoch }
 
+// A Writers returns the tenures that may have owned a shard after a revision, if it knows.
+type Writers func(shard int, after int64) (tenures []string, known bool)
+
 // Open returns the books of some shards, by shard, for their new owner. All reads must be of one instant, at which it owns them.
-//
-// moved may have, by shard, the revision at which each changed hands. One that was posted in that very write has no note
-// in any page. That spares a node which is given its shards one by one the reading of all pages for each.
-func Open(read Pager, shards []int, moved ...int64) (books [limits.Shards]*Book, err error) {
+// A note that counts was written after its shard's mark, so only the writers' pages are read. writers may be nil.
+func Open(read Pager, shards []int, writers Writers) (books [limits.Shards]*Book, err error) {
 	m, err := readMarks(read)
 	if err != nil {
 		return books, err
 	}
-	allPosted := true
 	for _, shard := range shards {
-		allPosted = allPosted && shard < len(moved) && moved[shard] != 0 && moved[shard] == m[shard].revision
 		books[shard] = newBook(shard)
 		books[shard].epoch = m[shard].epoch
 		if err := books[shard].readSheets(read); err != nil {
@@ -100,8 +99,12 @@ func Open(read Pager, shards []int, moved ...int64) (books [limits.Shards]*Book,
 		}
 	}
 	var notes []*note
-	if !allPosted {
-		notes, err = readNotes(read, func(shard int, epoch uint64) bool { return books[shard] != nil && m.unposted(shard, epoch) })
+	for _, prefix := range m.pagesOf(shards, writers) {
+		more, err := readNotes(read, prefix, func(shard int, epoch uint64) bool { return books[shard] != nil && m.unposted(shard, epoch) })
+		if err != nil {
+			return books, err
+		}
+		notes = append(notes, more...)
 	}
 	slices.SortStableFunc(notes, func(a, b *note) int { return cmp.Compare(a.epoch, b.epoch) })
 	for _, n := range notes {
@@ -115,7 +118,25 @@ func Open(read Pager, shards []int, moved ...int64) (books [limits.Shards]*Book,
 			books[shard].show(h.note)
 		}
 	}
-	return books, err
+	return books, nil
+}
+
+// pagesOf returns the prefixes of the pages that may have notes of some shards which count.
+func (m *marks) pagesOf(shards []int, writers Writers) (prefixes []string) {
+	if writers == nil {
+		return []string{pageSpace}
+	}
+	for _, shard := range shards {
+		tenures, known := writers(shard, m[shard].revision)
+		if !known {
+			return []string{pageSpace}
+		}
+		for _, tenure := range tenures {
+			prefixes = append(prefixes, pageSpace+tenure+"/")
+		}
+	}
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
 }
 
 func (b *Book) readSheets(read Pager) error {
@@ -138,9 +159,9 @@ func (b *Book) readSheets(read Pager) error {
 
 func everyNote(int, uint64) bool { return true }
 
-func readNotes(read Pager, wanted func(shard int, epoch uint64) bool) (all []*note, err error) {
+func readNotes(read Pager, prefix string, wanted func(shard int, epoch uint64) bool) (all []*note, err error) {
 	for after := ""; ; {
-		pages, err := read(pageSpace, after, readAtOnce)
+		pages, err := read(prefix, after, readAtOnce)
 		if len(pages) == 0 {
 			return all, err
 		}
