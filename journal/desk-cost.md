@@ -112,7 +112,7 @@ Neither has an easy top. In a seventh of `newsday`, with sessions still opening,
 
 ## What is left
 
-One desk's millisecond is a request, 3.3 steps, 3.4 passes and one copy of the store. Each of these might give 1 to 5%, and none was built:
+One desk's millisecond is a request, 3.3 steps, 3.4 passes and one copy of the store. Each of these might give 1 to 5%, and none was built then. [Sharing requests](sharing-requests.md) has since built the first and the last two:
 
 - Closing a page when it fills, and not at the next message, which writes it twice.
 - One key for all of a group's audit lines.
