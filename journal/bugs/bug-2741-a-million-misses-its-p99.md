@@ -6,6 +6,7 @@
 
 **The cause.** The takeover came 1.2 s after the kill, while the host was taking most of a survivor's machine. Another cell kept taking back a desk on a starved machine. The share of each is not known.
 
-**Not mended.**
+**The fix,** for both causes. A survivor whose call to a desk is refused misses that desk at once, however patient late signs have made it. A majority must still agree.
+And a starved desk [stays out until it is level with the others](../one-verdict.md). A desk that vanishes with its machine refuses nothing, so starved survivors still give it up to 2 s.
 
-**The test.** None but the scenario.
+**The test.** `TestARefusedConnectionNeedsNoPatienceButStillAMajority`. The scenario needs a cluster and has not been run again, so the bug stays listed.
