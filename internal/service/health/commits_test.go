@@ -24,7 +24,8 @@ func TestTheOddOneOutWithdrawsOnceAndStaysOutUntilItIsLevel(t *testing.T) {
 		w.expectWithdrawn(sick)
 		w.expect(sick.Spared() && w.leader.TooSlow(sick.address), "the cell is not full, and its shards are to be taken")
 		w.expect(sick.Excuse(w.leader.address) > time.Minute, "it takes no other node for hung")
-		for range 100 {
+		sick.wait = 3 * leastIdleWait
+		for range 30 {
 			w.pass(3 * time.Second)
 			w.expect(sick.withdrawals == 1 && sick.SwallowsPackets(), "it stays out, though it commits quickly with no shards")
 		}
@@ -32,6 +33,15 @@ func TestTheOddOneOutWithdrawsOnceAndStaysOutUntilItIsLevel(t *testing.T) {
 		w.mend()
 		w.pass(5*time.Second + leastRest)
 		w.expect(!sick.withdrawn && !sick.SwallowsPackets() && w.moves <= 1, "it is back")
+	})
+}
+
+func TestALeaderThatSlowsEveryCommitIsFoundOut(t *testing.T) {
+	eachWorld(t, func(w *world, sick, _ *node) {
+		sick.wait = 150 * time.Millisecond
+		w.pass(8 * time.Second)
+		w.expectWithdrawn(sick)
+		w.expect(w.moves == 1, "the lead has moved once")
 	})
 }
 
