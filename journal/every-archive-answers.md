@@ -1,13 +1,20 @@
 # After a break or a cold start, every archive must answer
 
-**The problem.** Seven losses were left of [one rule for the lease](one-rule-for-the-lease.md): 3261, 3271, 3541, 3542, 3544, 3545 and 3546. Most came from letting *any one* archive vouch. That archive could be new, empty, a copy, or put back, and each patch ruled out one kind.
+**The problem.** Six losses were left of [one rule for the lease](one-rule-for-the-lease.md): 3261, 3271, 3541, 3542, 3544 and 3546. Most came from letting *any one* archive vouch. That archive could be new, empty, a copy, or put back, and each patch ruled out one kind.
 
 ## The rule
 
-- **A cold start** needs every archive to answer with no later write and no claim. A running desk that has all the writes, or an operator, stands in for them (`replica/head.go`).
-- **After a break,** a lease needs every archive to show no claim. They need not answer at once, and any desk's way to them will do. A desk that had no break, or an operator, stands in for them (`archivelog/lease.go`).
-- **An operator's word** is that no restore has begun. It is good for a stretch that begins within 30 s, and a restore claims no sooner than 30 s after it begins.
-- **A restore** claims every archive that the log's last beat names, or asks for `--desks-are-off`. A folder counts only on the machine that used it, until that reboots.
+- **A cold start** needs every archive to answer, with no later write and no claim (`replica/head.go`).
+- **After a break,** a lease needs every archive to show no claim. They need not answer at once, and any desk's way to them will do (`archivelog/lease.go`).
+- **A restore** claims 30 s after the authorities have shown the cell to be quiet, and only if it stayed so. It claims every archive that the log's last beat names, or asks for `--desks-are-off`. A folder counts only on the machine that used it, until that reboots.
+
+Three witnesses stand in for a silent archive. None of them is on a disk.
+
+| witness | shows | for |
+| --- | --- | --- |
+| A running desk | that it has every write, or had no break | as long as it runs |
+| The machine's memory (`archiver/memory.go`), with one archive | how far its disk had got, and when its lease was last cleared, or its spool restored | 20 s, which no restore fits into |
+| An operator | that no disk went back, and no restore has begun | a stretch that begins within 30 s |
 
 So a loss needs *every* archive in the desks' file to have lost the evidence, which is limit 2 of the fault model.
 
@@ -16,42 +23,49 @@ So a loss needs *every* archive in the desks' file to have lost the evidence, wh
 
 ## The model
 
-`model/witness_test.go` has one cell and three archives, which may be added, dropped, emptied, put back or copied. The disk may go back, and a true word may grow stale. It also checks that a true word always ends a wait.
+`model/witness_test.go` has one cell and three archives, which may be added, dropped, emptied, put back or copied. The disk may go back, the machine may reboot, and a true word may grow stale. It also checks that a true word always ends a wait.
 
 | rule | states | verdict |
 | --- | --- | --- |
-| This one, with restores | 292,290 | safe |
-| This one, with disks that go back | 188,847 | safe |
-| Any archive clears the lease (before) | 8,019 | loses: it was emptied |
-| One that shows the cell's own log clears it | 8,191 | loses: it was put back to before the claim |
-| One that shows the disk's last write starts the cell (before) | 10,542 | loses: it went back with the disk |
-| An archive that the disk knows to be down need not answer: the lease | 26,702 | loses: it has the only claim that is left |
-| The same, for a start | 331,128 | loses: it came back for a while, after the snapshot |
+| This one, with restores | 350,542 | safe |
+| This one, with disks that go back | 270,672 | safe |
+| Any archive clears the lease (before) | 8,191 | loses: it was emptied |
+| One that shows the cell's own log clears it | 8,369 | loses: it was put back to before the claim |
+| One that shows the disk's last write starts the cell (before) | 11,643 | loses: it went back with the disk |
+| An archive that the disk knows to be down need not answer: the lease | 27,632 | loses: it has the only claim that is left |
+| The same, for a start | 393,084 | loses: it came back for a while, after the snapshot |
 
-Five more planted bugs are found: a word that covers a late stretch, a restore that does not outwait the word, a copy that passes for its folder, names from an old snapshot, and a word that is taken only at a start.
+Seven more planted bugs are found, in the word, the restore's wait, the memory, and the restore's check of its archives.
 `model/lease_test.go` now finds it safe to leave an archive out of a restore, which was its limit. The new model also found 3621, which is open.
+
+**Not modelled:** the seconds between 20 and 30, several machines' memories, and a restore's own entry in the memory. That entry takes it that no second restore is under way. If one is, its claim in the answering archive is the only fence.
 
 ## Costs
 
-| | before | now |
+| while an archive is down | before | now |
 | --- | --- | --- |
-| An archive is down, and one desk restarts, or each in turn, or a site is lost | goes on | goes on |
-| Both are down, and nothing else happens | goes on | goes on |
-| An archive is down, and **all desks restart. For a lone desk that is any restart** | went on, if the other was a bucket | waits for it, for `proceed`, or until it is dropped from the file |
-| An archive is down, and the whole cell loses the authorities for 6 s | went on once they were back | waits for the same |
-| The first start after `restore --without` | served | waits for the same |
-| A restore of a cell that is long dead | 4.5 s | 30 s, during which it reads the log |
-| A restore with a folder, after a reboot | no flag | `--desks-are-off` |
+| One desk restarts, or each in turn, or a site is lost | goes on | goes on |
+| The other goes down too | goes on | goes on |
+| All desks, or a lone one, restart or lose the authorities for under 20 s | went on, if the other was a bucket | goes on |
+| The same for longer, or they **reboot,** or all their clocks step 20 s ahead | went on, if the other was a bucket | waits for that archive, for `proceed`, or until it is dropped from the file |
+| A restored spool starts over 20 s after its restore | served | waits for the same |
 
-## Weighed for the lone desk, and not built
+A restore with neither `--force` nor `--desks-are-off` takes 30 s longer: 35 s if the cell is long dead. With a folder, after a reboot, it needs that flag.
+Each node with two archives writes some 150 bytes to `/dev/shm` five times a second. They hold a beat's number and a time. With no such folder, as outside Linux, every restart is a long one.
 
-A lone desk that restarts beside a dead archive sees just what it would in 3261. Only a third witness can tell the two apart.
+## Options for a quick restart
 
-- **The kernel.** The same boot and the same files show that a disk has not gone back, except on ZFS. But they say nothing of a restore, unless the desk was away for under 10 s, which a large spool is not.
-- **The authorities.** Each could say for how long it has told nobody that the cell was quiet. Most of them would then rule a restore out, and one that has restarted could say nothing. That needs a new field on the wire, and a time on the disk that no wrong clock spoils.
+The first version had no memory. Then a lone desk could not restart at all beside a dead archive, since it sees just what it would in 3261. Four scripts and two tests that had passed then waited.
+
+| witness | for | against |
+| --- | --- | --- |
+| **A file in memory** | No snapshot of a disk takes it back. | It is outside the spool's folder. |
+| A stamp on the disk, with the boot's ID | It is in the folder. | A snapshot that is under 20 s old has it too. Not built. |
+| The authorities say for how long they have told nobody that the cell was quiet | It would cover long breaks. | It needs a new field on the wire, and says nothing of the disks. Not built. |
 
 ## Wrong guesses
 
 - **"A word is good for `QuietFor`,"** as 3542 proposed. A cell that has long been quiet could be claimed 4.5 s after the word. The restore must outwait it.
-- **"Then ten seconds will do."** Three desks of five, beside an archive that hangs, took 18 s from the word to their first heartbeat, and `TestPairsAndTriplesOfFaults` failed.
+- **"Then ten seconds will do."** Three desks of five, beside an archive that hangs, took 18 s from the word to serving, and `TestPairsAndTriplesOfFaults` failed.
+- **"One running desk vouches for two that restart together."** Only if the cell had listed it. Any two can commit.
 - **"The seconds' model can follow each archive's answer."** That took 2.6 million states and 90 s. The model with no clock has that part.

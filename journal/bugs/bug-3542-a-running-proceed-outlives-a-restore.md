@@ -10,4 +10,4 @@
 
 **The tests.** `TestARunningProceedVouchesForNoStretchThatBeginsLongAfterIt`, `TestARestoreClaimsNothingWhileAnEarlierWordIsGood`, and two plants in `model/witness_test.go`.
 
-**The cost.** A restore with neither `--desks-are-off` nor `--force` takes at least 30 s.
+**The cost.** A restore with neither `--desks-are-off` nor `--force` takes 30 s longer.

@@ -10,4 +10,4 @@
 
 **The test.** `TestOneOfTwoFoldersVouchesForNoDisk`.
 
-**The cost.** A cell that restarts whole while an archive is down waits for it, or for `proceed`.
+**The cost.** A cell that reboots whole, or stops for over 20 s, while an archive is down waits for it, or for `proceed`.

@@ -6,8 +6,8 @@
 
 **The cause.** `lookForClaim` in `archiver/lease.go` takes a listing with no objection for one with no claim. The desk also refills the bucket, which then looks sound. It is 3404's mistake, in the lease.
 
-**The fix.** [Every archive must answer](../every-archive-answers.md) after a break, so one claim that is left stops the desk. To count only an archive that shows the cell's own log was not enough: in the model, one that is put back does.
+**The fix.** [Every archive must answer](../every-archive-answers.md) after a break that a restore could fit into, so one claim that is left stops the desk. To count only an archive that shows the cell's own log was not enough: in the model, one that is put back does.
 
 **The tests.** `TestAnEmptiedBucketClearsNoLease`, `TestAfterABreakTheNetworkVouchesOnlyOnceEveryArchiveHasAnswered`.
 
-**The cost.** A cell that loses the authorities while an archive is down waits for that archive, or for `proceed`.
+**The cost.** A cell that loses the authorities for over 20 s while an archive is down waits for that archive, or for `proceed`.

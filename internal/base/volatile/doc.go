@@ -1,3 +1,3 @@
 // Package volatile keeps small values in the machine's memory. They outlast a process, and neither a reboot nor a snapshot of a disk
-// has them. Only the same user reads them back. Any may be lost, and one that is a minute old soon is.
+// has them. Any user may read them, so they must hold no secret. Any value may be lost, and those over a minute old are swept away.
 package volatile

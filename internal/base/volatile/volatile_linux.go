@@ -23,7 +23,9 @@ const (
 
 var sweeping sync.Once
 
-func pathOf(name string) string { return fmt.Sprintf("%s%x", prefix, sha256.Sum256([]byte(name))) }
+func pathOf(user int, name string) string {
+	return fmt.Sprintf("%s%d-%x", prefix, user, sha256.Sum256([]byte(name)))
+}
 
 // uptime counts a suspend too, and nobody can set it.
 func uptime() time.Duration {
@@ -35,30 +37,38 @@ func uptime() time.Duration {
 // Put replaces a value, or else removes the earlier one.
 func Put(name string, value []byte) {
 	sweeping.Do(sweep)
-	path := pathOf(name)
+	path := pathOf(os.Geteuid(), name)
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path))
 	if err != nil {
 		os.Remove(path)
 		return
 	}
 	_, err = f.Write(append(binary.BigEndian.AppendUint64(nil, uint64(uptime())), value...))
-	if errors.Join(err, f.Close()) != nil || os.Rename(f.Name(), path) != nil {
+	if errors.Join(err, f.Chmod(0o644), f.Close()) != nil || os.Rename(f.Name(), path) != nil {
 		os.Remove(f.Name())
 		os.Remove(path)
 	}
 }
 
-// Get returns a value and how long ago it was put, or nil.
-func Get(name string) (value []byte, age time.Duration) { return read(pathOf(name)) }
+// Get returns a value and how long ago it was put, or nil. It is the later of this user's and root's.
+func Get(name string) (value []byte, age time.Duration) {
+	for _, user := range []int{os.Geteuid(), 0} {
+		if v, a := read(user, pathOf(user, name)); v != nil && (value == nil || a < age) {
+			value = v
+			age = a
+		}
+	}
+	return value, age
+}
 
-func read(path string) (value []byte, age time.Duration) {
+func read(user int, path string) (value []byte, age time.Duration) {
 	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0) // any user may have put something there
 	if err != nil {
 		return nil, 0
 	}
 	defer f.Close()
 	var file unix.Stat_t
-	if unix.Fstat(int(f.Fd()), &file) != nil || int(file.Uid) != os.Geteuid() {
+	if unix.Fstat(int(f.Fd()), &file) != nil || int(file.Uid) != user {
 		return nil, 0
 	}
 	text, err := io.ReadAll(f)
@@ -71,7 +81,7 @@ func read(path string) (value []byte, age time.Duration) {
 func sweep() {
 	paths, _ := filepath.Glob(prefix + "*") // the pattern is well formed
 	for _, path := range paths {
-		if _, age := read(path); age > keptFor {
+		if _, age := read(os.Geteuid(), path); age > keptFor {
 			os.Remove(path)
 		}
 	}

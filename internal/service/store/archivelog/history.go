@@ -81,7 +81,7 @@ func (h History) has(b Beat) bool { return h.beat(b.Number) == b }
 
 // Extends reports whether h has the last beat of another history.
 func (h History) Extends(g History) bool {
-	return h.Era == g.Era && g.Last != 0 && h.has(g.beat(g.Last))
+	return h.Era == g.Era && g != History{} && h.has(g.beat(g.Last))
 }
 
 // lacks is not the opposite of has: neither holds of a beat that has been forgotten.

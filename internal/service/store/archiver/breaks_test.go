@@ -181,6 +181,19 @@ func TestAQuickRestartNeedsOneArchive(t *testing.T) {
 	}
 }
 
+func TestASpoolStartsAtOnceWithoutTheArchiveThatItsRestoreLeftOut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 1, twoArchives())
+		c.stop()
+		c.archives[0].Down.Store(true)
+		next := c.successor(1, c.archives[1])
+		must.Get(next.recover(archiver.Order{Mode: archivelog.Restore, Stopped: true}))(t)
+		next.nodes[0].cfg.Archives = c.nodes[0].cfg.Archives
+		next.start()
+		expectSwaps(next, "with the other archive", true)
+	})
+}
+
 func TestAMachineVouchesForNoDiskThatHasJustGoneBack(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCell(t, 1, twoArchives())

@@ -46,6 +46,7 @@ func (r *recovery) goBack(ctx context.Context) (Origin, error) {
 	if err := spool.install(r.firstRecord(origin)); err != nil {
 		return Origin{}, err
 	}
+	r.rememberRecovery()
 	r.advance(r.total - r.done + 1)
 	return origin, nil
 }

@@ -33,8 +33,19 @@ func (a *Archiver) remember(h archivelog.History) {
 		m.Ago = min(archivelog.Between(held.Last, m.Time), archivelog.ShortBreak)
 	})
 	if len(a.archives) > 1 {
-		text, _ := json.Marshal(m) // it always encodes
-		volatile.Put(memoryName(a.cfg), text)
+		m.keep(a.cfg)
+	}
+}
+
+func (m memory) keep(cfg replica.Config) {
+	text, _ := json.Marshal(m) // it always encodes
+	volatile.Put(memoryName(cfg), text)
+}
+
+// rememberRecovery lets a spool that has just been made start without an archive that its operator had to leave out.
+func (r *recovery) rememberRecovery() {
+	if r.claimed != (archivelog.Era{}) {
+		memory{History: r.rules.History(), Time: time.Now()}.keep(r.cfg)
 	}
 }
 

@@ -96,6 +96,7 @@ func Recover(ctx context.Context, cfg replica.Config, o Order) (origin Origin, e
 	if err := r.spool.install(first); err != nil {
 		return Origin{}, err
 	}
+	r.rememberRecovery()
 	r.advance(r.total - r.done + 1)
 	return origin, nil
 }
