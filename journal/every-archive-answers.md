@@ -29,6 +29,7 @@ So a loss needs *every* archive in the desks' file to have lost the evidence, wh
 | --- | --- | --- |
 | This one, with restores | 350,542 | safe |
 | This one, with disks that go back | 270,672 | safe |
+| This one, with both (`-large`) | 3,415,417 | safe |
 | Any archive clears the lease (before) | 8,191 | loses: it was emptied |
 | One that shows the cell's own log clears it | 8,369 | loses: it was put back to before the claim |
 | One that shows the disk's last write starts the cell (before) | 11,643 | loses: it went back with the disk |

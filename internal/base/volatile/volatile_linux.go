@@ -3,7 +3,6 @@ package volatile
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/wick/internal/base/durable"
 )
 
 const (
@@ -38,15 +39,9 @@ func uptime() time.Duration {
 func Put(name string, value []byte) {
 	sweeping.Do(sweep)
 	path := pathOf(os.Geteuid(), name)
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path))
-	if err != nil {
-		os.Remove(path)
-		return
-	}
-	_, err = f.Write(append(binary.BigEndian.AppendUint64(nil, uint64(uptime())), value...))
-	if errors.Join(err, f.Chmod(0o644), f.Close()) != nil || os.Rename(f.Name(), path) != nil {
-		os.Remove(f.Name())
-		os.Remove(path)
+	text := append(binary.BigEndian.AppendUint64(nil, uint64(uptime())), value...)
+	if durable.WriteFile(path, text, 0o644) != nil {
+		durable.Remove(path)
 	}
 }
 
@@ -82,7 +77,7 @@ func sweep() {
 	paths, _ := filepath.Glob(prefix + "*") // the pattern is well formed
 	for _, path := range paths {
 		if _, age := read(os.Geteuid(), path); age > keptFor {
-			os.Remove(path)
+			durable.Remove(path)
 		}
 	}
 }
