@@ -65,6 +65,7 @@ type commits struct {
 	spared   bool // most nodes' commits are quick
 	// A leader that is short of processors slows every node's commits alike. Only its waits tell it from the others.
 	holdsUp spell
+	led     int // ticks for which the medians still have times from its lead
 	odd     spell
 	seen    [2]time.Duration // its own commits and most nodes', as of the last tick at which it was odd
 }
@@ -87,14 +88,24 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 	level := took < max(leastCommit, levelTimes*usual) && wait < max(leastIdleWait, levelTimes*usualWait)
 	c.spared = usual < min(slow, never)
 
+	c.led = max(c.led-weight, 0)
+	if signs.Leading {
+		c.led = medianTicks
+	}
+
 	// What has only just ended begins no trouble.
 	took = min(took, c.took.fresh)
 	wait = min(wait, c.wait.fresh)
-	holdsUp := took >= slow && wait >= slowTimes*usualWait && commitTurns*wait >= took
+	holdsUp := c.led > 0 && took >= slow && wait >= slowTimes*usualWait && commitTurns*wait >= took
 
-	if c.spared {
+	patience := oddAfter
+	switch {
+	case c.holdsUp.on: // if the others are quick once it has passed the lead on, the cell was never full
+		c.draining = 0
+		patience = resignAfter
+	case c.spared:
 		c.draining = max(c.draining-1, 0)
-	} else if !holdsUp {
+	default:
 		c.draining = min(c.draining+1, ticks(mostDrain))
 	}
 
@@ -104,7 +115,7 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 	}
 	for range weight {
 		c.holdsUp.tick(holdsUp, holdsUpAfter)
-		c.odd.tick(odd || c.odd.on && !level, oddAfter)
+		c.odd.tick(odd || c.odd.on && !level, patience)
 	}
 }
 
