@@ -91,7 +91,7 @@ func (w *Rewrite) postDaybook() error {
 	for shard := range store.Shards {
 		shards = append(shards, shard)
 	}
-	books, err := daybook.Open(read, shards)
+	books, err := daybook.Open(read, shards, nil)
 	if err != nil {
 		return err
 	}
