@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -28,6 +30,7 @@ type movement struct {
 }
 
 func (k *gatekeeper) keepListing() {
+	var said string
 	for {
 		select {
 		case <-k.relistNow:
@@ -40,6 +43,7 @@ func (k *gatekeeper) keepListing() {
 			continue
 		}
 		k.relist(g)
+		said = k.announce(g, said)
 	}
 }
 
@@ -57,6 +61,29 @@ func (k *gatekeeper) relist(g *gate) {
 	if k.confirms(g, list) {
 		k.s.writeSet(list)
 	}
+}
+
+// announce logs whom writes wait for, unless that is what it last said.
+func (k *gatekeeper) announce(g *gate, said string) string {
+	r := k.roster(g)
+	level := slog.LevelWarn
+	text := "only a bare majority runs, so every write now waits for each of these nodes"
+	nodes := r.listed()
+	if len(r.set.IDs) == 0 {
+		level = slog.LevelInfo
+		text = "every write now waits only for a majority of the cluster, of which these nodes answer"
+		nodes = r.those(func(v voter) bool { return v.heard })
+	}
+	var addresses []string
+	for _, v := range nodes {
+		addresses = append(addresses, v.Address)
+	}
+	news := fmt.Sprint(g.term, text, addresses)
+	if news == said || !r.settled || len(nodes) < max(r.majority(), 2) {
+		return said
+	}
+	k.s.cfg.Log.Log(k.s.ctx, level, text, "nodes", addresses)
+	return news
 }
 
 func (k *gatekeeper) roster(g *gate) roster {
@@ -127,18 +154,7 @@ func (r report) follows() bool { return r.Running && !r.Leader && !r.Hung }
 // writeSet makes one try. It is safe however late it lands, since a set is an entry like any other to the gate.
 func (s *Replica) writeSet(list []voter) {
 	text, _ := json.Marshal(inSyncSet{IDs: idsOf(list)}) // it always encodes
-	_, err := s.Try(s.ctx, maxTryFor, func(ctx context.Context) error { return s.write(ctx, sealedOp(s.aead, inSyncKey, string(text))) })
-	var addresses []string
-	for _, v := range list {
-		addresses = append(addresses, v.Address)
-	}
-	switch {
-	case err != nil:
-	case len(list) == 0:
-		s.cfg.Log.Info("any majority of the nodes can save a write again")
-	default:
-		s.cfg.Log.Warn("only a bare majority runs, so every write now waits for these nodes", "nodes", addresses)
-	}
+	s.Try(s.ctx, maxTryFor, func(ctx context.Context) error { return s.write(ctx, sealedOp(s.aead, inSyncKey, string(text))) })
 }
 
 // awaitSettledSet gives the leader a little time to make the set fit this node's coming or going. Nothing is lost if it does not.
