@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/api"
@@ -14,6 +15,8 @@ const (
 	// An owner that has no backlog answers a call within callTarget, and callSyncs of the disks' syncs, or of a lone node's waits for its archives.
 	callTarget = 800 * time.Millisecond
 	callSyncs  = 4
+	// busyFor outlasts the lulls of an overload, in which those who were refused have yet to come back.
+	busyFor = limiter.MostRetry
 )
 
 // Offer is [SessionMethod.Ask], for a request that can be put off, such as a reply of some size. While the session's owner has more
@@ -31,15 +34,24 @@ func (m SessionMethod[In, Out]) Offer(ctx context.Context, n *Node, id api.Sessi
 	return out, retryAfter, err
 }
 
-// Busy reports that work which can wait some minutes should: the cell's commits are slow, and its spool is under half full.
+// Busy reports that work which can wait some minutes should: commits have just been slow, or replies have queued, and the spool is under half full.
 func (n *Node) Busy() bool {
 	used, spoolCap := n.store.Usage()
-	state := n.state()
-	return state.Strained && !state.Rationed && used < spoolCap/2
+	at := n.limiters.busyAt.Load()
+	return at != nil && time.Since(*at) < busyFor && !n.state().Rationed && used < spoolCap/2
+}
+
+func (n *Node) noteBusy() {
+	if state := n.state(); state.Strained || state.RepliesBudget > 0 || n.limiters.waiting() > 0 {
+		n.limiters.busyAt.Store(new(time.Now()))
+	}
 }
 
 // limiters has one for each node of this cell, so that a slow node holds up no other's sessions, and one for each other cell.
-type limiters struct{ byOwner sync.Map }
+type limiters struct {
+	byOwner sync.Map
+	busyAt  atomic.Pointer[time.Time]
+}
 
 type owner struct {
 	cell    api.Cell

@@ -47,6 +47,7 @@ func SetStanding(tx *api.Tx, standing Standing) {
 func (n *Node) state() pressure.State { return n.pressure.State(time.Now()) }
 
 func (n *Node) measure() {
+	n.noteBusy()
 	used, spoolCap := n.store.Usage()
 	n.pressure.Measure(time.Now(), pressure.Measurement{
 		Keys: n.store.Keys(), Spool: used, Cap: spoolCap,
