@@ -47,7 +47,6 @@ func SetStanding(tx *api.Tx, standing Standing) {
 func (n *Node) state() pressure.State { return n.pressure.State(time.Now()) }
 
 func (n *Node) measure() {
-	n.noteBusy()
 	used, spoolCap := n.store.Usage()
 	n.pressure.Measure(time.Now(), pressure.Measurement{
 		Keys: n.store.Keys(), Spool: used, Cap: spoolCap,
@@ -55,6 +54,7 @@ func (n *Node) measure() {
 		Spared:  n.store.Spared(),
 		Unsaved: time.Since(n.store.Pulse()), Outrun: n.store.Outrun(),
 	})
+	n.noteBusy()
 }
 
 // every calls fn again and again, until the node stops.
