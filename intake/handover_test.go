@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,5 +138,34 @@ func testFirstAidOutlastsATakeoverThatNoViewShows(t *testing.T) {
 		if !inherited[session] {
 			t.Errorf("none of the %d blocks of first aid of session %v outlasted its owner", len(aid[session]), session)
 		}
+	}
+}
+
+func TestFirstAidIsConfirmedOnlyOnceItsCopiesHaveLeft(t *testing.T) {
+	virtual.Test(t, testFirstAidIsConfirmedOnlyOnceItsCopiesHaveLeft)
+}
+
+func testFirstAidIsConfirmedOnlyOnceItsCopiesHaveLeft(t *testing.T) {
+	s := testservice.New(t, testnet.Options{Intakes: 1}, intake.Config{})
+	var saved, arrived atomic.Pointer[time.Time] // the first of each
+	s.Configs[0].Trace = &wick.Trace{Spent: func(wick.SessionID, wick.BlockID, wick.Purpose) { saved.CompareAndSwap(nil, new(time.Now())) }}
+	s.Start()
+	source := s.Source()
+	source.Trace = &wick.Trace{Arrived: func(wick.SessionID, wick.Arrival) { arrived.CompareAndSwap(nil, new(time.Now())) }}
+	must.Get(s.Dial(source))(t)
+	time.Sleep(40 * time.Second) // until it is quiet
+
+	saved.Store(nil)
+	arrived.Store(nil)
+	for _, relay := range s.Net.Tiers[1] {
+		must.Succeed(t, relay.Stop())
+	}
+	time.Sleep(5 * time.Second)
+	for _, relay := range s.Net.Tiers[1] {
+		relay.Start()
+	}
+	testnet.Eventually(t, "the snapshot", func() bool { return arrived.Load() != nil })
+	if took := arrived.Load().Sub(*saved.Load()); took < 300*time.Millisecond {
+		t.Errorf("the snapshot came %v after its save", took)
 	}
 }

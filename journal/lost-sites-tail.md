@@ -23,13 +23,22 @@ At full size `site-lost`'s slowest reply took 14 s in one run and 24.8 s in anot
 | the same, with a bug mended | 35 | 9 | 3 | 0 | 13.6 | 2.6 | 12,200 |
 | **and in the first 10 s only the smallest stocks send more** | **40** | **7** | **2** | **0** | **15.2** | **2.0** | **14,700** |
 
-The last four rows differ by no more than chance. The first three of them break `TestALostSiteIsNoStorm`, which allows two slots in the first 13 s, so the last was landed.
+The last four rows differ by no more than chance. The first three of them break `TestALostSiteIsNoStorm`, which allows two slots in the first 13 s, so the last was landed. The third is 74d6cac2.
 
 Each further slot comes 3.5 s later, and so does each for three more survivors. So all sources run about the same risk at any time, and it falls by two thirds every 3.5 s. **It never reaches zero:** one run in three should still have a reply of 12 to 15 s, whose source lost three or four supplies running.
 
 **The bug.** The slot was asked for while the last one was being filled, before its supply had counted. So slots came in pairs.
 
-**What it costs.** In the 40 s after the cut a source sends as many supplies as before, about 8, but some 10 s sooner. It sends a quarter fewer packets, since it no longer steps up and lingers. The cover at each level is unchanged. The simulated calm day has the same figures to the last digit.
+**What it costs.** In the 40 s after the cut a source sends as many supplies as before, about 8, but some 10 s sooner. It sends a quarter fewer packets, since it no longer steps up and lingers. The cover at each level is unchanged. In 5,000 simulated sessions each, the calm day has the same p99, packets, blocks and commits. `flapping-site` has a p99 of 4.62 s for 4.73, and `after-the-flap` 4.31 for 4.30, both for 2% more blocks.
+
+On real programs, at a fifth of the size and with 18 relays a layer, one run each, on six processors that were full at times:
+
+| | p99 | p99.9 | slowest | forward packets | desks' cores |
+| --- | --- | --- | --- | --- | --- |
+| 558a14e7 | 3.74 | 5.97 | 8.8 | 240,000 | 1.27 |
+| the third row above | 3.70 | 5.30 | 7.3 | 203,000 | 1.18 |
+
+That size is too small to show the tail. What was landed has not been run at full size.
 
 **What it shows.** The pacer draws each moment, and allows ten such slots after a view that loses a node, and none otherwise. How many are asked for depends on the relays of the source's blocks, which the service is told, and on when its snapshot comes.
 

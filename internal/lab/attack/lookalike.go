@@ -240,7 +240,7 @@ func (w *lookalike) save(b *session.Batch) {
 		}
 	}
 	b.Saved()
-	hold := modelSave
+	hold := modelSave + b.Wait
 	if !w.intake.Confirmed() {
 		hold += modelSave // for its seat
 	}

@@ -174,7 +174,7 @@ func (r *Reader) Flush(now time.Time, net supply.Network) (replies []Reply, hold
 	if !s.Confirmed() { // a source's seat takes a save of its own
 		return b.Replies, 2 * saveTime
 	}
-	return b.Replies, saveTime
+	return b.Replies, saveTime + b.Wait
 }
 
 func (r *Reader) answerGreeting(now time.Time, saveTime time.Duration) {

@@ -85,3 +85,24 @@ func TestFirstAidGoesOnUntilASnapshotConfirmsIt(t *testing.T) {
 		w.require(w.within(toldAgain, arrived), "the reply did not arrive within the bound")
 	}
 }
+
+func TestOnlyTheSnapshotOfFirstAidWaitsForTheShelves(t *testing.T) {
+	for _, writes := range []bool{false, true} {
+		w := newWorld(t, 1, gentle().losing(0))
+		waits := 0
+		w.onFlight = func(b *Batch) {
+			if b.Wait > 0 {
+				waits++
+			}
+		}
+		id := w.open().chat(false)
+		w.run(2 * time.Minute)
+		w.Crash(1, w.Rand.Perm(w.Relays), 0, time.Second)
+		w.run(4 * time.Second)
+		if writes {
+			w.say(stream.Intake, id, 100)
+		}
+		w.run(time.Minute)
+		w.require(waits == 0 == writes, "%d flights waited; the editor wrote: %v", waits, writes)
+	}
+}
