@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/memnet"
 	"example.org/wick/internal/rigs/virtual"
-	"example.org/wick/internal/service/store/storetest"
 )
 
 // startLinked returns three nodes that serve, with the leader first.
-func startLinked(t *testing.T) ([]*testNode, storetest.Links) {
+func startLinked(t *testing.T) ([]*testNode, memnet.Links) {
 	configs := create(t, 3)
-	links := storetest.NewLinks(configs[0].Peers)
+	links := memnet.NewLinks(configs[0].Peers)
 	for i, cfg := range configs {
 		configs[i].Dial = links.Dialer(cfg.Address)
 	}

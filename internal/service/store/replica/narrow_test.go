@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/memnet"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
-	"example.org/wick/internal/service/store/storetest"
 )
 
 // The link takes 21 s over the write, which is longer than a node waits for its next entry.
@@ -28,7 +28,7 @@ func TestANodeCatchesUpOverAVeryNarrowLinkAtItsFirstTry(t *testing.T) {
 }
 
 // narrowTheLeader gives it a write that takes 21 s to leave.
-func narrowTheLeader(t *testing.T, leader *testNode, links storetest.Links) {
+func narrowTheLeader(t *testing.T, leader *testNode, links memnet.Links) {
 	time.Sleep(leastLead)
 	links[leader.cfg.Address].BitsPerSecond.Store(0.4e6)
 	go leader.Write(patient(t), large(leader))

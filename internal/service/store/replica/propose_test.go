@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/memnet"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
-	"example.org/wick/internal/service/store/storetest"
 )
 
 // startLinked returns three nodes, of which the first leads.
-func startLinked(t *testing.T) ([]*testNode, storetest.Links) {
+func startLinked(t *testing.T) ([]*testNode, memnet.Links) {
 	configs := create(t, 3)
-	links := storetest.NewLinks(configs[0].Peers)
+	links := memnet.NewLinks(configs[0].Peers)
 	for i, cfg := range configs {
 		configs[i].Dial = links.Dialer(cfg.Address)
 	}

@@ -1,4 +1,4 @@
-package storetest
+package memnet
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"example.org/wick/internal/base/netio"
-	"example.org/wick/internal/rigs/memnet"
 )
 
 // A Link is one node's way to the others, in virtual time. Each of its connections has the whole speed.
@@ -34,7 +33,7 @@ func (l Links) Dialer(from string) func(ctx context.Context, network, address st
 		if err != nil {
 			return nil, err
 		}
-		memnet.Narrow(conn, func() int64 { return narrower(l[from].BitsPerSecond.Load(), l[to].BitsPerSecond.Load()) })
+		Narrow(conn, func() int64 { return narrower(l[from].BitsPerSecond.Load(), l[to].BitsPerSecond.Load()) })
 		return linkedConn{conn, l[from], l[to]}, nil
 	}
 }
