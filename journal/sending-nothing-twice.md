@@ -31,6 +31,11 @@ The real programs, with three uploads on links of 5 Mbit/s. Each is one run, on 
 | 84cdfc99 | over 30 s in 8 runs of 9; up to 250 | |
 | tracers and the feed | 5 s | 1.6 s; 9.3 |
 | and the proposals' connection, and the pool | 18 s | 1.9 s; 19.7 |
+| and no copies of segments, and yielding (kept) | 4 s | 1.4 s; 9.1 |
+| the same, at 3 Mbit/s | 4 s | 1.5 s; 3.3 |
+| the same, with twelve uploads at 17 Mbit/s, for 90 s | 2 s | 1.4 s; 3.1 |
+
+So at 5 Mbit/s the tracers and the feed alone did nearly as well as all of it, in their one run. The rest showed its worth on the leader's link, below. The first two rows still had absence notes.
 
 The leader alone has 2 Mbit/s, in five rounds.
 
@@ -59,5 +64,5 @@ An editor's file of 40 MB, through the leader, on links of 5 Mbit/s: no reply wa
 
 ## What stands in the way
 
-At 5 Mbit/s three uploads together get about 30 KB a second. The leader's link could carry some 80, with its four copies of each byte. The archives' log is still over two seconds late for part of the time, and `/healthz` says so.
+At 5 Mbit/s three uploads together get about 30 KB a second. The leader's link could carry some 80, with its four copies of each byte. The archives' log is still over two seconds late for part of the time, and `/healthz` says so ([3642](bugs/bug-3642-a-full-link-delays-the-log.md)).
 A follower's connection can lose enough packets on a full link to stand still for seconds, and that desk then loses its shards. And a leader whose link is full looks distant, so the lead moves now and then for nothing.
