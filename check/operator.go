@@ -241,7 +241,7 @@ func (w *world) restoreDesk(to *machine, folder string, flags ...string) error {
 		args = append(args, "--died", died[1])
 		err = command(deskBeside(w.mark.Wick), args...)
 	}
-	if regexp.MustCompile(`has none of its log|only as a copy`).MatchString(fmt.Sprint(err)) { // the old desks are stopped
+	if strings.Contains(fmt.Sprint(err), "and not a copy") { // the old desks are stopped
 		return command(deskBeside(w.mark.Wick), append(args, "--desks-are-off")...)
 	}
 	return err
