@@ -18,8 +18,6 @@ const (
 	medianTicks = 20
 	freshTicks  = 5
 	oddAfter    = 2 * time.Second
-	// The lead costs less to move than shards do.
-	holdsUpAfter = oddAfter / 2
 	// A late tick also stands for those that it has missed, up to mostMissed. So many pauses count, and one does not.
 	mostMissed = 4
 	// Some node is the last to work off a backlog that all had. It gets as long as the cell was full, up to mostDrain.
@@ -114,7 +112,7 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 		c.seen = [2]time.Duration{took, usual}
 	}
 	for range weight {
-		c.holdsUp.tick(holdsUp, holdsUpAfter)
+		c.holdsUp.tick(holdsUp, resignAfter)
 		c.odd.tick(odd || c.odd.on && !level, patience)
 	}
 }

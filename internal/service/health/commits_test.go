@@ -39,7 +39,7 @@ func TestTheOddOneOutWithdrawsOnceAndStaysOutUntilItIsLevel(t *testing.T) {
 func TestALeaderThatSlowsEveryCommitIsFoundOut(t *testing.T) {
 	eachWorld(t, func(w *world, sick, _ *node) {
 		sick.wait = 150 * time.Millisecond
-		w.pass(6*time.Second + 2*TickEvery)
+		w.pass(6 * time.Second)
 		w.expectWithdrawn(sick)
 		w.expect(w.moves == 1, "the lead has moved once")
 	})
