@@ -17,6 +17,9 @@ const (
 	mostInAppend = 256 << 10
 	// mostInProbe spares a new leader's first entry a round trip, and costs nothing to repeat.
 	mostInProbe = 1 << 10
+	// While a node's streams open, its messages take several connections, so a probe may be rejected after a later one has
+	// succeeded. No rejection counts for straysFor after that. One that shows a real loss comes again at each heartbeat.
+	straysFor = time.Second
 )
 
 // A feed is what one leader, in one term, has on its way to one follower. It sends each entry once, and only as fast as the
@@ -31,6 +34,7 @@ type feed struct {
 	sent     position        // of the last entry that was sent or acknowledged, or zero. Its term is zero until raft names it.
 	held     []*raftpb.Entry // that follow it
 	template *raftpb.Message // raft's latest append, for its addresses, term and commit
+	found    time.Time       // when the follower's place was
 
 	flights  []flight // that are not acknowledged
 	inFlight int
@@ -75,11 +79,16 @@ func (f *feed) offer(m *raftpb.Message) []*raftpb.Message {
 
 // hear takes the follower's answer to an append, and returns the appends for which that makes room.
 func (f *feed) hear(now time.Time, answer *raftpb.Message) []*raftpb.Message {
-	if answer.GetReject() { // raft goes back, and offers the entries again
-		*f = feed{}
+	index := answer.GetIndex()
+	if answer.GetReject() {
+		if now.Sub(f.found) > straysFor { // raft goes back, and offers the entries again
+			*f = feed{}
+		}
 		return nil
 	}
-	index := answer.GetIndex()
+	if f.sent.Index == 0 {
+		f.found = now
+	}
 	for len(f.flights) > 0 && f.flights[0].last <= index {
 		landed := f.flights[0]
 		landed.landed = now

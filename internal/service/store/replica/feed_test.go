@@ -145,3 +145,18 @@ func TestTheWindowOpensForADistantFollowerAndForASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbeThatIsRejectedLateCostsNoCopy(t *testing.T) {
+	var f feed
+	now := time.Now()
+	large := &raftpb.Message{Index: new(uint64(5)), Entries: []*raftpb.Entry{{Index: new(uint64(6)), Data: make([]byte, MaxGroup)}}}
+	var sent int64
+	for range 3 {
+		f.hear(now, &raftpb.Message{Index: new(uint64(5))})
+		sent += sizeOf(f.offer(large)[0].Entries)
+		f.hear(now, &raftpb.Message{Index: new(uint64(6)), Reject: new(true)})
+	}
+	if sent != MaxGroup {
+		t.Error("bytes sent:", sent)
+	}
+}
