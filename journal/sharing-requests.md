@@ -46,8 +46,11 @@ On real desks of half a core, with 1,800 sessions, 19,200 replies in 5 s and the
 | --- | --- | --- | --- | --- | --- |
 | 558a14e7, with the old lab's editors | 14.1 | 1.56 | 0.67 | 0.37 | 5.1; 8.8 |
 | pages and shared requests, with the new | 12.5 | 0.63 | 0.53 | 0.04, and 0.13 counted elsewhere | 4.4; 8.2 |
+| later desks, with the old lab's editors | 12.1 | 1.54 | 0.30 | 0.33 | 3.7; 7.9 |
+| the same desks, with the new | 11.5 | 0.75 | 0.40 | 0.01, and likewise | 3.2; 7.0 |
 
-**The old lab's editors, and any script at a desk, get only the pages, the marks and the checks.** By the step's column that is 1 to 2% of such a flood. They were not run by themselves on the new desks.
+The later desks have all of the above, and also the limiter and cheaper passes, which are not this entry's. **So the new editors by themselves save the desks 5%,** though these columns fall by more. Passes and the store rose, probably because a quicker desk gets smaller batches.
+The old editors, and any script at a desk, get only the pages, the marks and the checks. By the step's column that is 1 to 3% of such a flood.
 
 At a third of `peak`, on desks of one core and with all of the above, a fetch took 0.8 s at worst, and so ended within its second's lead. In the failover's second a reply waited 0.8 s for its desk, and 2.2 at p99. Two seconds later that was 0.5 and 1.1.
 
