@@ -39,11 +39,12 @@ One run each, in seconds. "Half" is `crowded-desk` with 5,000 sessions on six th
 | half, a tenth of a core | 2.19 | 7.58 | out after 9 s |
 | half, the leader stopped for 0.8 s in each second | 2.17 | 8.32 | its shards went in 0.3 s, and it withdrew after 4.5 s |
 | half, 15% of a core in periods of 10 ms | 2.86 | 11.2 | out after 26 s |
+| half, the leader falls to 6% of a core under load | 5.76 | 12.3 | its shards and the lead went after about 6 s. The next leader passed the lead on once more, for a reason that was not found |
 | half, two desks with 15% | 9.63 | 37 | full, so nobody withdrew. The lead reached the sound desk after 35 s |
 | `small-peak`, three desks with half a core | 42.4 | 34.6 | nobody withdrew, and only the killed desk's tenure was ended. The sources were 17 s behind |
 | a like surge on whole cores | | | the same. The returned desk had its share in 6 s, with commits under 0.1 s |
 
-The three later halves had drains of 10 or 15 s, which left 22 to 55 messages on their way.
+The halves with other periods, and with two slow desks, had drains of 10 or 15 s, which left 22 to 55 messages on their way.
 
 `stuttering-leader` (2.04), `very-slow-disks` (7.35) and `sick-leader` at a twentieth (1.88) met their limits.
 `slow-disks` missed once, with 4.04 against 4, beside two other runs on one disk. No desk withdrew or passed the lead in it. Side by side with 558a14e7 it then had 3.31, against 3.41.
