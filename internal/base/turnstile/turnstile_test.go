@@ -74,7 +74,11 @@ func TestNothingIsBegunForACallerWhoseTimeIsMostlyGone(t *testing.T) {
 
 func TestWorkThatSleepsKeepsItsPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const width, places, backlog = 4, 100, 1000
+		const (
+			width   = 4
+			places  = 100
+			backlog = 1000
+		)
 		gate := NewWithPlaces(width, places)
 		var begun atomic.Int64
 		for range backlog {

@@ -46,7 +46,8 @@ const (
 	// Acknowledgements have stalled at under leastLanding a second, or under stalledBelow of the most that there have lately been.
 	leastLanding = 8
 	stalledBelow = 0.33
-	// The budget is lifted once it has refused nothing for liftAfter, or they have stalled for as long.
+	// The budget is lifted once it has refused nothing for liftAfter, or under leastLanding have come for as long. A mere fall is no
+	// reason, since editors who are held back make fewer and larger writes.
 	liftAfter = 5 * time.Second
 
 	// Measurements fade over recentMemory, the budget over budgetMemory, and the most that has landed over bestMemory.
@@ -225,9 +226,10 @@ func (r *replies) onTimeShare() float64 { return r.onTime / max(r.sent, 1) }
 // steer has the budget follow the rate of acknowledgements. So it grows while writes are quick, and shrinks while they are slow.
 func (r *replies) steer(now time.Time, fading float64) {
 	r.mostLanded = max(r.mostLanded, r.landed)
-	if r.landed >= max(leastLanding, r.mostLanded*stalledBelow) {
+	if r.landed >= leastLanding {
 		r.flowingAt = now
-	} else {
+	}
+	if r.landed < max(leastLanding, r.mostLanded*stalledBelow) {
 		r.stalledAt = now
 	}
 	share := r.onTimeShare()

@@ -225,7 +225,10 @@ func TestPushingBackEndsWithASlowSpell(t *testing.T) {
 }
 
 func TestAFullStreamIsPushedBackOnlyWhileItsSourceAcknowledges(t *testing.T) {
-	const size, window = 8000, 256 << 10
+	const (
+		size   = 8000
+		window = 256 << 10
+	)
 	for name, rate := range map[string]uint64{"slow": 20_000, "silent": 0, "fast": 400_000} {
 		r := newRoute(0, 0)
 		var a Account
@@ -243,6 +246,19 @@ func TestAFullStreamIsPushedBackOnlyWhileItsSourceAcknowledges(t *testing.T) {
 		}
 		if slow := name == "slow"; slow != (r.refusals > 0) || slow && taken-acked > window+2*size {
 			t.Errorf("with a %s source %d were refused, and %d bytes wait", name, r.refusals, taken-acked)
+		}
+	}
+}
+
+func TestTheBudgetStaysWhenAFloodedRouteNarrows(t *testing.T) {
+	r := newRoute(1, 600)
+	r.add(200, time.Second/8, 0, time.Hour)
+	r.run(20 * time.Second)
+	r.capacity = 60
+	for range 20 {
+		r.run(time.Second)
+		if r.m.State(r.now).RepliesBudget == 0 {
+			t.Fatal("it is lifted, with this many queued:", len(r.queue))
 		}
 	}
 }
