@@ -21,7 +21,7 @@ On desks of one core, `peak` had a p99 of 61 s. Its timeline showed two causes, 
 **The reply budget** lost its pacing, its measure of use and its second lane. It spares any session with nothing in flight.
 It also counts what waits for room in a stream, and tells editors to come back in 2 s.
 
-**Folding waits** while the node is busy, for five minutes at most.
+**Folding waits** while the node is busy, for a quarter of `fold_seconds` at most: five minutes by default.
 
 ## Runs
 
@@ -47,7 +47,7 @@ Three quarters of `small-peak`, with its three desks on one processor, had a p99
 | no budget | 8.3 | 22.2 | 17.1 | 47% |
 | the budget | 5.0 | 13.0 | 6.0 | 8% |
 
-**So the budget stays, for that case alone.** At a peak it has nothing to add to the limiter, and now leaves that alone. `overload`, with everything on two processors, had a slowest reply of 53 s, where [it had](pushing-back.md) 113 to 121.
+**So the budget stays, for that case alone.** At a peak it seems to change nothing now: cut-down runs of `small-peak` had a p99 of 31.8 without it and 32.6 with it, but they differed in their sessions, and the lab was short of processors in both. `overload`, with everything on two processors, had a slowest reply of 53 s, where [it had](pushing-back.md) 113 to 121.
 After the slow spell of [3047](bugs/bug-3047-pushing-back-outlasted-a-slow-spell.md) the slowest took 16 s, and not 76. `hot-conversation` had a p99 of 3.2, and `flash-crowd` 2.1.
 
 ## What lost, and wrong guesses

@@ -30,13 +30,14 @@ func testAFoldThatAlwaysFailsEndsNoRound(t *testing.T) {
 
 func TestAFoldFallsOverdueThoughItsConversationGoesOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const patience = 5 * time.Minute
 		var box wick.SessionID
 		n := &Newsroom{backlog: backlog{waiting: map[wick.SessionID]*pending{}}}
 		h := &head{Stage: conversation.Live, Unfolded: conversation.FullFold}
 		h.Entries = 1
-		for began := time.Now(); time.Since(began) < 2*foldPatience; time.Sleep(time.Minute) {
+		for began := time.Now(); time.Since(began) < 2*patience; time.Sleep(time.Minute) {
 			n.noteUnfolded(box, h)
-			if n.backlog.overdue(n.backlog.waiting[box]) != (time.Since(began) > foldPatience) {
+			if n.overdue(n.backlog.waiting[box]) != (time.Since(began) > patience) {
 				t.Error("it is misjudged after", time.Since(began))
 			}
 		}
