@@ -17,13 +17,11 @@ type digest struct {
 	takesPort       bool
 	allowed         uint16 // streams of a class
 	streams         uint64 // a hash, and never zero
-	sent            uint64 // bytes, of all streams
 }
 
 func (s *Session) digest(now time.Time) digest {
 	const prime = 1099511628211 // FNV's
 	hash := uint64(1)
-	sent := uint64(0)
 	for _, st := range s.streams.Streams() {
 		p := st.Status()
 		flags := uint64(st.ID())
@@ -33,13 +31,12 @@ func (s *Session) digest(now time.Time) digest {
 				flags++
 			}
 		}
-		sent += p.Sent
-		for _, n := range [...]uint64{flags, p.Written, p.Acked, p.Received, p.Released} {
+		for _, n := range [...]uint64{flags, p.Written, p.Sent, p.Acked, p.Received, p.Released} {
 			hash = (hash ^ n) * prime
 			hash ^= hash >> 32
 		}
 	}
-	return digest{s.condition(now), s.cause(), s.machine.Closing(), s.machine.Agreed(), s.streams.TakesPort(), uint16(s.streams.Allowed()), hash | 1<<63, sent}
+	return digest{s.condition(now), s.cause(), s.machine.Closing(), s.machine.Agreed(), s.streams.TakesPort(), uint16(s.streams.Allowed()), hash | 1<<63}
 }
 
 // condition sets SpoolFull and Cramped only for a session with a bulk stream. Such a session checks for room every second,

@@ -3,7 +3,6 @@ package driver
 import (
 	"cmp"
 	"context"
-	"time"
 )
 
 // Try runs fn as one step, and does not wait for it to be saved. If fn returns [ErrWait], the
@@ -23,9 +22,6 @@ func (s *Session) Try(fn func(*Tx) error) (changed <-chan struct{}, err error) {
 	}
 	if s.unsavedSize != size {
 		s.handled = digest{} // the records are news too
-	}
-	if err == nil && tx.handled != nil {
-		s.noteHandled(tx, time.Now())
 	}
 	if work {
 		s.Kick()

@@ -38,18 +38,7 @@ type Tx struct {
 	read     bool  // it has asked for a record
 	bulkRoom int64 // zero until it is needed
 	returned bool  // the function that was given the Tx has
-
-	handled *extent // as of Handled
 }
-
-// An extent is how much a step has asked for so far.
-type extent struct{ ops, size int }
-
-func (tx *Tx) extent() extent { return extent{len(tx.ops), tx.size} }
-
-// Handled says that the step has done all that the handler would. Unless it goes on to change more, neither it nor
-// the sending of its bytes is news to the handler.
-func (tx *Tx) Handled() { tx.handled = new(tx.extent()) }
 
 // Live returns tx, and panics if its step is over. What it was asked then would be dropped in silence.
 func (tx *Tx) Live() *Tx {

@@ -166,13 +166,6 @@ func (s *Step) Finish() error {
 	return nil
 }
 
-// Quiet reports, after Finish, that the session only chats and has nothing left to write. So another step would do nothing.
-func (s *Step) Quiet() bool {
-	chatting := s.Stage == Live && s.status.State == wick.Open && len(s.status.Streams) == 1 && len(s.Uploads) == 0
-	waiting := s.Owed || s.PreviewOwed || s.Out.Next < s.Entries || len(s.Notices) > 0
-	return chatting && !waiting && !s.Unsettled() && !s.Detach && !s.Fetch && !s.Move && s.Download == nil
-}
-
 // Status returns the session's, as the step has left it.
 func (s *Step) Status() wick.Status { return s.status }
 
