@@ -53,6 +53,7 @@ func (n *Node) openShelf() error {
 		return err
 	}
 	n.protocol.Shelf = func(id session.ID, first, end int) iter.Seq[session.Row] { return n.shelf.Rows(n.ctx, id, first, end) }
+	n.protocol.Fetch = func(id session.ID) { n.shelf.Fetch(n.ctx, id) }
 	n.shelfName.Store(new(n.shelf.Name()))
 	n.port.BeatNow()
 	return nil

@@ -8,8 +8,9 @@
 
 - They stay in the bequest, through any number of owners. Each is taken once, so none is spent twice.
 - A snapshot shows them as neither held nor closed. The source so replaces them and keeps their credentials, as it does for blocks that a backup has forgotten.
-- The heir looks again while it has bytes to send, at gaps that grow from half a second to a round trip. An idle session never does, so a cell that has dropped its shelves makes no more calls than it has replies waiting.
-- An answer that comes after the 250 ms goes on the shelf for the next look.
+- The heir looks again while it has bytes to send, at gaps that grow from a quarter of a second to a round trip. An idle session never does, so a cell that has dropped its shelves makes no more calls than it has replies waiting.
+- Such a look reads only its own shelf, and has the other desks' copies fetched for the next. The first version waited for them with the session's lock held, which froze a test's virtual time.
+- An answer that comes after a load's 250 ms goes on the shelf too.
 
 Sources send nothing new, and no format changes.
 

@@ -3,7 +3,6 @@ package session
 import (
 	"iter"
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -69,16 +68,16 @@ func TestOnlyASessionWithBytesToSendLooksForItsRowAgain(t *testing.T) {
 	w.run(time.Minute)
 	w.Filter = func(bool) bool { return false }
 	looks := 0
+	w.config.Fetch = func(ID) { looks++ }
 	w.config.Shelf = func(ID, int, int) iter.Seq[Row] {
-		looks++
-		return slices.Values([]Row(nil))
+		return func(yield func(Row) bool) { w.require(!yield(nil), "a flush waits for another node's copy") }
 	}
 	w.restartIntake(time.Second)
 	w.run(time.Minute)
 	w.require(looks == 0, "an idle session looked %d times", looks)
 	w.say(stream.Intake, id, 100)
 	w.run(10 * unloaded(w.View))
-	w.require(9 <= looks && looks <= 11, "it looked %d times in ten round trips", looks)
+	w.require(11 <= looks && looks <= 13, "it looked %d times in ten round trips", looks)
 }
 
 // No packet of the source's arrives after the takeover. The old owner's last commit may have landed, with its blocks on no shelf.

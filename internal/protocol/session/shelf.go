@@ -24,6 +24,8 @@ const (
 	shelvedPlainSize = 4 + 8 + sphinx.BlockSize
 	// ShelvedSize is the size of a block on a shelf.
 	ShelvedSize = chacha20poly1305.NonceSize + shelvedPlainSize + chacha20poly1305.Overhead
+	// firstLookGap is a little more than another node's copy of a row takes to come.
+	firstLookGap = 250 * time.Millisecond
 )
 
 // A Row is some of a session's sealed blocks, by place. The other places are nil.
@@ -134,7 +136,9 @@ func (s *Intake) unparkFrom(aead cipher.AEAD, row Row) (whole bool) {
 
 // inherit looks for the bequest. If some of that is missing, the source is sent a snapshot, and so replaces it.
 func (s *Intake) inherit(now time.Time, rows iter.Seq[Row]) {
-	s.look(now, rows)
+	s.look(rows)
+	s.lookedAt = now
+	s.lookGap = firstLookGap
 	if !s.stock.Awaits() {
 		return
 	}
@@ -149,11 +153,10 @@ func (s *Intake) inherit(now time.Time, rows iter.Seq[Row]) {
 }
 
 // look goes through copies of the session's row until it has found the whole bequest.
-func (s *Intake) look(now time.Time, rows iter.Seq[Row]) {
+func (s *Intake) look(rows iter.Seq[Row]) {
 	if !s.stock.Awaits() {
 		return
 	}
-	s.lookedAt = now
 	aead := s.shelfKey()
 	for row := range rows {
 		stocked := s.stock.Inherit(openRow(aead, row))
@@ -166,22 +169,30 @@ func (s *Intake) look(now time.Time, rows iter.Seq[Row]) {
 }
 
 // lookAt returns when to look again for a row that was late, or zero. Only a session with bytes to send does: a
-// whole cell may have lost its rows for good. The gaps grow with the time since the takeover, up to a round trip.
-func (s *Intake) lookAt(net supply.Network) time.Time {
-	if !s.stock.Awaits() || s.Streams.Idle() || s.config.Shelf == nil {
+// whole cell may have lost its rows for good.
+func (s *Intake) lookAt() time.Time {
+	if !s.stock.Awaits() || s.Streams.Idle() || s.config.Shelf == nil || s.cause != Running {
 		return time.Time{}
 	}
-	gap := max(s.lookedAt.Sub(s.since), slack/2)
-	return s.lookedAt.Add(min(gap, max(unloaded(net), slack)))
+	return s.lookedAt.Add(s.lookGap)
 }
 
-// lookAgain does so, if it is time.
+// lookAgain does so, at gaps that grow to a round trip. A flush must not wait for other nodes, so what they have is
+// fetched for the next look.
 func (s *Intake) lookAgain(now time.Time, net supply.Network) {
-	if s.cause != Running || !when.Due(s.lookAt(net), now) {
+	if !when.Due(s.lookAt(), now) {
 		return
 	}
+	s.lookGap = min(2*s.lookGap, max(unloaded(net), slack))
 	had := s.stock.Len()
-	s.look(now, s.config.Shelf(s.id, 0, supply.Places(s.config.Capacity)))
+	for row := range s.config.Shelf(s.id, 0, supply.Places(s.config.Capacity)) {
+		s.look(slices.Values([]Row{row}))
+		break
+	}
+	s.lookedAt = now
+	if s.stock.Awaits() && s.config.Fetch != nil {
+		s.config.Fetch(s.id)
+	}
 	if s.stock.Len() > had {
 		s.reserve = reserve{} // the source may never have heard that they were missing
 		s.Streams.Restart()

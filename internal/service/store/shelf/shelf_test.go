@@ -213,6 +213,12 @@ func TestAnAnswerThatIsTooLateForOneLookServesTheNext(t *testing.T) {
 		}
 		time.Sleep(callTimeout)
 		cell[0].want(t, servedID[0], "abcd")
+
+		cell[1].put(servedID[0], "AB")
+		cell[0].Fetch(t.Context(), servedID)
+		cell[0].want(t, servedID[0], "abcd")
+		time.Sleep(callTimeout)
+		cell[0].want(t, servedID[0], "ABcd")
 	})
 }
 
