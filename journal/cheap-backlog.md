@@ -43,7 +43,7 @@ So huge pages gave 4 to 8%, and the readers 0 to 4%. The others are within the n
 - **A coded symbol** is one row of the Cauchy matrix. The library inverted a matrix for each, and replies that have queued are always coded. `BenchmarkCodedSymbol` went from 10 µs and 29 KB to 0.3 µs and none, and for a document from 72 µs to 6. That was 5% of a flood's garbage. Sources gain too.
 - **Drafts and full packets reuse their memory,** which was 4% of that garbage.
 - **A log part is written in place.** Its buffer was lost at each collection, and grew again to 4 MiB: 3.5% of the leader in the surge. A shelf's answer to a returning desk likewise took 1.7% of a survivor.
-- **A shard is posted as it is handed over.** Its heir had read the last 20 s of every node's pages, for each of twenty shards. That was 1.4% of all three desks in a small flood, and grew with the flood. It now reads none.
+- **Taken back: a shard was posted as it was handed over.** Its heir had read the last 20 s of every node's pages, for each of twenty shards. That was 1.4% of all three desks in a small flood, and grew with the flood. But those pages also tell the heir which sessions have replies on their way, and a test failed without them. It now reads one node's.
 - **A takeover reads only the dead desk's pages,** if the shard was posted since that desk got it, and does not wait for etcd between them. Side by side in a small flood, the two heirs took 39 and 85 ms, for 222 and 316.
 
 ## Wrong guesses

@@ -32,3 +32,8 @@ No phase must be finished by all machines, so there is no tail of machines.
 
 **Why the last were last.** On three cores a request took 0.3 to 1.6 s, and a conversation's twelve replies, 0.2 s apart, waited for each other's requests.
 On one core the cell delivered 2,500 replies a second at first, and then under 1,000 for twenty seconds, while it refused the rest. The editors spent twice the processor time on asking again. The slowest were refused for a minute, and then took 0.06 s at the desk.
+
+## The question for many machines
+
+On 32 threads the changed desks pass the surge on so fast that the lab's sources and relays fill the machine, and `peak` then measures those. **Where does one cell's limit lie with the sources elsewhere, and does it still collapse (3044)?**
+So `ladder`, `ladder-fault` and `peak` run once each on twelve machines of 8 cores: three desks, five for the sources, one for the editors and the archives, and three for the network.

@@ -3,9 +3,7 @@ package store
 // This file says when package daybook's notes are posted, and their pages swept away.
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"example.org/wick/internal/base/when"
@@ -36,11 +34,7 @@ func (k *keeper) openBooks(tab *table) (books [Shards]*daybook.Book, err error) 
 // writers is a [daybook.Writers], for a shard that tab has newly given to this tenure. It goes only by a revision
 // that was made during this tenure, since a restore does not keep the order of those before it.
 func (k *keeper) writers(tab *table, shard int, after int64) (tenures []string, known bool) {
-	moved := tab.revisions[shard]
-	if after == moved { // it was posted as it was handed over
-		return nil, true
-	}
-	former, err := k.tenure.store.replica.TableAt(moved-1, string(ownerKey(shard)))
+	former, err := k.tenure.store.replica.TableAt(tab.revisions[shard]-1, string(ownerKey(shard)))
 	if err != nil || former.Value == nil || after < former.Revision || after <= k.tenure.since || k.tenure.since == 0 {
 		return nil, false
 	}
@@ -71,32 +65,17 @@ func (t *tenure) post(g *group, size int) {
 		case sh == nil:
 		case moves && sh.ctx.Err() != nil: // the fence would let a later group write over its heir
 			t.shards[i].CompareAndSwap(sh, nil)
-			if size < replica.MaxGroup && g.handsOver(i) { // which then need read no page
-				size += t.postBook(g, sh)
-			}
 		case size >= replica.MaxGroup, g.formed.Before(sh.postAt) && !t.closing:
 		case sh.book.Unposted():
-			size += t.postBook(g, sh)
+			changes := g.notes.Post(sh.book, t.store.Keys())
+			size += replica.Size(changes)
+			g.ops = append(g.ops, t.store.seal(changes)...)
+			g.posted = append(g.posted, sh)
 			fallthrough
 		default:
 			sh.postAt = nextPosting(i, g.formed)
 		}
 	}
-}
-
-// postBook returns how much it has added to the group.
-func (t *tenure) postBook(g *group, sh *Shard) (size int) {
-	changes := g.notes.Post(sh.book, t.store.Keys())
-	g.ops = append(g.ops, t.store.seal(changes)...)
-	g.posted = append(g.posted, sh)
-	return replica.Size(changes)
-}
-
-// handsOver reports whether the group gives that one shard away. A node that withdraws gives all, and has no time to post them.
-func (g *group) handsOver(shard int) bool {
-	return slices.ContainsFunc(g.commits, func(c commit) bool {
-		return c.shard == nil && len(c.ops) == 1 && c.ops[0].Then == nil && bytes.Equal(c.ops[0].Key, ownerKey(shard))
-	})
 }
 
 // closeBooks tries to post everything, for a node that is being stopped. Its last groups may or may not have been saved.

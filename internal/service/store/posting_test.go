@@ -55,9 +55,6 @@ func testAnHeirPostsWhatItInheritsAndItsFormerOwnerNothing(t *testing.T) {
 			if e := must.Get(sh.Get(change.Key))(t); string(e.Value) != "old" {
 				t.Errorf("the heir reads %q", e.Value)
 			}
-			if e := must.Get(nodes[2].Get(patient(t), change.Key))(t); string(e.Value) != "old" {
-				t.Errorf("%s was handed over unposted", change.Key)
-			}
 			change.Lazy = false
 			must.Succeed(t, save(sh, change))
 			overwritten[change.Key] = true
