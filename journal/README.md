@@ -86,7 +86,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [copies-that-show](copies-that-show.md): copied disks and rebooted machines add doubt to a start, and what is left is put as limits.
 - [last-check-and-scripts](last-check-and-scripts.md): the last outside run of the check, and the earlier testers' scripts.
 - [more-shapes](more-shapes.md): twenty more shapes of the check, and the three that failed.
-- [absence-notes](absence-notes.md): how a majority starts alone, in place of pledges: the model, the rules, what they cost and what they can lose.
+- [absence-notes](absence-notes.md): how a majority once started alone. The list has replaced them.
 - [what-a-restore-cannot-know](what-a-restore-cannot-know.md): a restore asks the authorities, and the arguments about waiting replies and lost keys.
 - [one-cluster-confirms](one-cluster-confirms.md): a lease, a lone node's own log, and a root that stays with the operator.
 - [archive-log](archive-log.md): a log of beats in the archive, fenced by listing; its model runs the real rules.
@@ -272,7 +272,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [the-losses](the-losses.md): what was mended after 84cdfc99, what four waves of outside tests found, and the tests that are less strict.
 - [a-running-desks-word](a-running-desks-word.md): two desks that restart together look like two that went back, so they wait.
 - [one-rule-for-the-lease](one-rule-for-the-lease.md): a lapsed lease begins again only on an archive's word, and a restore proves that the cell has stopped.
-- [the-list-without-notes](the-list-without-notes.md): deleting absence notes is safe with two more rules, but does not end every wait. Modelled, and not built.
+- [the-list-without-notes](the-list-without-notes.md): commits on any majority, and a bare one lists itself: the model, the rules, and the two waits that it costs.
 - [a-leader-that-gives-way](a-leader-that-gives-way.md): no desk's return needs a commit that waits for that desk.
 - [the-logs-lag](the-logs-lag.md): health needs evidence that runs out, and no listing holds up a segment.
 - [the-cache-and-the-disk](the-cache-and-the-disk.md): what real power cuts and failed syncs showed.
@@ -280,6 +280,17 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [going-back](going-back.md): a restore to a backup keeps what the log knows was taken away.
 - [codename-first](codename-first.md): writing before the codename could not be made safe.
 - [one-timeline](one-timeline.md): one judgement for the pages, the terminal and phones.
+
+## The cell at its limits
+
+- [the-peak](the-peak.md): where the time goes at the peak, before and after; what outside tests found; and what now stands in the way.
+- [bounded-work](bounded-work.md): queues that are sized by their delay, and what is left of the reply budget.
+- [sending-nothing-twice](sending-nothing-twice.md): proposals, appends and segments that are only queued, and uploads on narrow links.
+- [one-verdict](one-verdict.md): a desk is judged by how long its commits take beside the others'.
+- [sharing-requests](sharing-requests.md): replies that wait share a request and a page.
+- [cheap-backlog](cheap-backlog.md): what steps, passes and takeovers cost.
+- [lost-sites-tail](lost-sites-tail.md): why the slowest replies wait after a lost site.
+- [every-archive-answers](every-archive-answers.md): the lease's rule after a break or a cold start.
 
 ## Behind the manual
 

@@ -965,3 +965,31 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [3565](bug-3565-going-back-deletes-a-resent-document.md): going back deleted a whole document because its source had sent it again.
 - [3571](bug-3571-the-control-of-alone-failed-by-chance.md): a control of the attack `alone` failed by chance.
 - [3581](bug-3581-the-advice-of-going-back-lifts-a-restriction.md): the advice of a refused going back lifts a restriction that the log still has.
+- [1981](bug-1981-aid-lost-with-no-notice.md): a desk that lost its sessions with no notice dropped their first aid.
+- [2422](bug-2422-bystanders-of-an-outage.md): when a dead layer came back, the authorities evicted sound gateways.
+- [2503](bug-2503-a-restart-with-no-archive-stopped-the-cell.md): with no archive, a restart stopped a cell that had one node down.
+- [2901](bug-2901-a-starved-desk-called-a-cell-silent.md): short of processors, a desk took a sound cell for silent.
+- [2961](bug-2961-shelves-that-went-back.md): after a takeover onto shelves that had gone back, replies waited over 100 s.
+- [3043](bug-3043-three-uploads-stop-the-cell.md): on narrow links, three uploads stopped all chat for minutes.
+- [3044](bug-3044-work-that-waits-had-no-bound.md): after two surges, starved desks delivered next to nothing for 40 s with no new load.
+- [3045](bug-3045-a-leader-on-a-narrow-link.md): a leader on a narrow link stopped the cell, and could not pass the lead.
+- [3046](bug-3046-a-starved-desk-kept-its-sessions.md): a desk that was short of processors kept its sessions, and made newcomers work for 100 s.
+- [3047](bug-3047-pushing-back-outlasted-a-slow-spell.md): pushing back went on for most of a minute after a slow spell, on idle processors.
+- [3048](bug-3048-one-conversation-was-never-pushed-back.md): a flood of replies to one conversation was never pushed back.
+- [3053](bug-3053-a-late-shelf.md): a hand-over lost a whole stock if the shelf's copy was late.
+- [3262](bug-3262-a-leader-committed-its-own-removal.md): a leader committed its own removal, and a cell of two stopped for good.
+- [3282](bug-3282-an-archive-loses-the-logs-earlier-objects.md): if an archive loses the log's earlier objects, `/healthz` passes for up to a minute.
+- [3621](bug-3621-a-restore-from-archives-that-the-cell-has-left.md): a restore from archives that the cell has all left does not fence it.
+- [3641](bug-3641-a-queued-segment-was-copied.md): a segment that was only queued was sent again, up to 30 times, on the same link.
+- [3642](bug-3642-a-full-link-delays-the-log.md): while uploads fill a narrow link, the archives' log is often late.
+- [3661](bug-3661-a-saved-reply-could-be-refused.md): a reply that was saved could be refused as busy.
+- [3662](bug-3662-the-lead-goes-round-in-a-full-cell.md): while every desk is overloaded, the lead goes round.
+- [3663](bug-3663-other-calls-have-no-cap.md): calls other than replies are bounded only by their deadlines.
+- [3681](bug-3681-a-desk-that-almost-copes-stays.md): a desk that is only a little short of processors can keep its sessions for up to a minute.
+- [3701](bug-3701-a-late-audit-line-dies-with-its-desk.md): the audit line of a reply that was cut short is lost if its desk stops first.
+- [3742](bug-3742-a-snapshot-ahead-of-its-copy.md): a source could be shown a whole stock that no other desk had yet.
+- [K90](bug-K90-a-loss-shown-late.md): a source did nothing if the view was late to show that the cell had lost its blocks.
+- [K93](bug-K93-a-hung-desk-in-a-busy-cell.md): in a busy cell, a desk that hung but answered its peers kept its sessions for 20 s.
+- [K105](bug-K105-replies-refused-by-idle-desks.md): on a starved host one reply in 100 waited over 20 s, most of it refused.
+- [K138](bug-K138-a-reply-got-dearer-as-a-flood-went-on.md): at three times its capacity a cell delivered two thirds of its peak, and a reply got dearer as the flood went on.
+- [U9](bug-U9-desks-kept-taking-each-other-for-dead.md): desks kept taking each other for slow or dead, five minutes after the last fault.
