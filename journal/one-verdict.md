@@ -7,7 +7,7 @@ One that did withdraw looked well as soon as it was idle. In `crowded-desk` it t
 
 `health/commits.go` has it. Each desk times its commits five times a second, even with no shard, takes off the distance to its farthest peer, and tells the others the median of 4 s.
 
-- **Odd:** its commits take 200 ms, and four times as long as most desks', for 2 s. Most desks' must be quick. The others then take its shards, and it leaves the view and fails `/readyz`.
+- **Odd:** its commits take 200 ms, and four times as long as most desks', for 2 s. Half of 200 is enough if its waits for a processor are four times theirs. Most desks' must be quick. The others then take its shards, and it leaves the view and fails `/readyz`.
 - **Full:** most desks' commits are slow. Nobody withdraws, and only then may the door count overload. A desk that has withdrawn for being slow, or is away, does not count as quick. So a majority always keeps its shards.
 - **Level:** it is sick until its commits, and its waits for a processor, are within twice the others'. Then it rests, twice as long each time. Shards go to any desk only while its commits are quick, or no slower than the giver's.
 
@@ -50,9 +50,26 @@ The halves with other periods, and with two slow desks, had drains of 10 or 15 s
 `slow-disks` missed once, with 4.04 against 4, beside two other runs on one disk. No desk withdrew or passed the lead in it. Side by side with 558a14e7 it then had 3.31, against 3.41.
 Two earlier rounds of the small three say nothing: one overloaded two threads, and in the other they shared the sources' folders.
 
+## The lead in a full cell
+
+For [3662](bugs/bug-3662-the-lead-goes-round-in-a-full-cell.md), three desks shared one processor, and got 240,000 replies. Other work disturbed these runs, so they show moves and not speed.
+The first guess named one cause, the leader's waits. With only that mended, the lead moved four times in a minute: once for the waits, and three times to a "more central" desk on the same machine. With both mended it moved once.
+
+The rule for waits cannot go: without it a starved leader makes the cell look full for good. Nor can distances be ignored while commits are slow, since a distant leader is what may make them so.
+
+## A desk that almost copes
+
+For [3681](bugs/bug-3681-a-desk-that-almost-copes-stays.md), the ticks of six runs were replayed under other bars. In one, a follower of `crowded-desk` had 30% of a core.
+
+| the bar for commits | that follower is odd after | ticks at which a sound desk was odd, in all six |
+| --- | --- | --- |
+| 200 ms | 60 s | none |
+| 100 ms, if its waits are four times the others' (kept) | 13 s | none |
+| 100 or 50 ms, if they are 16 times | 14 s | none |
+
 ## What stands in the way
 
-**A desk that can almost carry its share stays for tens of seconds.** Its commits swing between 10 and 500 ms, and the median seldom holds for 2 s. A lower bar was not tried. On a sound desk of one core, the first seconds of a run already gave a median of 0.29 s, probably for the editors' passphrases.
+**A leader that can almost carry its share stays for tens of seconds.** It slows every desk's commits to about 100 ms, and waits 40 ms where the others wait 1. A sound leader of a nearly full cell had 140 ms, and 42 against 2. So its bar stays at 200 ms.
 
 **Two starved desks of three are as slow as a full cell.** Every commit needs one of them. Whether the sound desk would do better with all the shards was not tried.
 

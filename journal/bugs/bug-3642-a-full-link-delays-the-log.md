@@ -8,4 +8,4 @@
 
 **Fix to try.** Let the pool stop growing while the log is late and the archives still answer.
 
-**Test.** None in CI yet.
+**Test.** `TestUploadsWaitForTheArchivesLog`, which is expected to fail. Only the way to the archive is narrow there.

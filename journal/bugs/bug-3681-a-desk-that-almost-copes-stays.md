@@ -4,6 +4,8 @@
 
 **Cause.** Its commits swing between 10 and 500 ms, so their median seldom stays over 200 ms for long.
 
-**Not mended.** See [what stands in the way](../one-verdict.md#what-stands-in-the-way).
+**Mended for a desk that does not lead.** If its waits for a processor are four times the others', the bar is 100 ms. Its commits must still take four times as long as theirs. The test is `TestANodeThatAlmostCopesWithdrawsOnlyIfItIsShortOfProcessors`.
 
-**Test.** None but the scenario.
+**Open for a leader,** which slows every desk's commits alike: `TestALeaderThatAlmostCopesGivesWay`. See [why](../one-verdict.md#what-stands-in-the-way).
+
+**Cost.** Such a desk withdraws though it might have coped, and the other two carry its share.

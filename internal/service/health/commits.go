@@ -22,6 +22,9 @@ const (
 	mostMissed = 4
 	// Some node is the last to work off a backlog that all had. It gets as long as the cell was full, up to mostDrain.
 	mostDrain = 10 * time.Second
+	// What a node waited as the leader counts for ledMemory, or for a calmShare'th of that while most commits are quick.
+	ledMemory = 2 * time.Minute
+	calmShare = 8
 
 	// A node with no shards may commit quickly though it could carry none. So it is sick until it is level with the
 	// others: within levelTimes of their commits, and of their waits for a processor. Less than these least times is noise.
@@ -64,8 +67,31 @@ type commits struct {
 	// A leader that is short of processors slows every node's commits alike. Only its waits tell it from the others.
 	holdsUp spell
 	led     int // ticks for which the medians still have times from its lead
+	ledWait ledWait
 	odd     spell
 	seen    [2]time.Duration // its own commits and most nodes', as of the last tick at which it was odd
+}
+
+// A ledWait is how long a node waited for a processor when it last held the cell up. In a full cell any leader waits
+// longest, since it has the most to do. So a leader is compared with what the others waited as leaders.
+type ledWait struct {
+	wait time.Duration
+	left int // ticks
+}
+
+func (l *ledWait) tick(c *commits) {
+	l.left--
+	if c.spared {
+		l.left -= calmShare - 1
+	}
+	switch {
+	case c.odd.on: // the trouble was its own
+		*l = ledWait{}
+	case c.holdsUp.on:
+		*l = ledWait{max(l.wait, c.wait.told), ticks(ledMemory)}
+	case l.left <= 0:
+		*l = ledWait{}
+	}
 }
 
 // tick takes the time of the node's own sync, and whether that is far longer than the others'.
@@ -73,7 +99,7 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 	weight := 1 + min(ticks(signs.Wait), mostMissed)
 	wait := c.wait.add(signs.Wait, weight)
 	usualWait := ps.usual(wait, func(v Vitals) time.Duration { return v.UsualWait })
-	starved := isStarved(wait, usualWait)
+	starved := wait >= max(leastWait, levelTimes*usualWait)
 
 	commit := max(signs.Commit-ps.farthest(), 0)
 	if slowDisk && !starved {
@@ -83,6 +109,7 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 	usual := ps.usual(took, func(v Vitals) time.Duration { return v.Commit })
 	usualSync := ps.usual(disk, func(v Vitals) time.Duration { return v.Delay })
 	slow := slowCommit + commitSyncs*usualSync
+	leadersWait := ps.usual(wait, func(v Vitals) time.Duration { return max(v.UsualWait, v.LedWait) })
 	level := took < max(leastCommit, levelTimes*usual) && wait < max(leastIdleWait, levelTimes*usualWait)
 	c.spared = usual < min(slow, never)
 
@@ -94,7 +121,7 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 	// What has only just ended begins no trouble.
 	took = min(took, c.took.fresh)
 	wait = min(wait, c.wait.fresh)
-	holdsUp := c.led > 0 && took >= slow && wait >= slowTimes*usualWait && commitTurns*wait >= took
+	holdsUp := c.led > 0 && took >= slow && wait >= slowTimes*leadersWait && commitTurns*wait >= took
 
 	patience := oddAfter
 	switch {
@@ -107,17 +134,21 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 		c.draining = min(c.draining+1, ticks(mostDrain))
 	}
 
-	odd := c.spared && c.draining == 0 && took >= max(slowCommit, slowTimes*usual)
+	// A node that almost copes has slow commits only in bursts, but its waits for a processor are long throughout.
+	bar := slowCommit
+	if wait >= max(leastWait, slowTimes*usualWait) {
+		bar /= 2
+	}
+	odd := c.spared && c.draining == 0 && took >= max(bar, slowTimes*usual)
 	if odd {
 		c.seen = [2]time.Duration{took, usual}
 	}
 	for range weight {
 		c.holdsUp.tick(holdsUp, resignAfter)
 		c.odd.tick(odd || c.odd.on && !level, patience)
+		c.ledWait.tick(c)
 	}
 }
-
-func isStarved(wait, theirs time.Duration) bool { return wait >= max(leastWait, levelTimes*theirs) }
 
 func (c *commits) troubles() []Trouble {
 	if !c.odd.on {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/rigs/known"
 )
 
 func (w *world) between(least, most time.Duration) time.Duration {
@@ -129,5 +131,72 @@ func TestLoadExcusesAHangForSecondsOnly(t *testing.T) {
 		hung.unapplied = 10
 		w.pass(time.Minute)
 		w.expect(judge.Excuse(hung.address) < 5*time.Second, "its shards are soon taken")
+	})
+}
+
+// fill makes the cell full for a while. Whichever node leads has the most to do, and so waits far longer than the others.
+func (w *world) fill(d time.Duration) {
+	for range d / time.Second {
+		for _, n := range w.nodes {
+			n.wait = w.between(4*time.Millisecond, 10*time.Millisecond)
+			n.queue = 2 * slowCommit
+		}
+		w.leader.wait = w.between(60*time.Millisecond, 200*time.Millisecond)
+		w.pass(time.Second)
+	}
+}
+
+func TestTheLeadDoesNotGoRoundInAFullCell(t *testing.T) {
+	eachWorld(t, func(w *world, _, _ *node) {
+		w.fill(100 * time.Second)
+		w.expectWithdrawn()
+		w.expect(w.moves <= len(w.nodes)/2, "the lead has stayed once most nodes had tried it")
+	})
+}
+
+func TestAStarvedLeaderGivesWayThoughOthersHaveTriedTheLead(t *testing.T) {
+	eachWorld(t, func(w *world, _, _ *node) {
+		w.fill(30 * time.Second)
+		sick := w.leader
+		sick.wait = time.Second
+		w.pass(3 * time.Second)
+		w.expect(w.leader != sick, "one that does far worse than they did has passed it on")
+		w.mend()
+		w.pass(20 * time.Second)
+		sick = w.leader
+		sick.wait = 150 * time.Millisecond
+		w.pass(6 * time.Second)
+		w.expect(sick.withdrawn && w.leader != sick, "an overload that has ended excuses no leader")
+	})
+}
+
+// Between its backlogs its commits take about a period of its quota, so their median is seldom slow for long.
+func TestANodeThatAlmostCopesWithdrawsOnlyIfItIsShortOfProcessors(t *testing.T) {
+	eachWorld(t, func(w *world, _, sick *node) {
+		swing := func(least time.Duration) {
+			for range 3 {
+				sick.queue = 400 * time.Millisecond
+				w.pass(time.Second)
+				sick.queue = least
+				w.pass(2 * time.Second)
+			}
+		}
+		swing(100 * time.Millisecond)
+		w.expectWithdrawn()
+		sick.wait = 2 * leastWait
+		swing(60 * time.Millisecond)
+		w.expectWithdrawn(sick)
+	})
+}
+
+// It slows every node's commits to about 100 ms, which they also take with a sound leader in a cell that is nearly full.
+func TestALeaderThatAlmostCopesGivesWay(t *testing.T) {
+	if known.Bug(t, "3681", "the lead has moved") {
+		return
+	}
+	eachWorld(t, func(w *world, sick, _ *node) {
+		sick.wait = 35 * time.Millisecond
+		w.pass(20 * time.Second)
+		w.expect(w.leader != sick, "the lead has moved")
 	})
 }

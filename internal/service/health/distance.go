@@ -41,7 +41,8 @@ type distance struct {
 	wait     int // ticks
 }
 
-func (d *distance) tick(ps *peers, unfit bool) {
+// tick takes whether the node waits for processors. Its round trips then show its load, and not where it is.
+func (d *distance) tick(ps *peers, unfit, busy bool) {
 	var trips []time.Duration
 	for _, p := range ps.all {
 		if p.tells() && p.answered > 0 && len(p.trips) > 0 {
@@ -52,7 +53,7 @@ func (d *distance) tick(ps *peers, unfit bool) {
 	switch {
 	case unfit:
 		d.wait = ticks(unfitFor)
-	case len(trips) == 0 || len(trips) < len(ps.all):
+	case busy || len(trips) == 0 || len(trips) < len(ps.all):
 		d.wait = max(d.wait-1, ticks(settleFor))
 	case d.wait > 0:
 		d.wait--
@@ -67,8 +68,7 @@ func (m *Machine) moreCentral() (address string) {
 	own := m.distance.farthest
 	least := own - max(leastGain, own/gainShare)
 	for _, v := range m.peers.vitals() {
-		// One that waits for processors answers late and asks on time, which looks like being central.
-		if v.Farthest > 0 && v.Farthest < least && !isStarved(v.UsualWait, m.commits.wait.told) {
+		if v.Farthest > 0 && v.Farthest < least {
 			least = v.Farthest
 			address = v.Address
 		}

@@ -71,3 +71,18 @@ func TestANodeThatAnswersLateIsNotTakenForCentral(t *testing.T) {
 		w.expect(w.moves == 0, "the lead has stayed")
 	})
 }
+
+func TestABusyLeaderIsNotTakenForDistant(t *testing.T) {
+	eachWorld(t, func(w *world, _, _ *node) {
+		for range 60 {
+			w.trips = map[[2]*node]time.Duration{}
+			w.leader.wait = 2 * leastWait
+			for _, n := range w.others(w.leader) {
+				n.wait = leastWait / 2
+				w.trips[[2]*node{w.leader, n}] = w.leader.wait
+			}
+			w.pass(time.Second)
+		}
+		w.expect(w.moves == 0, "the lead has stayed")
+	})
+}

@@ -63,7 +63,7 @@ type Vitals struct {
 	Mended   Set           `json:",omitempty"` // of its Troubles: see mendedShare
 	TooSlow  bool          `json:",omitempty"` // see [Machine.TooSlow]
 
-	Commit, UsualWait time.Duration `json:",omitempty"` // see commits
+	Commit, UsualWait, LedWait time.Duration `json:",omitempty"` // see commits
 }
 
 // A Machine is one node's judgement of itself. It is not safe for concurrent use.
@@ -116,7 +116,7 @@ func (m *Machine) Tick(signs Signs) {
 	}
 	// Rest prolongs a withdrawal, and never begins one.
 	m.out = m.worseOff() && (m.out || m.held()&m.current != 0)
-	m.distance.tick(&m.peers, m.against().handicap() > 0)
+	m.distance.tick(&m.peers, m.against().handicap() > 0, m.commits.wait.told >= leastWait)
 	m.offCentre.tick(signs.Leading && m.moreCentral() != "", offersWithin)
 }
 
@@ -179,7 +179,7 @@ func (m *Machine) Vitals() Vitals {
 	return Vitals{
 		Address: m.address, Troubles: m.own(), Delay: m.delay.own, Hears: m.peers.running(), Farthest: m.distance.farthest,
 		Wait: m.delay.lately, Mended: m.mended(), TooSlow: m.Withdrawn() && (m.delay.slower.on || m.commits.odd.on),
-		Commit: m.commits.took.told, UsualWait: m.commits.wait.told,
+		Commit: m.commits.took.told, UsualWait: m.commits.wait.told, LedWait: m.commits.ledWait.wait,
 	}
 }
 
