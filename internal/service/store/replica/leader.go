@@ -240,7 +240,7 @@ func (k *gatekeeper) awaitedListed() (waiting string) {
 	k.mu.Lock()
 	g := k.gate
 	k.mu.Unlock()
-	if !k.s.leading() || g.term != k.s.etcd.Term() {
+	if !k.s.leading() || g.term != k.Status().GetTerm() {
 		return ""
 	}
 	for _, m := range k.holdingBack(g) {

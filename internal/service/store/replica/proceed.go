@@ -152,7 +152,8 @@ func (a *Admin) Proceed(ctx context.Context) error {
 	}
 	for address := range reports {
 		off, _ := silentNodes(copiesOf(newestCluster(reports), reports), reports)
-		if _, err := proceedMethod.Ask(ctx, a.peers.Apart(address), off); err != nil {
+		// A node that is not yet upgraded cannot take the word. It need not, to follow a leader that has.
+		if _, err := proceedMethod.Ask(ctx, a.peers.Apart(address), off); err != nil && !errors.Is(err, &peer.Error{Code: peer.NoMethod}) {
 			return fmt.Errorf("telling %s: %w", address, err)
 		}
 	}

@@ -88,6 +88,31 @@ func (s *Replica) standAside(ctx context.Context, leader report) bool {
 	return leader.Leader && s.askToGiveWay(ctx, leader, applicant{Address: s.cfg.Address, Cluster: leader.Cluster})
 }
 
+// A ledTerm is a term that this node still led after some time.
+type ledTerm struct {
+	term  uint64
+	after time.Time
+}
+
+// giveWayUnasked is for a node that is not yet upgraded, and asks only to be admitted. Its report shows since when it has been stopped.
+func (s *Replica) giveWayUnasked(ctx context.Context, a applicant) (gave bool) {
+	began := time.Now()
+	m, _ := s.memberAt(a.Address)
+	g, err := s.keeper.refresh()
+	if err != nil || !slices.Contains(s.keeper.holdingBack(g), m) {
+		return false
+	}
+	r := s.reportFrom(voter{member: m})
+	if r.Address != a.Address || r.Running || r.Listened < time.Since(began) {
+		return false
+	}
+	if r.Listened < time.Since(s.led.after) {
+		s.led = ledTerm{g.term, began}
+	}
+	gave, _ = s.giveWayTo(ctx, stoppedNode{a, s.led.term, g.term})
+	return gave
+}
+
 // giveWayTo lets a cell that commits nothing go on without a stopped node, or else start again with it.
 func (s *Replica) giveWayTo(ctx context.Context, n stoppedNode) (gave bool, _ error) {
 	m, isMember := s.memberAt(n.Address)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
+	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store/storetest"
 )
 
@@ -122,5 +125,67 @@ func TestALeaderExcusesOnlyANodeThatWasStoppedAtItsElection(t *testing.T) {
 				t.Fatalf("a write was committed in term %d, on the call %+v", term, call)
 			}
 		}
+	})
+}
+
+// A leader that is elected after the loss has applied nothing of its own term.
+func TestAnOperatorEndsTheWaitOfALeaderThatWasElectedInIt(t *testing.T) {
+	for _, release := range []string{"this", "earlier"} {
+		virtual.Run(t, release, func(t *testing.T) {
+			c := startListed(t)
+			crash(c.nodes[1])
+			time.Sleep(5 * time.Second)
+			c.mend()
+			time.Sleep(10 * time.Second)
+			leader := c.nodes[0]
+			if leader.testWrite(t.Context(), time.Second) == nil || !leader.leading() || leader.etcd.Term() == leader.voter.Status().GetTerm() {
+				t.Fatal("the cell does not wait under a new leader")
+			}
+			if release == "earlier" {
+				proceedMethod.Serve(c.nodes[2].cfg.Methods, func(context.Context, []string) (peer.None, error) {
+					return peer.None{}, &peer.Error{Code: peer.NoMethod}
+				})
+			}
+			must.Succeed(t, adminOf(t, leader.cfg).Proceed(patient(t)))
+			expectTip(t, leader, c.nodes[2])
+		})
+	}
+}
+
+// An earlier release asks only to be admitted.
+func TestALeaderGivesWayUnaskedOnlyToANodeThatWasStoppedAtItsElection(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := startListed(t)
+		leader := c.nodes[0]
+		c.loseListed(1)
+		cfg := c.nodes[1].cfg
+		who := applicant{Address: cfg.Address, Cluster: leader.Era(), ID: uint64(c.nodes[1].etcd.MemberID())}
+		admitted := func() bool {
+			time.Sleep(time.Second)
+			c.giveLead(t, leader)
+			leader.testWrite(t.Context(), time.Second)
+			_, err := leader.admit(t.Context(), who)
+			return err == nil
+		}
+		await := func() *Replica {
+			stopped := must.Get(newReplica(cfg))(t)
+			stopped.listening = time.Now()
+			must.Succeed(t, errors.Join(stopped.listen(), stopped.inspect()))
+			close(stopped.inspected)
+			return stopped
+		}
+		for _, state := range []string{"silent", "silent", "restarted", "restarted", "restarted"} {
+			end := func() {}
+			if state == "restarted" { // so it may have run since the last call
+				stopped := await()
+				end = func() { stopped.Close() }
+			}
+			if admitted() || leader.testWrite(t.Context(), stuckAfter) == nil {
+				t.Error("the cell went on without a listed node that was", state)
+			}
+			end()
+		}
+		defer await().Close()
+		eventually(t, "its admission", admitted)
 	})
 }
