@@ -2,13 +2,16 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/limits"
@@ -187,5 +190,30 @@ func TestALeaderGivesWayUnaskedOnlyToANodeThatWasStoppedAtItsElection(t *testing
 		}
 		defer await().Close()
 		eventually(t, "its admission", admitted)
+	})
+}
+
+func TestTheCellGoesOnWithoutALeaderOfAnEarlierRelease(t *testing.T) {
+	if known.Bug(t, "3783", "nothing is saved without it") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c, configs := createWired(t, 3)
+		for i := range configs {
+			configs[i].Log = slog.New(slog.DiscardHandler)
+		}
+		c.nodes = start(t, configs...)
+		leader := c.nodes[0]
+		c.giveLead(t, leader)
+		awaitInSync(t, c.nodes...)
+		all := inSyncSet{Book: book{"secret", 1}}
+		for _, m := range leader.members() {
+			all.IDs = append(all.IDs, m.ID)
+		}
+		must.Succeed(t, leader.write(t.Context(), sealedOp(leader.aead, inSyncKey, string(must.Get(json.Marshal(all))(t)))))
+		c.vanish(leader)
+		if c.nodes[1].testWrite(t.Context(), 10*time.Second) != nil {
+			t.Error("nothing is saved without it")
+		}
 	})
 }
