@@ -4,6 +4,7 @@ import { execFile } from "node:child_process";
 import { once } from "node:events";
 import http from "node:http";
 import path from "node:path";
+import readline from "node:readline";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -24,17 +25,30 @@ class SlowDesk {
       const onward = http.request(desk + request.url, { method: request.method, headers: request.headers }, async (answer) => {
         this.calls.push(request.url);
         await sleep(SlowDesk.lag);
-        if (/\/(Submit|ChangeSeen)$/.test(request.url)) {
-          this.held++;
-          await this.hold();
-          this.held--;
-        }
+        if (request.url.endsWith("/SubmitEach")) return this.passEach(answer, response);
+        if (/\/(Submit|ChangeSeen)$/.test(request.url)) await this.holdOne();
         answer.pipe(response.writeHead(answer.statusCode, answer.headers));
       });
       request.pipe(onward.on("error", () => response.destroy()));
     });
     await once(server.listen(0, "127.0.0.1").unref(), "listening");
     return `http://127.0.0.1:${server.address().port}`;
+  }
+
+  async holdOne() {
+    this.held++;
+    await this.hold();
+    this.held--;
+  }
+
+  // passEach is for a call that files in several conversations, and has a line in its answer for each.
+  async passEach(answer, response) {
+    response.writeHead(answer.statusCode, answer.headers);
+    for await (const line of readline.createInterface({ input: answer })) {
+      await this.holdOne();
+      response.write(`${line}\n`);
+    }
+    response.end();
   }
 
   // during holds the answers until work is over.
