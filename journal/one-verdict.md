@@ -9,7 +9,7 @@ One that did withdraw looked well as soon as it was idle. In `crowded-desk` it t
 
 - **Odd:** its commits take 200 ms, and four times as long as most desks', for 2 s. Half of 200 is enough if its waits for a processor are four times theirs. Most desks' must be quick. The others then take its shards, and it leaves the view and fails `/readyz`.
 - **Full:** most desks' commits are slow. Nobody withdraws, and only then may the door count overload. A desk that has withdrawn for being slow, or is away, does not count as quick. So a majority always keeps its shards.
-- **Level:** it is sick until its commits, and its waits for a processor, are within twice the others'. Then it rests, twice as long each time. Shards go to any desk only while its commits are quick, or no slower than the giver's.
+- **Level:** it is sick until its commits are no longer odd, and its waits for a processor are within twice the others' or five minutes have passed ([3801](bugs/bug-3801-a-withdrawn-desk-never-came-back.md)). Then it rests, twice as long each time. Shards go to any desk only while its commits are quick, or no slower than the giver's.
 
 The stall threshold of 400 ms is gone, and so is the excuse of 20 s that began at waits of 100 ms ([K93](bugs/bug-K93-a-hung-desk-in-a-busy-cell.md)).
 [An earlier entry](sick-desks.md#what-to-measure) rejected commits as a measure, for distance and for a slow leader. Distance is now taken off. A leader whose waits are four times the others', and explain its commits, passes the lead on, and is then judged like any desk.

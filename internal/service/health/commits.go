@@ -26,10 +26,10 @@ const (
 	ledMemory = 2 * time.Minute
 	calmShare = 8
 
-	// A node with no shards may commit quickly though it could carry none. So it is sick until it is level with the
-	// others: within levelTimes of their commits, and of their waits for a processor. Less than these least times is noise.
-	levelTimes  = 2
-	leastCommit = slowCommit / 4
+	// A node with no shards may commit quickly though it could carry none. So it is also sick until its waits for a processor
+	// are within levelTimes of the others'. They may never have been, so after mostDoubt of quick commits it tries again.
+	levelTimes = 2
+	mostDoubt  = mostRest / 2
 	// A quota with periods of 10 ms has an idle process wait for just a few.
 	leastIdleWait = 2 * time.Millisecond
 	// Under load, less than leastWait shows no shortage of processors.
@@ -69,6 +69,7 @@ type commits struct {
 	led     int // ticks for which the medians still have times from its lead
 	ledWait ledWait
 	odd     spell
+	doubted int              // ticks of that spell at which its commits were quick
 	seen    [2]time.Duration // its own commits and most nodes', as of the last tick at which it was odd
 }
 
@@ -110,7 +111,13 @@ func (c *commits) tick(signs Signs, ps *peers, disk time.Duration, slowDisk bool
 	usualSync := ps.usual(disk, func(v Vitals) time.Duration { return v.Delay })
 	slow := slowCommit + commitSyncs*usualSync
 	leadersWait := ps.usual(wait, func(v Vitals) time.Duration { return max(v.UsualWait, v.LedWait) })
-	level := took < max(leastCommit, levelTimes*usual) && wait < max(leastIdleWait, levelTimes*usualWait)
+	quick := took < max(slowCommit, slowTimes*usual)
+	if !c.odd.on {
+		c.doubted = 0
+	} else if quick {
+		c.doubted += weight
+	}
+	level := quick && (wait < max(leastIdleWait, levelTimes*usualWait) || c.doubted >= ticks(mostDoubt))
 	c.spared = usual < min(slow, never)
 
 	c.led = max(c.led-weight, 0)

@@ -200,3 +200,37 @@ func TestALeaderThatAlmostCopesGivesWay(t *testing.T) {
 		w.expect(w.leader != sick, "the lead has moved")
 	})
 }
+
+func TestANodeThatWasWellComesBackThoughItIsNotAsQuickAsTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		sync, wait, within time.Duration
+	}{
+		"its disk":  {sync: 50 * time.Millisecond, within: 10*time.Second + leastRest},
+		"its waits": {sync: quickSync, wait: 3 * leastIdleWait, within: 10*time.Second + mostRest/2 + leastRest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachWorld(t, func(w *world, _, slower *node) {
+				slower.sync, slower.wait = c.sync, c.wait
+				w.pass(20 * time.Second)
+				w.expectWithdrawn()
+				slower.wait = time.Second
+				w.pass(15 * time.Second)
+				w.expectWithdrawn(slower)
+				slower.wait = c.wait
+				w.pass(c.within)
+				w.expectWell()
+				w.expect(!slower.withdrawn && !slower.SwallowsPackets() && slower.withdrawals == 1, "it is back")
+			})
+		})
+	}
+}
+
+func TestANodeThatStaysStarvedSeldomTriesAgain(t *testing.T) {
+	eachWorld(t, func(w *world, _, sick *node) {
+		sick.queue, sick.wait = time.Second, 3*leastIdleWait
+		w.pass(mostRest / 2)
+		w.expect(sick.withdrawals == 1, "it has stayed out")
+		w.pass(mostRest / 2)
+		w.expect(sick.withdrawals == 2 && sick.withdrawn, "it has tried once, and stayed out again")
+	})
+}
