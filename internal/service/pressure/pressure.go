@@ -118,6 +118,7 @@ type Machine struct {
 func New(cfg Config) *Machine {
 	return &Machine{
 		cfg: cfg, accounts: map[*Account]bool{}, strain: strain{pace: mostPace, quickest: time.Hour},
+		uploads: uploads{quickest: time.Hour},
 		replies: replies{writers: map[*Account]*writer{}, cohorts: []*cohort{{}}},
 	}
 }

@@ -61,10 +61,7 @@ func (m *Machine) Time(wait time.Duration, settling bool) {
 	defer m.mu.Unlock()
 	s := &m.strain
 	elapsed := min(max(wait, TimingEvery), longestTiming)
-	s.quickest += elapsed / quickMemory
-	if wait > 0 {
-		s.quickest = min(s.quickest, wait)
-	}
+	s.quickest = quickestOf(s.quickest, wait, elapsed/quickMemory)
 	s.slow <<= 1
 	if wait > slowCommit+2*s.quickest {
 		s.slow |= 1
@@ -73,7 +70,7 @@ func (m *Machine) Time(wait time.Duration, settling bool) {
 		s.pace = min(s.pace+paceStep, mostPace)
 	}
 	s.strained = bits.OnesCount8(s.slow) >= strainedTimings
-	m.uploads.time(m.wholePool(), s.slow&1 != 0, s.strained)
+	m.uploads.time(m.wholePool(), wait, elapsed, m.measured.Sync, s.strained)
 
 	// Slowness counts toward overload only once the milder cure, holding documents back, has been
 	// tried, and not while a takeover explains it.
@@ -93,7 +90,18 @@ func (s *strain) refill(elapsed time.Duration) {
 
 // overdue reports whether a commit that has waited so long is held up by a queue.
 func (s *strain) overdue(measured Measurement) bool {
-	return measured.Unsaved > jamAfter+max(2*s.quickest, jamSyncs*measured.Sync)
+	return measured.Unsaved > jamAfter+unqueued(s.quickest, measured.Sync)
+}
+
+// unqueued returns how much of a commit's time distance and disks explain.
+func unqueued(quickest, sync time.Duration) time.Duration { return max(2*quickest, jamSyncs*sync) }
+
+// quickestOf returns the quickest commit of late, once some of it is forgotten and another has been timed.
+func quickestOf(quickest, wait, forgotten time.Duration) time.Duration {
+	if wait == 0 {
+		return quickest + forgotten
+	}
+	return min(quickest+forgotten, wait)
 }
 
 // paced reports whether strain may cost a session its packets. The door sees to openings, and the pool to uploads.

@@ -23,8 +23,11 @@ const (
 	// A jam leaves narrowestPool at least: some ten packets.
 	narrowestPool = 32 << 10
 	// Below leastPool a link may be the limit, and a grant takes seconds to show its effect. So the pool grows by
-	// only one part in narrowGrowth at each quick timing, and doubles in five seconds.
+	// only one part in narrowGrowth for each TimingEvery, and doubles in five seconds.
 	narrowGrowth = 32
+	// It stands still while commits queue. A delay that outlasts that may be none of its making, so it forgets the
+	// quickest commit by a second in narrowMemory. If uploads were the cause after all, the next jam shows it.
+	narrowMemory = 200
 	// intakeMemory is the time over which the bytes that a node saves are averaged.
 	intakeMemory = 4 * time.Second
 )
@@ -33,6 +36,7 @@ type uploads struct {
 	withheld int64 // of the whole pool
 	narrowed int64 // the pool, if a jam has left less than leastPool; otherwise zero
 	jammed   bool
+	quickest time.Duration // see narrowMemory
 
 	bulk, all float64 // bytes that were taken within about intakeMemory
 }
@@ -70,13 +74,14 @@ func (u *uploads) resize(whole, pool int64) {
 	}
 }
 
-// time takes the outcome of one timing.
-func (u *uploads) time(whole int64, slow, strained bool) {
+// time takes one timing, which stands for elapsed, and what the disk takes for a sync.
+func (u *uploads) time(whole int64, wait, elapsed, sync time.Duration, strained bool) {
+	u.quickest = quickestOf(u.quickest, wait, elapsed/narrowMemory)
 	pool := u.pool(whole)
 	switch {
-	case u.jammed, u.narrow() && slow:
+	case u.jammed, u.narrow() && wait > slowCommit+unqueued(u.quickest, sync):
 	case u.narrow():
-		u.resize(whole, pool+pool/narrowGrowth)
+		u.resize(whole, pool+pool*int64(elapsed)/int64(narrowGrowth*TimingEvery))
 	case strained:
 		u.resize(whole, max(pool*3/4, leastPool))
 	default:

@@ -13,6 +13,7 @@ type uplink struct {
 	*world
 	perTick int // that the link carries
 	queued  int
+	other   time.Duration // that a commit takes for any other reason
 	senders []*sender
 	taken   int
 }
@@ -41,7 +42,7 @@ func (u *uplink) step() time.Duration {
 	const pace = 175_000 / 4
 	u.now = u.now.Add(tick)
 	u.queued = max(u.queued-u.perTick, 0)
-	wait := calmWait + tick*time.Duration(u.queued)/time.Duration(u.perTick)
+	wait := calmWait + u.other + tick*time.Duration(u.queued)/time.Duration(u.perTick)
 	u.spool.Unsaved = wait
 	u.m.Measure(u.now, u.spool)
 	u.m.Time(wait, false)
@@ -103,6 +104,27 @@ func TestUploadsStopOnlyWhileTheyMayBeTheCause(t *testing.T) {
 		u.run(10 * time.Second)
 		if _, after := u.run(5 * time.Second); after < full*3/4 {
 			t.Errorf("beside %d bytes of chat, they have gone from %d bytes a second to %d", chat, full, after)
+		}
+	}
+}
+
+func TestUploadsRecoverFromAStallThoughCommitsStaySlow(t *testing.T) {
+	for _, c := range []struct{ sync, commit, within time.Duration }{
+		{200 * time.Millisecond, 500 * time.Millisecond, 20 * time.Second},
+		{0, 300 * time.Millisecond, 40 * time.Second},
+		{0, 800 * time.Millisecond, 80 * time.Second},
+	} {
+		u := newUplink(100<<20, 1)
+		_, full := u.run(20 * time.Second)
+		u.spool.Sync, u.other = c.sync, 4*time.Second
+		u.step()
+		if !u.m.uploads.narrow() {
+			t.Fatal("the stall has left the pool as it was")
+		}
+		u.other = c.commit
+		u.run(c.within)
+		if _, after := u.run(10 * time.Second); after < full*3/4 {
+			t.Errorf("%+v: they have gone from %d bytes a second to %d", c, full, after)
 		}
 	}
 }
