@@ -210,7 +210,8 @@ func TestANodeThatWasWellComesBackThoughItIsNotAsQuickAsTheOthers(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachWorld(t, func(w *world, _, slower *node) {
-				slower.sync, slower.wait = c.sync, c.wait
+				slower.sync = c.sync
+				slower.wait = c.wait
 				w.pass(20 * time.Second)
 				w.expectWithdrawn()
 				slower.wait = time.Second
@@ -227,7 +228,8 @@ func TestANodeThatWasWellComesBackThoughItIsNotAsQuickAsTheOthers(t *testing.T) 
 
 func TestANodeThatStaysStarvedSeldomTriesAgain(t *testing.T) {
 	eachWorld(t, func(w *world, _, sick *node) {
-		sick.queue, sick.wait = time.Second, 3*leastIdleWait
+		sick.queue = time.Second
+		sick.wait = 3*leastIdleWait
 		w.pass(mostRest / 2)
 		w.expect(sick.withdrawals == 1, "it has stayed out")
 		w.pass(mostRest / 2)

@@ -42,6 +42,47 @@ func TestAnIdleNodeExcusesABusyOne(t *testing.T) {
 	})
 }
 
+func TestABusyNodeIsExcusedUntilItFindsItselfTheOddOneOut(t *testing.T) {
+	eachWorld(t, func(w *world, idle, busy *node) {
+		busy.wait = 200 * time.Millisecond
+		w.pass(time.Second)
+		for !busy.has(Stalled) {
+			w.expect(idle.excuses(busy) && !idle.excuses(w.nodes[2]), "only that is excused")
+			w.expect(w.now < ticks(11*time.Second), "it has found out")
+			w.pass(TickEvery)
+		}
+		w.pass(time.Second)
+		w.expect(!idle.excuses(busy), "that has ended")
+	})
+}
+
+func TestANodeThatIsALittleBusyKeepsItsShardsAndTheLead(t *testing.T) {
+	eachWorld(t, func(w *world, first, second *node) {
+		for _, busy := range []*node{first, second} {
+			for range 30 {
+				busy.wait = w.between(0, 15*time.Millisecond)
+				busy.sync = quickSync + busy.wait
+				w.pass(2 * time.Second)
+				w.expectWell()
+			}
+			w.mend()
+		}
+		w.expectWithdrawn()
+		w.expect(w.moves == 0, "the lead has stayed")
+	})
+}
+
+func TestOneNodesWaitsAreNotBlamedOnItsDisk(t *testing.T) {
+	eachWorld(t, func(w *world, busy, _ *node) {
+		for range 100 {
+			busy.wait = w.between(20*time.Millisecond, 320*time.Millisecond)
+			busy.sync = quickSync + busy.wait
+			w.pass(2 * time.Second)
+			w.expect(!busy.has(SlowDisk) && !busy.has(Shared), "its disk is sound")
+		}
+	})
+}
+
 func TestANodeThatLagsIsExcusedOnlyWhileItGetsOn(t *testing.T) {
 	eachWorld(t, func(w *world, judge, lagging *node) {
 		stuck := w.nodes[2]
