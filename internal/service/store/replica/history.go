@@ -13,6 +13,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"example.org/wick/internal/service/peer"
 )
 
 // The keys in which the cluster records its own past, for the guard.
@@ -148,6 +150,9 @@ func (s *Replica) enrol(ctx context.Context, address string, is status) error {
 	resp, err := s.transact(ctx, &pb.TxnRequest{Compare: written([]byte(key), before.GetVersion()), Success: []*pb.RequestOp{s.rollOp(address, is)}})
 	if err == nil && !resp.Succeeded && s.statusOf(address) != is {
 		return fmt.Errorf("another change was made to %s meanwhile: see `wick cluster status`, and try again", address)
+	}
+	if err == ErrDropped { // so that an operator's order is given again
+		return &peer.Error{Code: peer.NotReady, Text: err.Error()}
 	}
 	return err
 }

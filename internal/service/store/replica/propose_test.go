@@ -8,6 +8,7 @@ import (
 	"example.org/wick/internal/rigs/memnet"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
+	"example.org/wick/internal/service/peer"
 )
 
 // startLinked returns three nodes, of which the first leads.
@@ -52,6 +53,20 @@ func TestAWriteThatRaftDropsIsFoundOut(t *testing.T) {
 		err := nodes[1].Write(patient(t), large(nodes[1]))
 		if e := must.Get(nodes[1].Get(patient(t), "large"))(t); err != ErrDropped || e.Value != nil || time.Since(began) > 2*tryFor {
 			t.Errorf("after %v: %v, with %d bytes saved", time.Since(began), err, len(e.Value))
+		}
+	})
+}
+
+func TestAnOrderWhoseWriteIsDroppedIsNotSettled(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		nodes, _ := startLinked(t)
+		gone := nodes[2].etcd.MemberID()
+		nodes[2].halt()
+		must.Succeed(t, nodes[0].save(t, Change{Key: "k"}))
+		nodes[0].voter.TransferLeadership(t.Context(), nodes[0].etcd.Lead(), uint64(gone))
+		err := nodes[1].invite(patient(t), freeAddress())
+		if !errors.Is(err, peer.ErrNotReady) {
+			t.Error("it would not be given again:", err)
 		}
 	})
 }
