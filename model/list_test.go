@@ -21,6 +21,7 @@ var (
 	listOfTwo       = listRules{desks: 3, voters: 3, entries: 3, draws: 1, oldDisks: 1, flips: 1, listed: firstTwo}
 	listOfAll       = listRules{desks: 3, voters: 3, entries: 3, draws: 1, oldDisks: 1, flips: 1, listed: firstThree} // as earlier releases left it
 	listRemoving    = listRules{desks: 3, voters: 3, entries: 3, draws: 1, oldDisks: 1, changes: 1, listed: firstTwo}
+	listGrowing     = listRules{desks: 3, voters: 2, entries: 3, draws: 1, oldDisks: 1, changes: 1, listed: firstTwo}
 	twoOld          = listRules{desks: 3, voters: 3, entries: 2, draws: 2, oldDisks: 2, crashes: 1, listed: firstTwo}
 	proceeding      = listRules{desks: 3, voters: 3, entries: 2, draws: 2, oldDisks: 1, crashes: 2, proceeds: true, listed: firstTwo}
 	proceedingEmpty = listRules{desks: 3, voters: 3, entries: 2, draws: 2, emptyDisks: 1, crashes: 2, proceeds: true, listed: firstTwo}
@@ -67,7 +68,7 @@ func TestTheListLosesNoWrite(t *testing.T) {
 		"proceeding, one empty":  proceedingEmpty,
 		"three of five":          threeOfFive,
 		"one to two":             {desks: 2, voters: 1, entries: 4, draws: 1, oldDisks: 1, changes: 2, flips: 1},
-		"two to three":           {desks: 3, voters: 2, entries: 3, draws: 1, oldDisks: 1, changes: 1, listed: firstTwo},
+		"two to three":           listGrowing,
 		"three to four": {desks: 4, voters: 3, entries: 3, draws: 1, oldDisks: 1, changes: 1, listed: firstTwo, opening: []string{
 			"desk 2's disk is copied", "desk 0 proposes to promote desk 3", "desk 3 acknowledges up to entry 1", "desk 2 is elected in term 2",
 		}},
@@ -84,6 +85,12 @@ func TestTheListLosesNoWrite(t *testing.T) {
 			"large/three to four":        {desks: 4, voters: 3, entries: 3, draws: 1, oldDisks: 1, emptyDisks: 1, changes: 1, flips: 1},
 			"large/five":                 {desks: 5, voters: 5, entries: 3, draws: 1, oldDisks: 1, emptyDisks: 1, flips: 1},
 			"large/two old of five":      {desks: 5, voters: 5, entries: 3, draws: 2, oldDisks: 2, flips: 1},
+			"large/five, restarting":     {desks: 5, voters: 5, entries: 2, draws: 2, oldDisks: 1, crashes: 1, listed: firstThree},
+			"large/one to three":         {desks: 3, voters: 1, entries: 4, draws: 1, oldDisks: 1, changes: 2, flips: 1},
+			"large/four to five":         {desks: 5, voters: 4, entries: 2, draws: 1, oldDisks: 1, changes: 1, listed: firstThree},
+			"large/replacing": {desks: 4, voters: 3, entries: 4, draws: 1, oldDisks: 1, changes: 2, listed: firstTwo, opening: []string{
+				"desk 1's disk is copied", "desk 0 proposes to remove desk 2", "desk 1 acknowledges up to entry 1",
+			}},
 		})
 	}
 	expectOfEach(t, "", cells)
@@ -114,12 +121,19 @@ func TestTheListsPlantedBugsAreCaught(t *testing.T) {
 		m.bug = bug
 		cells[bug] = m
 	}
+	for _, bug := range []string{"a leader goes by its last entry", "a desk goes by its last commit"} {
+		cells[bug+" at a removal"] = listRemoving.with(func(m *listRules) { m.bug = bug })
+	}
 	expectOfEach(t, confirmedLost, cells)
 }
 
 func TestTheListLetsAMajorityServe(t *testing.T) {
 	serving := func(m *listRules) { m.wantServing = true }
-	expectOfEach(t, neverServes, map[string]listRules{"three": listing.with(serving), "five": threeOfFive.with(serving)})
+	expectOfEach(t, neverServes, map[string]listRules{
+		"three":          listing.with(serving),
+		"five":           threeOfFive.with(serving),
+		"after a growth": listGrowing.with(serving),
+	})
 }
 
 func TestWhichWaitsEnd(t *testing.T) {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -144,5 +146,37 @@ func testCommitsAreSavedOnceAndInOrderWhileTheLeadMoves(t *testing.T) {
 	}
 	if seen < confirmed || seen == 0 {
 		t.Errorf("%d were saved, and %d confirmed", seen, confirmed)
+	}
+}
+
+func TestANodeThatIsStillApplyingKeepsItsTenure(t *testing.T) {
+	t.Parallel()
+	w := newByHand(t)
+	defer w.tries.Wait()
+	s := w.tenure.store
+	g := w.form("large")
+	if w.hopeless() {
+		t.Error("it gave up a new group")
+	}
+	g.formed = time.Now().Add(-2 * giveUpAfter)
+	eventually(t, "it to give up a group whose wait nothing explains", w.hopeless)
+
+	ctx, cancel := context.WithCancel(patient(t))
+	defer cancel()
+	w.tries.Go(func() {
+		for ctx.Err() == nil {
+			s.replica.Write(ctx, s.replica.Seal(Change{Key: "other", Value: []byte("write")}))
+		}
+	})
+	for seen := 0; seen < 10; runtime.Gosched() {
+		must.Succeed(t, ctx.Err())
+		committed, _ := s.replica.LogIndexes()
+		gaveUp := w.hopeless()
+		if _, applied := s.replica.LogIndexes(); applied < committed && !s.Behind() {
+			seen++
+			if gaveUp {
+				t.Fatal("it gave up while a write waited to be applied")
+			}
+		}
 	}
 }

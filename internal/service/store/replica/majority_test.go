@@ -365,5 +365,9 @@ func TestALeaderThatLosesOneLinkListsNobody(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.vanish(c.nodes[0])
 		must.Succeed(t, c.nodes[1].testWrite(t.Context(), 3*time.Second))
+		awaitInSync(t, c.nodes[1:]...)
+		crash(c.nodes[1])
+		time.Sleep(2 * time.Second)
+		expectReturn(t, c.nodes[1])
 	})
 }
