@@ -57,6 +57,8 @@ The first guess named one cause, the leader's waits. With only that mended, the 
 
 The rule for waits cannot go: without it a starved leader makes the cell look full for good. Nor can distances be ignored while commits are slow, since a distant leader is what may make them so.
 
+`small-peak` as written, on twelve processors with the sources' folders in memory, then met every limit in one run: a p99 of 26.6 s, and 35 at the slowest. The lead was passed once, in the warm-up. That run has all of issue 86's changes, so it does not time this one.
+
 ## A desk that almost copes
 
 For [3681](bugs/bug-3681-a-desk-that-almost-copes-stays.md), the ticks of six runs were replayed under other bars. In one, a follower of `crowded-desk` had 30% of a core.
@@ -66,6 +68,8 @@ For [3681](bugs/bug-3681-a-desk-that-almost-copes-stays.md), the ticks of six ru
 | 200 ms | 60 s | none |
 | 100 ms, if its waits are four times the others' (kept) | 13 s | none |
 | 100 or 50 ms, if they are 16 times | 14 s | none |
+
+Run again with the kept bar, that desk withdrew after 17 s. The replies' p99 was 2.12 s where it had been 6.75, and the openings' 7 where it had been 17. Each is one run of 30 s on a busy machine, busier in the first, and both drains were cut short.
 
 ## What stands in the way
 
