@@ -52,10 +52,22 @@ type world struct {
 	owners       [testShards]*tenure // nil while a shard is on its way to another
 	books        [testShards]*Book
 	sweeps       [][]replica.Change // that have yet to reach the spool, or may again
+
+	revision int64
+	marked   [testShards]int64 // the revision of each mark
+	table    [testShards]title
+	narrowed int // how often an heir has read only one tenure's pages
+}
+
+// A title is a shard's entry in the table of owners.
+type title struct {
+	tenure   string
+	revision int64
 }
 
 type tenure struct {
 	name   string
+	since  int64 // the revision before it began
 	groups int64
 	flying []write
 }
@@ -63,14 +75,45 @@ type tenure struct {
 type write struct {
 	*Group
 	made, meant []replica.Change
+	posts       []int
 	handsOver   []int
 }
 
-func (w *world) newTenure() *tenure { return &tenure{name: fmt.Sprint(w.dice.Uint64())} }
+func (w *world) newTenure() *tenure {
+	return &tenure{name: fmt.Sprint(w.dice.Uint64()), since: w.revision}
+}
+
+// read is the spool's, with the revisions of the marks.
+func (w *world) read(prefix, after string, limit int) ([]replica.Entry, error) {
+	entries, err := w.spool.read(prefix, after, limit)
+	for shard, revision := range w.marked {
+		if i := slices.IndexFunc(entries, func(e replica.Entry) bool { return e.Key == markKey(shard) }); i >= 0 {
+			entries[i].Revision = revision
+		}
+	}
+	return entries, err
+}
 
 func (w *world) give(shard int) {
-	w.owners[shard] = w.tenures[w.dice.IntN(len(w.tenures))]
-	w.books[shard] = must.Get(Open(w.spool.read, []int{shard}, nil))(w.T)[shard]
+	heir := w.tenures[w.dice.IntN(len(w.tenures))]
+	former := w.table[shard]
+	w.owners[shard] = heir
+	w.table[shard] = title{heir.name, w.revision}
+	writers := func(_ int, after int64) ([]string, bool) { // the rule of package store
+		if former.tenure == "" || after < former.revision || after <= heir.since {
+			return nil, false
+		}
+		w.narrowed++
+		return []string{former.tenure}, true
+	}
+	w.books[shard] = must.Get(Open(w.read, []int{shard}, writers))(w.T)[shard]
+	if whole := must.Get(Open(w.read, []int{shard}, nil))(w.T)[shard]; !sameBook(w.books[shard], whole) {
+		w.Fatalf("the writers' pages of shard %d lack a note that counts", shard)
+	}
+}
+
+func sameBook(a, b *Book) bool {
+	return a.epoch == b.epoch && a.open == b.open && reflect.DeepEqual(a.held, b.held)
 }
 
 // change draws one for a shard, whose keys will by then be as in ahead.
@@ -110,6 +153,7 @@ func (w *world) form(t *tenure) {
 	for shard, owner := range w.owners {
 		if owner == t && w.books[shard].Unposted() && w.dice.IntN(10) == 0 {
 			g.made = append(g.made, g.Post(w.books[shard], w.dice.Int64N(packAbove*3/2))...)
+			g.posts = append(g.posts, shard)
 		}
 		if owner == t && w.dice.IntN(15) == 0 {
 			w.owners[shard] = nil
@@ -126,6 +170,10 @@ func (w *world) save(t *tenure) {
 	t.flying = t.flying[1:]
 	w.spool.apply(g.made...)
 	w.plain.apply(g.meant...)
+	w.revision++
+	for _, shard := range g.posts {
+		w.marked[shard] = w.revision
+	}
 	g.Saved()
 	for _, shard := range g.handsOver {
 		w.give(shard)
@@ -136,6 +184,7 @@ func (w *world) save(t *tenure) {
 func (w *world) kill(i int) {
 	dead := w.tenures[i]
 	w.tenures[i] = w.newTenure()
+	w.revision++
 	for shard, owner := range w.owners {
 		if owner == dead || slices.ContainsFunc(dead.flying, func(g write) bool { return slices.Contains(g.handsOver, shard) }) {
 			w.give(shard)
@@ -175,6 +224,12 @@ func (w *world) compare(shard int) {
 }
 
 func TestOwnersReadWhatWasSavedThroughDeathsHandOversAndLateSweeps(t *testing.T) {
+	narrowed := 0
+	defer func() {
+		if narrowed == 0 {
+			t.Error("no heir has read only its predecessor's pages")
+		}
+	}()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := &world{T: t, dice: rand.New(rand.NewPCG(seed, 0)), spool: spool{}, plain: spool{}}
@@ -186,6 +241,7 @@ func TestOwnersReadWhatWasSavedThroughDeathsHandOversAndLateSweeps(t *testing.T)
 				w.step()
 				w.compare(w.dice.IntN(testShards))
 			}
+			narrowed += w.narrowed
 
 			// In the end no copy is left of anything that is deleted.
 			for shard := range testShards {
@@ -230,7 +286,13 @@ func (w *world) restore() {
 		}
 	}
 	w.sweeps = nil
+	for shard := range testShards { // a restore keeps no order
+		w.marked[shard] = w.revision + 1 + w.dice.Int64N(testShards)
+		w.table[shard].revision = w.revision + 1 + w.dice.Int64N(testShards)
+	}
+	w.revision += testShards
 	w.tenures = [...]*tenure{w.newTenure(), w.newTenure()}
+	w.revision++
 	for shard := range testShards {
 		w.give(shard)
 		w.compare(shard)
