@@ -20,6 +20,8 @@ const (
 	pageSize = 1 << 10
 	// What one step files is written once whatever its size, and so shares a page, up to stepPageSize.
 	stepPageSize = 16 << 10
+	// It stops at stepPageEntries too, since a page must still fit a record once each of its entries is sealed.
+	stepPageEntries = 64
 	// A run is no longer than maxRun messages, nor than one long message, so that it always fits the chat's window.
 	maxRun = 256
 	// recordCost is what a run counts for besides its texts: about what the spool would keep for a record of its own.
@@ -130,7 +132,7 @@ func (s *Step) closePage(end int) {
 // file adds a run to the log, and returns its entries. A document keeps the number that its source gave it.
 func (s *Step) file(r Run) []tipline.Entry {
 	p := s.openPage()
-	if end, size := p.Measure(); size >= stepPageSize {
+	if end, size := p.Measure(); size >= stepPageSize || size >= pageSize && end-p.From >= stepPageEntries {
 		s.closePage(end)
 	}
 	position := s.Entries

@@ -12,6 +12,8 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/filing"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/tipline"
 )
 
 // A writtenBox is a conversation to which only notes are added.
@@ -118,4 +120,25 @@ func TestAnIndexOfMarksFromBeforeARestoreIsNotUsed(t *testing.T) {
 			t.Errorf("a retry was filed again, at %d", position)
 		}
 	})
+}
+
+func TestThePagesOfAStepThatFilesThousandsOfTinyMessagesCanBeSealed(t *testing.T) {
+	b := newWrittenBox()
+	b.step(func(s *Step) {
+		for range 16 {
+			s.file(Run{Kind: tipline.FromSource, Texts: slices.Repeat([][]byte{[]byte("a")}, maxRun)})
+		}
+	})
+	const wrapping = 200
+	sealer := func(e format.Entry) ([]byte, error) { return make([]byte, len(e.Body)+wrapping), nil }
+	b.step(func(s *Step) {
+		for key := range b.records {
+			if stored, _, err := s.sealRecord(key, sealer); len(stored) < maxRun*wrapping || len(stored) > wick.MaxRecord || err != nil {
+				t.Errorf("%q would take %d bytes: %v", key, len(stored), err)
+			}
+		}
+	})
+	if len(b.records) == 0 {
+		t.Error("it has saved no page")
+	}
 }
