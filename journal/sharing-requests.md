@@ -24,7 +24,7 @@ Three desks of half a core, 5,000 sessions, 36,000 replies in 10 s, and the lead
 - **One page for a step's messages,** up to 16 KiB. It is closed by the step that fills it, and an empty open page has no key. Twelve replies of 700 bytes had written six pages, and read them back to send them. Now they write one.
 - **An index of marks in memory.** Each message had read all of its conversation's marks, which can be 5 MB. Now the last record is read twice in 16 messages.
 - **Requests share the checks of a sign-in.** Once a check took over a second, each request made two of its own, one after the other. Now one that is under way covers a request just as one that is done would, and one begins five times a second.
-- **The lab's editors** write by the program's own client, fetch many conversations in one request, and leave a desk that is not ready. With their batching, they stand for a script at the editors' program.
+- **The lab's editors** write by the program's own client, fetch many conversations in one request, and leave a desk that is not ready. They come near a script at the editors' program, but are somewhat gentler: [the manual](../docs/lab.md#how-a-run-works) lists the differences.
 
 ## Each change
 
