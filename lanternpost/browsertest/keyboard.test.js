@@ -116,7 +116,7 @@ test("an editor's busy day", { timeout }, async (t) => {
       await page.locator("summary", { hasText: name }).waitFor();
       await page.reload();
     }
-    assert.deepEqual(desk.calls.filter((call) => /\/(Submit|Change|ChangeSeen|ChangeAccount|Bulk|AddToKeyStore)$/.test(call)), []);
+    assert.deepEqual(desk.calls.filter((call) => /\/(Submit|SubmitEach|Change|ChangeSeen|ChangeAccount|Bulk|AddToKeyStore)$/.test(call)), []);
     await picture("2-saved");
     await stage.audit(page, "day-saved");
   });
