@@ -229,7 +229,7 @@ func TestANodeThatWasWellComesBackThoughItIsNotAsQuickAsTheOthers(t *testing.T) 
 func TestANodeThatStaysStarvedSeldomTriesAgain(t *testing.T) {
 	eachWorld(t, func(w *world, _, sick *node) {
 		sick.queue = time.Second
-		sick.wait = 3*leastIdleWait
+		sick.wait = 3 * leastIdleWait
 		w.pass(mostRest / 2)
 		w.expect(sick.withdrawals == 1, "it has stayed out")
 		w.pass(mostRest / 2)

@@ -117,7 +117,7 @@ func TestUploadsRecoverFromAStallThoughCommitsStaySlow(t *testing.T) {
 		u := newUplink(100<<20, 1)
 		_, full := u.run(20 * time.Second)
 		u.spool.Sync = c.sync
-		u.other = 4*time.Second
+		u.other = 4 * time.Second
 		u.step()
 		if !u.m.uploads.narrow() {
 			t.Fatal("the stall has left the pool as it was")
