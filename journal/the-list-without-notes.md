@@ -110,7 +110,7 @@ And each desk of the new list takes one more write. Without that, a follower tha
 **A desk that is asked to stop** tells the leader, and waits up to 3 s for the list. On the real programs a stop took 0.02 to 0.17 s.
 
 **No new level.** An earlier release's leader may go on without a listed desk, so a set that names a book makes no voucher here. That release in turn can neither note nor claim without a book. So each waits where it cannot trust the other.
-A new leader empties such a set at once. If it is elected because an earlier release's leader has died, it waits for that desk, or for `proceed`.
+A new leader empties such a set at once. If it is elected because an earlier release's leader has died, it waits for that desk, or for `proceed`. So an upgraded desk takes the lead as it starts ([3783](bugs/bug-3783-an-upgrade-waits-for-an-earlier-releases-leader.md)).
 
 ### What it gains
 

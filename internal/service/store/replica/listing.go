@@ -182,9 +182,25 @@ func (s *Replica) awaitSettledSet(leaving bool) {
 			s.sleep(ctx, retryEvery)
 			continue
 		}
-		if _, err := s.Try(ctx, 0, ask); err == nil || errors.Is(err, &peer.Error{Code: peer.NoMethod}) {
+		_, err := s.Try(ctx, 0, ask)
+		notUpgraded := errors.Is(err, &peer.Error{Code: peer.NoMethod})
+		if err == nil || notUpgraded && leaving {
 			return
 		}
+		if notUpgraded {
+			s.takeLead(ctx)
+		}
+	}
+}
+
+// takeLead relieves a leader that is not yet upgraded, while every node is up. That one lists them all, so the next would wait for it if it died.
+func (s *Replica) takeLead(ctx context.Context) {
+	unfit := func(address string) bool {
+		last, heard := s.signs.lastFrom(address)
+		return !heard || last.Sick || len(last.Unheard) > 0
+	}
+	if !s.diskIsSick() && !slices.ContainsFunc(s.otherVoters(), unfit) {
+		s.etcd.MoveLeader(ctx, s.etcd.Lead(), uint64(s.etcd.MemberID())) // if it fails, the cell is as it was
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -216,4 +217,19 @@ func TestTheCellGoesOnWithoutALeaderOfAnEarlierRelease(t *testing.T) {
 			t.Error("nothing is saved without it")
 		}
 	})
+}
+
+func TestANodeThatStartsRelievesALeaderOfAnEarlierReleaseWhileAllAreUp(t *testing.T) {
+	for _, down := range []int{0, 1} {
+		virtual.Run(t, fmt.Sprint(down, " down"), func(t *testing.T) {
+			nodes := startWired(t, 5).nodes
+			halt(nodes[4-down:]...)
+			settleMethod.Serve(nodes[0].cfg.Methods, func(context.Context, movement) (peer.None, error) {
+				return peer.None{}, &peer.Error{Code: peer.NoMethod}
+			})
+			if leads := start(t, nodes[4].cfg)[0].leading(); leads != (down == 0) {
+				t.Error("it leads:", leads)
+			}
+		})
+	}
 }
