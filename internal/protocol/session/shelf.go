@@ -178,11 +178,18 @@ func (s *Intake) lookAt() time.Time {
 }
 
 // lookAgain does so, at gaps that grow to a round trip. A flush must not wait for other nodes, so what they have is
-// fetched for the next look.
+// fetched for the next look. It gives up once the blocks have surely expired.
 func (s *Intake) lookAgain(now time.Time, net supply.Network) {
 	if !when.Due(s.lookAt(), now) {
 		return
 	}
+	// They were made in views that began before this session was loaded.
+	if now.Sub(s.since) > net.Expiry().Sub(net.Began()) {
+		s.stock.Forgo()
+		s.dirty = true // or each later owner would look for as long
+		return
+	}
+	s.review(now, net) // a backdated stock would refuse the blocks of relays that have restarted
 	s.lookGap = min(2*s.lookGap, max(unloaded(net), slack))
 	had := s.stock.Len()
 	for row := range s.config.Shelf(s.id, 0, supply.Places(s.config.Capacity)) {
