@@ -19,7 +19,8 @@ const (
 
 	// A node is jammed if a commit has waited jamAfter longer than distance and disks explain.
 	jamAfter = time.Second
-	jamSyncs = 4
+	// A commit can wait for eight syncs, and its wait is counted from when the one before it began.
+	jamSyncs = 16
 	// A jam leaves narrowestPool at least: some ten packets.
 	narrowestPool = 32 << 10
 	// Below leastPool a link may be the limit, and a grant takes seconds to show its effect. So the pool grows by

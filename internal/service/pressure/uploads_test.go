@@ -113,11 +113,12 @@ func TestUploadsRecoverFromAStallThoughCommitsStaySlow(t *testing.T) {
 		{200 * time.Millisecond, 500 * time.Millisecond, 20 * time.Second},
 		{0, 300 * time.Millisecond, 40 * time.Second},
 		{0, 800 * time.Millisecond, 80 * time.Second},
+		{300 * time.Millisecond, 4800 * time.Millisecond, 20 * time.Second},
 	} {
 		u := newUplink(100<<20, 1)
 		_, full := u.run(20 * time.Second)
 		u.spool.Sync = c.sync
-		u.other = 4 * time.Second
+		u.other = 8 * time.Second
 		u.step()
 		if !u.m.uploads.narrow() {
 			t.Fatal("the stall has left the pool as it was")
