@@ -48,11 +48,12 @@ Seven more planted bugs are found, in the word, the restore's wait, the memory, 
 | One desk restarts, or each in turn, or a site is lost | goes on | goes on |
 | The other goes down too | goes on | goes on |
 | All desks, or a lone one, restart or lose the authorities for under 20 s | went on, if the other was a bucket | goes on |
-| The same for longer, or they **reboot,** or all their clocks step 20 s ahead | went on, if the other was a bucket | waits for that archive, for `proceed`, or until it is dropped from the file |
+| The same for longer, or they **reboot,** or all their clocks step 20 s ahead | went on, if the other was a bucket | waits for that archive, or for `proceed`. Dropping it ended the wait until 3841 |
+| Two desks crash together, for that long, and the third runs | went on, if the other was a bucket | waits for the same (3843) |
 | A restored spool starts over 20 s after its restore | served | waits for the same |
 
 A restore with neither `--force` nor `--desks-are-off` takes 30 s longer: 35 s if the cell is long dead. With a folder, after a reboot, it needs that flag.
-Each node with two archives writes some 150 bytes to `/dev/shm` five times a second. They hold a beat's number and a time. With no such folder, as outside Linux, every restart is a long one.
+Each node with an archive writes some 150 bytes to `/dev/shm` five times a second. They hold a beat's number and a time. With no such folder, as outside Linux, every restart is a long one.
 
 ## Options for a quick restart
 

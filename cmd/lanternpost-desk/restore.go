@@ -198,7 +198,7 @@ func (c restoreCmd) restore(ctx context.Context, cfg config, store newsroom.Arch
 	}
 	fmt.Println("Start this desk, and the others of its cell with empty folders.")
 	if c.Without != "" {
-		fmt.Println("If it waits for the archive that was left out, drop that from its file, or run `wick cluster proceed`.")
+		fmt.Println("If it waits for the archive that was left out, `wick cluster status` says what to check and do.")
 	}
 	fmt.Println("See that the old desks stay off.")
 	if fills && err == nil {

@@ -57,6 +57,7 @@ type Archiver struct {
 	cfg      replica.Config
 	archives []archive // none in a rehearsal
 	origin   Origin
+	checked  time.Time // when it started, if every archive answered then
 
 	ctx     context.Context // ends with the replica, or with a refusal as its cause
 	refuse  context.CancelCauseFunc
@@ -88,8 +89,14 @@ func Open(ctx context.Context, r *replica.Replica) (*Archiver, error) {
 	if len(a.archives) == 0 {
 		return a, nil
 	}
-	if err := a.check(ctx); err != nil {
+	began := time.Now()
+	all, err := a.check(ctx, a.lease.held.Last)
+	if err != nil {
 		return nil, err
+	}
+	if all && r.Outdated() == nil {
+		a.checked = began
+		a.remember(rec.History)
 	}
 	runsMethod.Serve(a.cfg.Methods, func(context.Context, peer.None) (peer.None, error) { return peer.None{}, a.ctx.Err() })
 	grantMethod.Serve(a.cfg.Methods, a.serveGrant)
@@ -136,10 +143,8 @@ func isRefusal(err error) bool {
 
 // check lists the archives, and then reads the record through a majority (rule 9). If the spool is not the cell's latest,
 // it says so in the record, so that no node serves it again even while the archives are down.
-func (a *Archiver) check(ctx context.Context) error {
-	listing, cancel := context.WithTimeout(ctx, checkPatience)
-	defer cancel()
-	listings, _ := listAll(listing, a.archives) // one that fails is empty, and objects to nothing
+func (a *Archiver) check(ctx context.Context, remembered time.Time) (allAnswered bool, _ error) {
+	listings, allAnswered := a.listBriefly(ctx, remembered) // one that fails is empty, and objects to nothing
 	var refusal error
 	_, err := a.amend(ctx, func(rec *record) bool {
 		for i, l := range listings {
@@ -152,12 +157,32 @@ func (a *Archiver) check(ctx context.Context) error {
 		return false
 	})
 	if refusal == nil {
-		return err
+		return allAnswered, err
 	}
 	if !a.replica.Lone() {
 		sleep(ctx, farewell)
 	}
-	return refusal
+	return allAnswered, refusal
+}
+
+// listBriefly takes when the machine remembers the lease to have been cleared, if it does. Once one archive has answered,
+// the others may not use up the last of that [archivelog.ShortBreak], in which the node has yet to hear the authorities.
+func (a *Archiver) listBriefly(ctx context.Context, remembered time.Time) (_ []archivelog.Listing, allAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	listings := make([]archivelog.Listing, len(a.archives))
+	errs := make([]error, len(a.archives))
+	var listing sync.WaitGroup
+	for i, in := range a.archives {
+		listing.Go(func() {
+			listings[i], errs[i] = in.list(ctx, "")
+			if errs[i] == nil && !remembered.IsZero() {
+				time.AfterFunc(time.Until(remembered.Add(archivelog.ShortBreak-checkPatience)), cancel)
+			}
+		})
+	}
+	listing.Wait()
+	return listings, errors.Join(errs...) == nil
 }
 
 // awaitFirstConfirmation keeps a recovered cluster from serving until some archive has it (rule 18).
@@ -198,7 +223,7 @@ func (a *Archiver) keepLeading() {
 		if a.replica.Leading() {
 			err := a.lead()
 			if isRefusal(err) {
-				err = a.check(a.ctx) // a leader that was deposed meets its successor's beats
+				_, err = a.check(a.ctx, time.Time{}) // a leader that was deposed meets its successor's beats
 			}
 			if isRefusal(err) {
 				a.refuse(err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store"
@@ -72,17 +73,19 @@ func TestACopyDoesNotPassForAFolderThatWasAwayAtTheStart(t *testing.T) {
 
 // A restore may have come during the break, and its claim have gone with the rest.
 func TestAnEmptiedBucketClearsNoLease(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCell(t, 1, twoArchives())
-		c.archives[0].Down.Store(true)
-		c.archives[1].Down.Store(true)
-		hear(c, time.Time{})
-		time.Sleep(archivelog.WordLasts)
-		c.archives[0].Change(func(objects map[string][]byte) { clear(objects) })
-		c.archives[0].Down.Store(false)
-		hear(c, time.Now())
-		expectSwaps(c, "with only the emptied bucket", false)
-	})
+	virtual.Test(t, func(t *testing.T) { expectNoLeaseFromAnEmptiedBucket(t, archivelog.WordLasts) })
+}
+
+func expectNoLeaseFromAnEmptiedBucket(t *testing.T, gap time.Duration) {
+	c := newCell(t, 1, twoArchives())
+	c.archives[0].Down.Store(true)
+	c.archives[1].Down.Store(true)
+	hear(c, time.Time{})
+	time.Sleep(gap)
+	c.archives[0].Change(func(objects map[string][]byte) { clear(objects) })
+	c.archives[0].Down.Store(false)
+	hear(c, time.Now())
+	expectSwaps(c, "with only the emptied bucket", false)
 }
 
 func TestOneOfTwoFoldersVouchesForNoDisk(t *testing.T) {
@@ -105,23 +108,32 @@ func stoppedWithNoArchive(t *testing.T) (*cell, *replica.Admin) {
 }
 
 func TestARunningProceedVouchesForNoStretchThatBeginsLongAfterIt(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c, admin := stoppedWithNoArchive(t)
-		var operator sync.WaitGroup
-		defer operator.Wait()
-		operator.Go(func() {
-			time.Sleep(20 * time.Second)
-			if admin.Proceed(t.Context()) == nil {
-				t.Error("the command succeeds")
-			}
-		})
-		s := must.Get(store.Open(t.Context(), c.nodes[0].cfg))(t) // it hears no authority
-		defer s.Close()
-		c.nodes[0].store.Store(s)
-		time.Sleep(archivelog.WordLasts) // enough for a restore
-		hear(c, time.Now())
-		expectSwaps(c, "after the break", false)
+	virtual.Test(t, func(t *testing.T) { expectNoLeaseFromAWord(t, archivelog.WordLasts) }) // enough for a restore
+}
+
+func TestARunningProceedVouchesForNoStretchAfterTimeForAForcedRestore(t *testing.T) {
+	if known.Bug(t, "3844", "after the break, a swap gives <nil>") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) { expectNoLeaseFromAWord(t, 20*time.Second) })
+}
+
+func expectNoLeaseFromAWord(t *testing.T, gap time.Duration) {
+	c, admin := stoppedWithNoArchive(t)
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	operator.Go(func() {
+		time.Sleep(20 * time.Second)
+		if admin.Proceed(t.Context()) == nil {
+			t.Error("the command succeeds")
+		}
 	})
+	s := must.Get(store.Open(t.Context(), c.nodes[0].cfg))(t) // it hears no authority
+	defer s.Close()
+	c.nodes[0].store.Store(s)
+	time.Sleep(gap)
+	hear(c, time.Now())
+	expectSwaps(c, "after the break", false)
 }
 
 func TestARestoreClaimsNothingWhileAnEarlierWordIsGood(t *testing.T) {
@@ -179,6 +191,70 @@ func TestAQuickRestartNeedsOneArchive(t *testing.T) {
 			expectSwaps(c, "after a short break", true)
 		})
 	}
+}
+
+func TestADeadArchiveUsesUpNoneOfAQuickRestart(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 1, twoArchives())
+		time.Sleep(time.Second)
+		c.archives[0].Hung.Store(true)
+		c.stop()
+		time.Sleep(archivelog.ShortBreak - 3*time.Second)
+		c.start()
+		time.Sleep(10 * time.Second) // a lone node's write waits that long for an archive that hangs
+		expectSwaps(c, "after the restart", true)
+	})
+}
+
+func TestTwoNodesThatCrashTogetherReturnBesideADeadArchive(t *testing.T) {
+	if known.Bug(t, "3843", "the two do not serve") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 3, twoArchives())
+		time.Sleep(time.Second)
+		c.archives[0].Down.Store(true)
+		for _, n := range c.nodes[1:] {
+			n.Cut.Store(true)
+		}
+		for _, n := range c.nodes[1:] {
+			n.stop()
+		}
+		time.Sleep(archivelog.WordLasts)
+		for _, n := range c.nodes[1:] {
+			n.Cut.Store(false)
+			n.launch()
+		}
+		time.Sleep(archivelog.WordLasts)
+		if len(c.serving()) < len(c.nodes) {
+			t.Error("the two do not serve")
+		}
+	})
+}
+
+func TestAShortBreakWithEveryArchiveDownClearsNoLease(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCell(t, 3, twoArchives())
+		time.Sleep(time.Second)
+		c.archives[0].Down.Store(true)
+		c.archives[1].Down.Store(true)
+		time.Sleep(archivelog.Outwait)
+		expectSwaps(c, "with no break", true)
+		hear(c, time.Time{})
+		time.Sleep(archivelog.LeaseFor)
+		hear(c, time.Now())
+		expectSwaps(c, "after a break", false)
+		c.archives[0].Down.Store(false)
+		expectSwaps(c, "with one archive", true)
+	})
+}
+
+// A forced restore fits into such a break, and its claim may have gone with the rest.
+func TestAnEmptiedBucketClearsNoLeaseAfterAShortBreak(t *testing.T) {
+	if known.Bug(t, "3844", "with only the emptied bucket, a swap gives <nil>") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) { expectNoLeaseFromAnEmptiedBucket(t, archivelog.OutwaitStall) })
 }
 
 func TestASpoolStartsAtOnceWithoutTheArchiveThatItsRestoreLeftOut(t *testing.T) {

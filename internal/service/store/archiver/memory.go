@@ -18,6 +18,7 @@ type memory struct {
 	History archivelog.History
 	Time    time.Time
 	Ago     time.Duration // since the lease was last cleared
+	Checked bool          // the node had started under [archivelog.ShortBreak] before, with every archive's answer
 }
 
 func memoryName(cfg replica.Config) string {
@@ -27,14 +28,12 @@ func memoryName(cfg replica.Config) string {
 
 // remember has the lease note that it is cleared, and passes that on to the node's next process.
 func (a *Archiver) remember(h archivelog.History) {
-	m := memory{History: h, Time: time.Now()}
+	m := memory{History: h, Time: time.Now(), Checked: archivelog.Between(a.checked, time.Now()) < archivelog.ShortBreak}
 	a.lease.with(func(held *archivelog.Lease, heardSince time.Time) {
 		held.Note(m.Time, heardSince)
 		m.Ago = min(archivelog.Between(held.Last, m.Time), archivelog.ShortBreak)
 	})
-	if len(a.archives) > 1 {
-		m.keep(a.cfg)
-	}
+	m.keep(a.cfg)
 }
 
 func (m memory) keep(cfg replica.Config) {
@@ -52,15 +51,24 @@ func (r *recovery) rememberRecovery() {
 // recall returns when the lease was last cleared. It is zero unless that was under [archivelog.ShortBreak] ago,
 // and one of a disk's histories has all that the memory does.
 func recall(cfg replica.Config, histories ...archivelog.History) (cleared time.Time) {
-	var m memory
-	text, age := volatile.Get(memoryName(cfg))
-	if json.Unmarshal(text, &m) != nil || !slices.ContainsFunc(histories, func(h archivelog.History) bool { return h.Extends(m.History) }) {
-		return time.Time{}
-	}
-	if ago := m.Ago + max(age, time.Since(m.Time)); ago < archivelog.ShortBreak {
+	m, age, found := memoryOf(cfg, histories...)
+	if ago := m.Ago + age; found && ago < archivelog.ShortBreak {
 		return time.Now().Add(-ago)
 	}
 	return time.Time{}
+}
+
+// justChecked reports that every archive had passed this disk moments ago, though the lease may not have been cleared yet.
+func justChecked(cfg replica.Config, h archivelog.History) bool {
+	m, age, found := memoryOf(cfg, h)
+	return (found || m.History == archivelog.History{}) && m.Checked && age < archivelog.ShortBreak // a new spool had no beat yet
+}
+
+// memoryOf finds the machine's memory only if one of the histories has all that it does.
+func memoryOf(cfg replica.Config, histories ...archivelog.History) (m memory, age time.Duration, found bool) {
+	text, age := volatile.Get(memoryName(cfg))
+	found = json.Unmarshal(text, &m) == nil && slices.ContainsFunc(histories, func(h archivelog.History) bool { return h.Extends(m.History) })
+	return m, max(age, time.Since(m.Time)), found
 }
 
 // Remembers reports whether this machine vouches for its node's disk, given every record that the disk's log has.

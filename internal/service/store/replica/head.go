@@ -44,7 +44,13 @@ func (s *Replica) awaitHead(ctx context.Context, copies []report, reports map[st
 		s.outdated = err
 		return ""
 	}
-	if err == nil || vouched || remembered && passed > 0 || s.word.coversStart(copies, reports) {
+	if vouched || remembered && passed > 0 || s.word.coversStart(copies, reports) {
+		return ""
+	}
+	if err == nil && len(s.cfg.Archives) > 0 && s.cfg.CheckNoneDropped != nil { // to drop an archive is no answer from it
+		err = s.cfg.CheckNoneDropped(asking, s.cfg, copies[0].Cluster, beatsOf(copies))
+	}
+	if err == nil {
 		return ""
 	}
 	return fmt.Sprintf("every archive to show the cell's log (%s): no node serves, and any of them may know that these disks are not the latest. %s", oneLine(err), orProceed)
@@ -97,10 +103,7 @@ func (s *Replica) checkHeadBriefly(ctx context.Context, copies []report, trusted
 
 // askHeads has each archive checked by itself, and gives one answer for each.
 func (s *Replica) askHeads(ctx context.Context, copies []report) <-chan error {
-	var beats [][]byte
-	for _, r := range copies {
-		beats = append(beats, r.Beats...)
-	}
+	beats := beatsOf(copies)
 	answers := make(chan error, len(s.cfg.Archives))
 	for one := range slices.Chunk(s.cfg.Archives, 1) {
 		cfg := s.cfg
@@ -108,6 +111,13 @@ func (s *Replica) askHeads(ctx context.Context, copies []report) <-chan error {
 		go func() { answers <- cfg.CheckHead(ctx, cfg, copies[0].Cluster, beats) }()
 	}
 	return answers
+}
+
+func beatsOf(copies []report) (beats [][]byte) {
+	for _, r := range copies {
+		beats = append(beats, r.Beats...)
+	}
+	return beats
 }
 
 func isOutdated(err error) bool {
