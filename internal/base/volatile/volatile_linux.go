@@ -35,8 +35,8 @@ func uptime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// Put replaces a value, or else removes the earlier one.
-func Put(name string, value []byte) {
+// put replaces a value, or else removes the earlier one.
+func put(name string, value []byte) {
 	sweeping.Do(sweep)
 	path := pathOf(os.Geteuid(), name)
 	text := append(binary.BigEndian.AppendUint64(nil, uint64(uptime())), value...)
@@ -45,8 +45,8 @@ func Put(name string, value []byte) {
 	}
 }
 
-// Get returns a value and how long ago it was put, or nil. It is the later of this user's and root's.
-func Get(name string) (value []byte, age time.Duration) {
+// get returns the later of this user's and root's.
+func get(name string) (value []byte, age time.Duration) {
 	for _, user := range []int{os.Geteuid(), 0} {
 		if v, a := read(user, pathOf(user, name)); v != nil && (value == nil || a < age) {
 			value = v

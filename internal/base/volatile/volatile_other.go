@@ -4,8 +4,7 @@ package volatile
 
 import "time"
 
-// Put keeps nothing, since only Linux is asked.
-func Put(string, []byte) {}
+// put keeps nothing, since only Linux is asked.
+func put(string, []byte) {}
 
-// Get returns nothing.
-func Get(string) ([]byte, time.Duration) { return nil, 0 }
+func get(string) ([]byte, time.Duration) { return nil, 0 }

@@ -64,6 +64,7 @@ func Step(t *testing.T, name string, f func(*testing.T)) {
 func bubble(t *testing.T, f func(*testing.T)) {
 	netio.Swap(new(memnet.Network))
 	poller.NewLoop = memnet.NewLoop
+	swapMemory()
 	http.DefaultTransport.(*http.Transport).DialContext = netio.Dial
 	go watchForFreezing()
 	skipped := false
