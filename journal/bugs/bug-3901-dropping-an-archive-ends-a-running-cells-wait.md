@@ -7,3 +7,5 @@
 **Open.** It takes three faults and an edit. The manual says to end the wait before the edit, and no longer that the cell goes on waiting after it.
 
 **Fix to try.** While the record names an archive that the file lacks, give `Listed` and `Renew` a zero time for it. Keep that name in the record until the lease has been cleared.
+
+**Test.** `TestToDropAnArchiveNodeByNodeLetsNoReplacedCellConfirm`, marked.

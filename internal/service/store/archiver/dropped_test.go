@@ -2,14 +2,18 @@ package archiver_test
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/virtual"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/archivelog"
+	"example.org/wick/internal/service/store/archiver"
 	"example.org/wick/internal/service/store/folder"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/internal/service/store/storetest"
@@ -95,4 +99,59 @@ func TestAnArchiveIsReplacedBeforeTheLeaseHasBeenCleared(t *testing.T) {
 		c.name(c.archives[0], &storetest.Archive{Name: "new"})
 		c.start()
 	})
+}
+
+func TestToDropAnArchiveNodeByNodeLetsNoReplacedCellConfirm(t *testing.T) {
+	if known.Bug(t, "3901", "after the drop, a swap gives <nil>") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := replacedUnawares(t)
+		expectSwaps(c, "before the drop", false)
+		if t.Failed() {
+			return
+		}
+		for _, n := range c.nodes {
+			n.stop()
+			n.cfg.Archives = n.cfg.Archives[:1]
+			n.launch()
+			time.Sleep(8 * time.Second)
+		}
+		expectSwaps(c, "after the drop", false)
+	})
+}
+
+// replacedUnawares runs on after a restore. Its first archive has gone back to before the claim, and its second is down.
+func replacedUnawares(t *testing.T) *cell {
+	c := emptyCell(t, 3, twoArchives())
+	cut := new(atomic.Bool)
+	for _, n := range c.nodes {
+		for i, a := range n.cfg.Archives {
+			n.cfg.Archives[i] = route{a, cut, new(atomic.Bool)}
+		}
+		must.Succeed(t, replica.Create(n.cfg))
+	}
+	c.start()
+	c.awaitArchived()
+	time.Sleep(time.Second)
+	setAway := func(away bool) {
+		cut.Store(away)
+		for _, n := range c.nodes {
+			n.Cut.Store(away)
+		}
+	}
+	setAway(true)
+	hear(c, time.Time{})
+	time.Sleep(archivelog.WordLasts)
+	before := c.archives[0].Objects()
+	must.Get(c.successor(1, c.archives...).recover(archiver.Order{Mode: archivelog.Restore, Authorities: sayingOnly{}}))(t)
+	c.archives[0].Change(func(objects map[string][]byte) {
+		clear(objects)
+		maps.Copy(objects, before)
+	})
+	c.archives[1].Down.Store(true)
+	setAway(false)
+	hear(c, time.Now())
+	time.Sleep(10 * time.Second)
+	return c
 }
