@@ -993,3 +993,28 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [K105](bug-K105-replies-refused-by-idle-desks.md): on a starved host one reply in 100 waited over 20 s, most of it refused.
 - [K138](bug-K138-a-reply-got-dearer-as-a-flood-went-on.md): at three times its capacity a cell delivered two thirds of its peak, and a reply got dearer as the flood went on.
 - [U9](bug-U9-desks-kept-taking-each-other-for-dead.md): desks kept taking each other for slow or dead, five minutes after the last fault.
+- [3741](bug-3741-no-view-shows-the-lost-blocks.md): a quiet source's reply waits for minutes if no view shows that its blocks were lost.
+- [3781](bug-3781-proceed-refuses-under-a-new-leader.md): `proceed` refuses when a listed desk is lost and a leader is elected afterwards.
+- [3782](bug-3782-an-earlier-releases-leader-is-never-admitted.md): in a rolling upgrade, an earlier release's leader that crashes is never admitted again.
+- [3783](bug-3783-an-upgrade-waits-for-an-earlier-releases-leader.md): in a rolling upgrade, the cell waits for an earlier release's leader that has died.
+- [3784](bug-3784-an-order-fails-in-an-election.md): `wick cluster add` and `remove` fail if an election drops their write.
+- [3801](bug-3801-a-withdrawn-desk-never-came-back.md): a desk that was a little slower or farther than the others never came back once it had withdrawn.
+- [3802](bug-3802-uploads-crawled-after-a-stall.md): after one stall, uploads crawled for as long as commits stayed slow.
+- [3821](bug-3821-a-new-editors-program-at-an-old-desk.md): a new editors' program is refused now and then by a desk of 84cdfc99.
+- [3841](bug-3841-dropping-an-archive-starts-old-disks.md): Dropping an archive that was down let old disks serve.
+- [3842](bug-3842-a-dead-archive-uses-up-a-quick-restart.md): Beside a dead archive, a quick restart had 15 s, and not 20.
+- [3843](bug-3843-two-desks-crash-beside-a-dead-archive.md): With an archive down, two desks that crash together wait for an operator, though the third runs.
+- [3844](bug-3844-a-forced-restore-fits-into-a-short-break.md): A restore that does not wait 30 s fits into a short break, or into the life of an operator's word.
+- [3861](bug-3861-a-steps-page-too-crowded-to-seal.md): a page that one step had filled with tiny messages could be too large to seal.
+- [3862](bug-3862-a-late-line-in-another-bundle.md): a reply can show twice in the audit log, once its lines have lost their time.
+- [3881](bug-3881-a-row-sought-for-ever.md): desks looked for a lost row for ever, even after its blocks had expired.
+- [3882](bug-3882-a-needless-packet-for-the-heir.md): an owner that lost its shard sent the heir shelved blocks, and could so cost it the rest.
+- [3883](bug-3883-an-empty-supply-ended-the-wait.md): a supply that brought no block ended the wait for a late row.
+- [3884](bug-3884-a-late-row-in-an-old-view.md): a late row was judged by an old view, and lost its newest blocks.
+- [3901](bug-3901-dropping-an-archive-ends-a-running-cells-wait.md): Dropping a dead archive in a running cell lets replaced desks confirm writes.
+- [3902](bug-3902-an-old-leader-admits-no-upgraded-desk.md): In an upgrade, an old leader never admits an upgraded desk that is on the list.
+- [3903](bug-3903-proceed-fails-after-a-mixed-cold-start.md): After a cold start of desks of two releases, `proceed` fails.
+- [3904](bug-3904-whole-passes-before-an-old-desk-is-listed.md): `whole` passes while a desk that went back to 84cdfc99 is still off the list.
+- [3911](bug-3911-a-second-starved-leader.md): a starved leader keeps the lead for a minute, if the one before it was starved too.
+- [3912](bug-3912-a-far-desk-gets-no-shards.md): a sound desk that is far from the others is never given shards again.
+- [3913](bug-3913-uploads-on-slow-disks-and-narrow-links.md): on narrow links with slow disks, uploads hold chat up twice as long as they need.
