@@ -289,6 +289,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [one-verdict](one-verdict.md): a desk is judged by how long its commits take beside the others'.
 - [sharing-requests](sharing-requests.md): replies that wait share a request and a page.
 - [cheap-backlog](cheap-backlog.md): what steps, passes and takeovers cost.
+- [an-heirs-pages](an-heirs-pages.md): why an heir need read only its predecessor's pages.
 - [lost-sites-tail](lost-sites-tail.md): why the slowest replies wait after a lost site.
 - [every-archive-answers](every-archive-answers.md): the lease's rule after a break or a cold start.
 
